@@ -40,6 +40,7 @@ nav:
       - Status, for programs: reference/status.md
       - The ledger: ledger.md
       - The guarantees in full: reference/guarantees.md
+      - Known issues: known-issues.md
   - Internals:
       - Architecture: architecture.md
       - Protocol: protocol.md

@@ -17,8 +17,8 @@ from headrace.core.event_buffer import EventBuffer
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.source import RingSource
 from headrace.producer.budget import Stopwatch
-from headrace.producer.declaration import declare
 from headrace.producer.rank import Rank
+from headrace.ring.declaration import declare
 from headrace.ring.handover import create_ring_file
 from headrace.ring.layout import Geometry
 from headrace.ring.reader import RingReader

@@ -21,7 +21,7 @@ _outside: dict[str, Path] = {}  # the files that were added, by their place in t
 
 def on_files(files, config):
     _outside.clear()
-    waiting = [ROOT / "README.md", ROOT / "CONTRIBUTING.md", *(ROOT / "journal").glob("*.md")]
+    waiting = [ROOT / "README.md", ROOT / "CONTRIBUTING.md", *(ROOT / "journal").rglob("*.md")]
     waiting += [target for page in DOCS.rglob("*.md") for target in _targets(page)]
     while waiting:
         path = waiting.pop()

@@ -19,7 +19,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 "Measured before the design" marks figures from short studies made in January 2027 on a 32-core EPYC virtual machine,
-before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the earlier bugs and what found them, each later one has its own `bug-NUMBER-name.md`, and [words.md](words.md) translates the older entries' names.
+before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the earlier bugs and what found them, each later one has its own file in `bugs/`, and [words.md](words.md) translates the older entries' names.
 
 | About | Entries |
 |---|---|

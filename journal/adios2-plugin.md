@@ -15,8 +15,8 @@ do then go wrong. Each was seen by taking its remedy out again, which fails `tes
 | Is in Fortran, or column-major | There is no getter, so the axes are wrong | Read it from the IO |
 | Puts a span | `span.data()` is null, and the program crashes. ADIOS2 also gives all of a variable's spans one object. | Point the span at our memory, and file it under a key of its own |
 | Calls `Flush`, or puts a struct | ADIOS2 throws before the plugin is asked | Replace three entries in the table of `PluginEngine`'s virtual functions |
-| Calls `PerformDataWrite`, and reuses its array | Nothing happens, so [later values arrive](bug-401-perform-data-write.md) | Replace that entry with `PerformPuts` |
-| Asks `BetweenStepPairs()` | It is always false, so [no step is ended](bug-402-between-step-pairs.md) | Wrap the entries of `BeginStep`, `EndStep` and the `Put`s, to keep the engine's flag |
+| Calls `PerformDataWrite`, and reuses its array | Nothing happens, so [later values arrive](bugs/bug-401-perform-data-write.md) | Replace that entry with `PerformPuts` |
+| Asks `BetweenStepPairs()` | It is always false, so [no step is ended](bugs/bug-402-between-step-pairs.md) | Wrap the entries of `BeginStep`, `EndStep` and the `Put`s, to keep the engine's flag |
 
 | Option | Against |
 |---|---|
@@ -46,7 +46,7 @@ variable never fits gets nothing. And filling a span with its first value is not
 ## One producer for the process
 
 Closing the producer at `Close` would have ended the run after the first file of a program that opens one for each step, as
-openPMD's `%T` does. And two IOs would have been two starts of one rank. So all engines share one producer, which closes in `on_exit`, [after every other handler](bug-434-step-closed-by-a-destructor.md).
+openPMD's `%T` does. And two IOs would have been two starts of one rank. So all engines share one producer, which closes in `on_exit`, [after every other handler](bugs/bug-434-step-closed-by-a-destructor.md).
 That also tells a failure from an end, which the bridge cannot: a Python `with` block closes its stream either way, but the exit status differs.
 
 A mistake cannot be raised, since the program has no code to catch it. Skipping only the kind or the step would have left data

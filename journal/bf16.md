@@ -12,7 +12,7 @@ gradients sent as bfloat16 learnt as well as float32: error 17.2 / 51.8 for both
 | The trainer packs two gradients into each float32 element; flags and buffers follow, whole | Chosen. |
 
 With the last, slicing, checksums, the log and catching up do not know of it: only `core/sums.py` and
-`trainer/gradients.py` do. A value is rounded three times (by its trainer, as a group's sum, and as the mean), or four
+`trainer/gradients/gradients.py` do. A value is rounded three times (by its trainer, as a group's sum, and as the mean), or four
 if a node has several trainers. Sums are in float32, and ties go to even. Each sum is made once and copied, so all
 replicas get the same bits. Whether a gradient is finite is tested before narrowing: read as float32, a pair would
 hide a NaN in its lower half.

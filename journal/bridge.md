@@ -57,4 +57,4 @@ a pause in mid-transfer. In the last run a pause fell inside a `put`, which the 
   made to coincide hung the writer in two tries of two. With a lock on that number in the contact file, none of two did.
 - **`BeginStep` with a timeout of 1 s never returned** from a stopped writer. `silence_s` is an alarm instead.
 - **`import adios2` imports PyTorch** if it is installed. The bridge hides it.
-- The bindings fail on `long double` attributes, which is how openPMD-api's Python writes `position`. Those are read [through its C bindings](bug-417-long-double-attributes.md).
+- The bindings fail on `long double` attributes, which is how openPMD-api's Python writes `position`. Those are read [through its C bindings](bugs/bug-417-long-double-attributes.md).

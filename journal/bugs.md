@@ -1,20 +1,20 @@
 # Bugs, and what found them
 
-The README's [known issues](../README.md#known-issues) list the open bugs by number, and each bug that was fixed since that review has its own entry, `bug-NUMBER-name.md`.
+The README's [known issues](../docs/known-issues.md) list the open bugs by number, and each bug that was fixed since that review has its own entry, `bug-NUMBER-name.md`.
 In those entries, K and a number stands for a fault that this project's own documents had admitted, and W and a number for a check that had been weakened. This page has the earlier bugs.
 
 [guarantees.md](../docs/reference/guarantees.md#what-is-not-promised) has the limits that are meant.
 
 ## Seen, and not fixed
 
-The README's [known issues](../README.md#known-issues) are the list. These are smaller, or were seen once and never traced:
+The README's [known issues](../docs/known-issues.md) are the list. These are smaller, or were seen once and never traced:
 
 - **An overloaded run's first steps are all kept, until the trainers' pace is known.** The longest gaps fall in that flood. At [full size](full-size.md),
   ranks dropped 2 to 3% of a short run's samples at their deadline, and selection bias reached 0.13 with 10 M parameters.
-- **A start that is starved of cores was biased:** on 8 cores `overload` [missed twice in three](outside-checks.md#overload-missed-on-bias), at 0.086 and 0.055. That was before [808](bug-808-first-seconds-mix.md) was worked on.
-- A cut among stagers [stops training for up to 5 s](bug-813-cut-among-stagers.md) in the simulator, while its sides are found. Before that fix, one on an overloaded machine [lasted all of its 16 s](outside-checks.md#chaos-with-a-layered-model).
+- **A start that is starved of cores was biased:** on 8 cores `overload` [missed twice in three](outside-checks.md#overload-missed-on-bias), at 0.086 and 0.055. That was before [808](bugs/bug-808-first-seconds-mix.md) was worked on.
+- A cut among stagers [stops training for up to 5 s](bugs/bug-813-cut-among-stagers.md) in the simulator, while its sides are found. Before that fix, one on an overloaded machine [lasted all of its 16 s](outside-checks.md#chaos-with-a-layered-model).
 - Where sizes vary from step to step, a whole mesh fares worse than plain samples in a ring that is too small: 44% kept against 94%, at worst.
-- A step hook that is reproducible at the first update, and not later, is outvoted, or dismisses the trainers after five or more even splits over 15 s. So does a burst of passing faults that lasts as long, though [new trainers may try at once](bug-745-passing-splits.md).
+- A step hook that is reproducible at the first update, and not later, is outvoted, or dismisses the trainers after five or more even splits over 15 s. So does a burst of passing faults that lasts as long, though [new trainers may try at once](bugs/bug-745-passing-splits.md).
 - **The ADIOS2 plugin [depends on the layout of ADIOS2 2.12's objects](adios2-plugin.md#what-adios2s-interface-for-plugins-leaves-out).**
 - A bridge reads each field, and each end of a periodic halo, by a request of its own. From a writer with several blocks in one process each took
   about 25 ms, however small, on a busy machine. A stream that no bridge ever read is in no record.
@@ -54,7 +54,7 @@ Found by `tests/simulator/`, which keeps these seeds as tests. See [simulator.md
 | A stager that learnt of the close by knocking exited without a word to its trainers, who waited for ever; so did one whose offer came after its stager had gone | Recovery (2407); reading | It dismisses them, with an error if a verdict is unknown; otherwise a dismissal means "missed" |
 | Drops that a running rank had counted with its table full stayed open when the run closed, though its feeder was up | P1 (274) | The feeder writes that count down as it signs off |
 | When rounds waited for samples, a trainer could start late in every one and never contribute: the wait that it is granted was counted from the round's opening, long past | Recovery (1899; the one failure in 20,000 seeds) | It is counted from the first offer |
-| A loop that fetched ahead and had missed waited for ever in a drain, holding the last fresh samples: it was due replays at the next version, which needed its gradient | Recovery (3014622) | A miss makes it due at once: at first only in a drain, and always since [709](bug-709-sits-out-for-ever.md) |
+| A loop that fetched ahead and had missed waited for ever in a drain, holding the last fresh samples: it was due replays at the next version, which needed its gradient | Recovery (3014622) | A miss makes it due at once: at first only in a drain, and always since [709](bugs/bug-709-sits-out-for-ever.md) |
 | **A stager that slept through one restore, a commit and a second restore replayed samples that the first had rolled back.** An assignment names only the latest restore, whose checkpoint was later than those samples' versions. | Writing down why I13 holds; no seed had reached it. See [mutants.md](mutants.md#the-hole). | If that checkpoint is of a version that it never heard of, it forgets all that was used after the last commit that it knew |
 | **A trainer whose stager had died was told that an applied gradient had missed,** if 8,192 other trainers had gradients applied before it asked. The log state had forgotten it, and took that for a miss. | Reading I5; `test_orphaned_gradient.py` | The trainer says which version its gradient builds on, and the log state keeps the latest version of which it has forgotten a trainer. Where it cannot know, the trainer gets an error that points to the ledger. The leader could read the answer there itself, but does not yet. |
 | The monitor reported a mean with one copy where the layout had one stager. The monitor was wrong: the other had been declared dead 0.8 s before, but its link had come back, and it answered every heartbeat until the new layout ended them. For 50 ms after the next heartbeat it still counted as prompt. | I9 (2500177); `test_single_copy.py` | The monitor leaves out a stager whose death the pointer named before the plan, and no other |
@@ -69,7 +69,7 @@ Found by `tests/simulator/`, which keeps these seeds as tests. See [simulator.md
 |---|---|
 | A snapshot's load died with its stager's diary, while the gradients that followed it were committed | Loads also travel with the trainer's next contribution |
 | An active keeper cut off from every stager, but not from its peers, never handed over: no version for 12 s | It says that it is deaf, and a standby that trainers are calling takes charge |
-| A one-way cut between two halves of the stagers stopped versions for as long as it lasted. Stagers were shunned one at a time, and each came back before the next was found. | `protocol/membership.py`: one end of every gap, kept together |
+| A one-way cut between two halves of the stagers stopped versions for as long as it lasted. Stagers were shunned one at a time, and each came back before the next was found. | `protocol/run/membership.py`: one end of every gap, kept together |
 | In that cut, slices resent over a half-open link counted as progress, so the attempt was never given up (found by `tests/simulator/test_cuts.py`, written for the last two) | Only new slices count |
 | A shunned stager was named no donor, so its trainer recomputed on an old version 341 times | Donors go by who answers; no batch is dealt to a trainer that is behind |
 | A stager cut off from both of its heads, but not from the keeper, was declared lost | It is made a head |

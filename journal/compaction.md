@@ -112,9 +112,9 @@ another, as an ensemble's do, made each fate and each compaction read every earl
 
 - **The headroom of 2.25 is thin, and needs idle cores.** With its cores full of other work the compactor fell behind. Segments then stay and nothing is lost, but
   the disk fills at 51 GB an hour and a fate takes longer. Next would be to write one part while the next is decoded, and to shrink apart from compacting.
-- A fate of a rank that takes the same step in many incarnations reads the parts of each. Ranks that drift apart have [an index](bug-814-cost-of-one-fate.md).
+- A fate of a rank that takes the same step in many incarnations reads the parts of each. Ranks that drift apart have [an index](bugs/bug-814-cost-of-one-fate.md).
 - The benchmark's 4,096 feeders mostly join in about 10 s. On a loaded machine they twice took over 20 s, and once 47 s, with links refused as silent. That was not traced.
-- The manifest lists every part, about 38,000 a day at the target unless they shrink. A keeper goes through it [in slices](bug-823-manifest-holds-the-loop.md), more rarely the longer it is.
+- The manifest lists every part, about 38,000 a day at the target unless they shrink. A keeper goes through it [in slices](bugs/bug-823-manifest-holds-the-loop.md), more rarely the longer it is.
   That has not been timed at such a size.
 - A compactor that hangs without dying is noticed only when the term ends.
 - `headrace run` and the Slurm job's first process still ask for the overview at the end, for the verdict. That reads at most a small ledger, or the last 10 s or so of a large one.

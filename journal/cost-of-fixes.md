@@ -1,7 +1,7 @@
 # What the fixes after the review cost on the hot paths
 
-Three of them touch work that is done at every step: a rank's stopwatch reads more counts ([321](bug-321-frozen-rank.md)), a trainer maps each mean copy-on-write ([302](bug-302-close-in-backward.md)),
-and a round waits for more votes ([301](bug-301-minority-wins-the-vote.md)). Commit ef7119d and commit 60ff998, which has those, ran in turn, three times each, on an otherwise idle virtual machine of 32 cores.
+Three of them touch work that is done at every step: a rank's stopwatch reads more counts ([321](bugs/bug-321-frozen-rank.md)), a trainer maps each mean copy-on-write ([302](bugs/bug-302-close-in-backward.md)),
+and a round waits for more votes ([301](bugs/bug-301-minority-wins-the-vote.md)). Commit ef7119d and commit 60ff998, which has those, ran in turn, three times each, on an otherwise idle virtual machine of 32 cores.
 
 | `python -m benchmarks` | Figure | Before: median (range) | After |
 |---|---|---|---|
@@ -11,10 +11,10 @@ and a round waits for more votes ([301](bug-301-minority-wins-the-vote.md)). Com
 | `goodput --no-peer --seconds 20` | MB/s | 621 (547 to 662) | 638 (638 to 645) |
 
 The ranges overlap in every row, though the trainers' 5% is about what copy-on-write costs when it is timed alone. The promises held in all runs.
-Later mends, such as one more read of the buffers for each batch ([506](bug-506-fitted-buffers.md)) and the wait of [825](bug-825-round-closes-on-a-trainer-that-missed.md), came after it.
+Later mends, such as one more read of the buffers for each batch ([506](bugs/bug-506-fitted-buffers.md)) and the wait of [825](bugs/bug-825-round-closes-on-a-trainer-that-missed.md), came after it.
 What the fixes cost in availability, and the formats that they changed, is in each bug's entry.
 
-Commit 51345ad has those mends, and the doorman of [607](bug-607-handshake-crashes-etcd.md), through which every swap passes. It ran against ef7119d in the same way.
+Commit 51345ad has those mends, and the doorman of [607](bugs/bug-607-handshake-crashes-etcd.md), through which every swap passes. It ran against ef7119d in the same way.
 
 | What ran | Figure | Before: median (range) | After |
 |---|---|---|---|
@@ -32,7 +32,7 @@ Commit d71185c has the later fixes on the rank's side, to the rounds and to the 
 | | Longest block, ms | 111 (111 to 328) | 127 (126 to 141) |
 | `layered.toml` | MB/s | 46.9 (46.6 to 46.9) | 45.7 (45.4 to 47.0) |
 
-The ranges overlap, but two of the three layered runs were about 3% slower than any before. Much of so short a window lies within the time in which [an overload is not shed yet](bug-801-light-load-is-shed.md).
+The ranges overlap, but two of the three layered runs were about 3% slower than any before. Much of so short a window lies within the time in which [an overload is not shed yet](bugs/bug-801-light-load-is-shed.md).
 
 Commit 2af1b75 has the fixes of protocol 6 and format 5. It ran against ef7119d in the same way.
 

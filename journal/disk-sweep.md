@@ -18,11 +18,11 @@ No case lost a commit of three keepers, or destroyed a good file.
 
 | Cases | Cause | Mend |
 |---|---|---|
-| 3 | A process reached only the first of two runs with one secret | [Bug 305](bug-305-another-runs-model.md) |
-| 2 | A full disk that lacked a certificate ended its keeper | [Bug 115](bug-115-full-disk-leaves-holes.md) |
-| 1 | A lone keeper went on from another run's etcd database | [Bug 305](bug-305-another-runs-model.md) |
-| 1 | A lone keeper whose log was cut short waited in silence | [Bug 111](bug-111-torn-etcd-log.md) |
-| 3, second pass | So did one whose disk was full as it began | [Bug 115](bug-115-full-disk-leaves-holes.md) |
+| 3 | A process reached only the first of two runs with one secret | [Bug 305](bugs/bug-305-another-runs-model.md) |
+| 2 | A full disk that lacked a certificate ended its keeper | [Bug 115](bugs/bug-115-full-disk-leaves-holes.md) |
+| 1 | A lone keeper went on from another run's etcd database | [Bug 305](bugs/bug-305-another-runs-model.md) |
+| 1 | A lone keeper whose log was cut short waited in silence | [Bug 111](bugs/bug-111-torn-etcd-log.md) |
+| 3, second pass | So did one whose disk was full as it began | [Bug 115](bugs/bug-115-full-disk-leaves-holes.md) |
 | 4 | The machine ran out of threads, as each open ledger had four for every core | DuckDB's second pool is bounded |
 | 3 | The sweep took compacted segments for destroyed | It now asks whether a whole archive on that disk has replaced them |
 | 2, and 1 in the second pass | No trainer had loaded within the sweep's 60 s | See below |
@@ -32,7 +32,7 @@ the leader began the restore 3 s before the limit. Every case with a trainer was
 
 ## What it leaves out
 
-A copy is never [known to be current](bug-102-old-disk-outvotes.md), so each case is like a start after a reboot. Only one thing is damaged at a time, and only while the keepers are down. `headrace move` is not swept.
+A copy is never [known to be current](bugs/bug-102-old-disk-outvotes.md), so each case is like a start after a reboot. Only one thing is damaged at a time, and only while the keepers are down. `headrace move` is not swept.
 The full disk is a tmpfs, and gains room as its keeper deletes what has been compacted.
 
 By hand, closed and crashed runs from before the checksums, with one keeper and with three, were resumed and passed their audits.

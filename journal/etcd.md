@@ -46,7 +46,7 @@ of how far it got.
 etcd uses for TCP only. Each reads the end of its own log from the files. They wait for everybody, and then
 a bare majority starts: those running already, then the longest logs. A winner needs all of their votes, so it has the
 longest log. The rest join as above. Empty members found a cluster only if all have been heard, and none has ever seen a leader, or
-has a `head.json` or a `reached-N.json`. At first they waited only 2 s, which [lost commits](bug-102-old-disk-outvotes.md). That entry says when fewer than all will do.
+has a `head.json` or a `reached-N.json`. At first they waited only 2 s, which [lost commits](bugs/bug-102-old-disk-outvotes.md). That entry says when fewer than all will do.
 
 **A learner is no part of a majority.** At first the roll call did not know that, and a voter that restarted beside one
 waited 6 s, after which more members start. The wrong guess was etcd's own timeout of 5.6 s, which was in the same log. Now a member notes

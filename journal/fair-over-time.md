@@ -10,14 +10,14 @@ A drain took as long, and an outage lost it all. Smaller buffers are no answer: 
 
 - **Each stager measures its intake** (`stager/metrics.py`): fresh bytes a second, counted only while it had a batch to spare. The keeper's
   own count of used bytes cannot tell slow training from a slow simulation, and it lags when trainers join.
-- **The keeper decides that the run is overloaded** (`keeper/horizon.py`) when a reserve has built up, and both the latest step and the mean of 16
+- **The keeper decides that the run is overloaded** (`keeper/flow/horizon.py`) when a reserve has built up, and both the latest step and the mean of 16
   exceed the intake by a margin. Until then only memory limits the stock, so a light load keeps its bursts and its backlog.
 - **It then steers the keep rate** so that 0.7 of a step is left when the next arrives. A step counts as at least 2 s or four batches.
-- **Stagers thin what is more than a step above that** (`stager/sampling.py`): the first steps, a burst, or what gathered in an outage.
+- **Stagers thin what is more than a step above that** (`stager/samples/sampling.py`): the first steps, a burst, or what gathered in an outage.
 - **Every sample carries its chance,** from its rank's share through each thinning that it outlived. A block's ticket at a stager is now an independent
   draw below that chance, and no longer one of its samples' tickets, so that the chance is exact after a handover too.
-- **Samples that have waited two steps go first** (`stager/sampling.py`). Until then picks are random, which mixes the ranks and steps.
-- **Stocks are kept even in seconds of training** (`keeper/balance.py`): by appetite, and by handovers to a stager that runs low. That one rule
+- **Samples that have waited two steps go first** (`stager/samples/sampling.py`). Until then picks are random, which mixes the ranks and steps.
+- **Stocks are kept even in seconds of training** (`keeper/flow/balance.py`): by appetite, and by handovers to a stager that runs low. That one rule
   stocks a stager that has restarted with a sample of the others' stock, and evens out a drain. A stager that joins holds its first batch back for up to 0.7 s for it.
 
 ## What was tried

@@ -14,7 +14,7 @@ hunger was a beat old by the time anybody acted on it, so the target overflowed 
 | Relay along columns, and then along the trainer's row | Bounds the sockets, but adds a hop and still floods. Not built. |
 | Have the keeper grant each giver some bytes for each beat | No new field on the link, but the grant rests on a status of unknown age. Not built. |
 | Have the hungry stager dial a giver and ask for samples | Exact, but a second kind of link for the same blocks. Not built. |
-| **Pair stagers at the keeper, and put a receive window in every answer** | Chosen: `keeper/balance.py`, `stager/shuffle.py` |
+| **Pair stagers at the keeper, and put a receive window in every answer** | Chosen: `keeper/flow/balance.py`, `stager/samples/shuffle.py` |
 
 A stager has at most four partners, and offers each a quarter of what it has free below half full. Rows no longer deal new blocks
 to an outsider: feeders already favour the rows that have trainers.

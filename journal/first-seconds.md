@@ -28,7 +28,7 @@ first, and the copying kept the cores short. Now feeders report what is still un
 ## Blocks were drawn independently
 
 We expected bad dealing. But most of the bias was chance: the benchmark allows for a shuffle of samples, blocks had two, and a slow first window has only 1,200 samples
-a trainer. `stager/sampling.py` now picks blocks evenly by kind, rank and age, at 6 us a block.
+a trainer. `stager/samples/sampling.py` now picks blocks evenly by kind, rank and age, at 6 us a block.
 
 - By rank alone, the worst windows were then by time (0.047) and kind (0.028).
 - A sharp sequence gave some blocks of a tiny buffer chances that were off by half, as each removal shifts the rest. Blurred over 4 places that was 12%; over 16, no more than noise.

@@ -107,7 +107,7 @@ which would help only where several stagers share one.
 A stager measures its trainers' intake only while it has a batch to spare. The first measurement is made in the opening flood, and was a third too
 low. The trainers then starved, so they could not measure again. After 10 s the intake counted as unknown, and the keep rate jumped to 1.
 
-| Change in `keeper/horizon.py` | Why |
+| Change in `keeper/flow/horizon.py` | Why |
 |---|---|
 | With no known intake, the rate doubles each step until there is a stock | A jump floods, and the next measurement is too low again |
 | The reserve is counted in whole rounds, and not in compute | With 10 M parameters it had been less than one batch |

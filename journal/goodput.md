@@ -32,7 +32,7 @@ hold the share under about 0.77.
 | Trainers spin instead of sleeping | 543 | Noise, at 2.6 times the trainers' CPU |
 | Reno, and feeders at low priority | 571 | Noise here; see [allreduce-speed.md](allreduce-speed.md) |
 | `malloc` never trims (14 s) | 604, against 558 and 578 for 24 s | No page faults in the optimizer either way |
-| **Stagers read no samples during the exchange** (`stager/gate.py`; 14 s) | 626, 630; without it 572, 596 | Kept: 7% |
+| **Stagers read no samples during the exchange** (`stager/samples/gate.py`; 14 s) | 626, 630; without it 572, 596 | Kept: 7% |
 | A thread touches the stager's memory ahead of need (`patches/touch-ahead.patch`, against f316c55; 14 s) | 626, 630; without it 625, 615 | Dropped: 1% |
 | Smaller blocks, for a better mix (20 s, with pauses) | 603, 609, 603; before 496 (cold), 602, 584 | Kept: free |
 | Overlapping the exchange with compute ([overlap.md](overlap.md); another machine) | 846 against 615 | Dropped: a worse model, and still only 0.63 |

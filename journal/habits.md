@@ -5,7 +5,7 @@ edit as it loads it. Each stand-in must give the same bits on every replica at a
 
 ## One mechanism: the decision
 
-A decision is made once, is durable, and reaches every replica with its update. So whatever all must agree on is written into it (`protocol/annotation.py`).
+A decision is made once, is durable, and reaches every replica with its update. So whatever all must agree on is written into it (`protocol/round/annotation.py`).
 
 | What | Chosen | Not chosen |
 |---|---|---|

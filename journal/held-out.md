@@ -12,7 +12,7 @@ A share of it must be kept from every gradient, with no code per sample, and sco
 - **All that a rank puts for a step.** It has none of those faults, no block is split, and ranks know nothing of it.
   The price is coarseness: a run of 20 steps on one rank has one held-out step at 5%, or none.
 
-Since [bug 405](bug-405-held-out-pairs.md) all the ranks of a simulation share one draw, so read "members" for "ranks" below.
+Since [bug 405](bugs/bug-405-held-out-pairs.md) all the ranks of a simulation share one draw, so read "members" for "ranks" below.
 
 So the steps must be spread well. The table has the standard deviation of the share that is held out, in points, for a
 declared 5%: the median and the worst over 30 usual intervals between outputs, from 1 to 10,000 steps, with 300 seeds each.
@@ -37,7 +37,7 @@ over all seeds and every interval up to 10,000:
 | The most that a run holds out | 100% | 27% | 56% |
 | Standard deviation at the usual intervals, in points: median and worst | 0.8, 2.0 | 3.0, 4.6 | 1.4, 3.4 |
 
-That still held out far too much at a few intervals ([bug 832](bug-832-resonant-interval.md)), so those steps now turn by a sum over their digits.
+That still held out far too much at a few intervals ([bug 832](bugs/bug-832-resonant-interval.md)), so those steps now turn by a sum over their digits.
 Random tables were searched for those that keep 100 outputs within 5 points at the intervals 1, 2, 10, 64, 500 and 1,000, and then for the fewest runs that hold nothing out.
 That is 0.001% of them. No run of 200 outputs holds out over 22.5%, and the standard deviation at 28 round or binary intervals is 1.5 points in the median, and 2.8 at worst.
 

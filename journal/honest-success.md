@@ -53,7 +53,7 @@ The cost is that a rank which finishes and then idles for ever keeps the run ope
 
 Both come from one list of bad endings in `watch/diagnosis.py`. The first idea was to go by the ledger alone, where a rank that ended
 without closing its `Producer` has died. That is wrong both ways: a simulation can crash after its close, and a script
-can end well without one. So a launcher records the exits that it saw (`ledger/exits.py`), and the ledger decides only where there was none.
+can end well without one. So a launcher records the exits that it saw (`client/exits.py`), and the ledger decides only where there was none.
 
 ## A deadline for stop
 

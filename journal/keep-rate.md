@@ -18,7 +18,7 @@ wait, and what is kept must look like what was offered.
 
 This is the limit by memory. The stock is now also limited in time, and tickets at a stager are drawn afresh: see [fair-over-time.md](fair-over-time.md).
 
-`keeper/admission.py` keeps what training used lately, plus a correction that holds the buffers' *peak* fill at 0.7.
+`keeper/flow/admission.py` keeps what training used lately, plus a correction that holds the buffers' *peak* fill at 0.7.
 The peak and not the mean, because a step arrives as one burst: a mean of 0.5 can hide a buffer that overflows at every
 step. Feeders report demand averaged over whole steps, because a fixed window that holds now one burst and now two would
 make the rate swing, and a swinging rate favours some times over others.

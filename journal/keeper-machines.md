@@ -43,5 +43,5 @@ on a shared machine: 9.8, 10.7 and 7.3 s before, and 10.8, 9.3 and 9.2 s after. 
 
 ## What is still not pure
 
-`keeper/broadcast.py` chooses relays and fills in assignments, and `keeper/admission.py` declares feeders lost and steers the keep
+`keeper/broadcast.py` chooses relays and fills in assignments, and `keeper/flow/admission.py` declares feeders lost and steers the keep
 rate. Both use a `Host`. One guard, for I12, is in the first. `LogWriter.submit` keeps a callback for each change, in the shell.

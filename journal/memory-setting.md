@@ -20,4 +20,4 @@ the table. Each stager divides its own node, and reports its buffer's capacity i
 a light load touches under 32 MB of shared memory with the defaults. The demo passes on two cores with 1 GB for each node.
 [planning.md](planning.md) holds the allowances for the model against a measured run.
 
-**Not enforced.** The counts of copies are allowances, read from the code. No allocation fails for exceeding them. Large batches [have since been given room of their own](bug-k30-large-batches.md).
+**Not enforced.** The counts of copies are allowances, read from the code. No allocation fails for exceeding them. Large batches [have since been given room of their own](bugs/bug-k30-large-batches.md).

@@ -1,7 +1,7 @@
 # Open ranges for starts that nobody heard of
 
-The rule below has since been replaced: a lost feeder now puts every rank in doubt ([bug 309](bug-309-second-process-of-a-rank.md)), and a rank that finds no feeder leaves a note
-([bug 307](bug-307-start-after-a-resume.md)). [ledger.md](../docs/ledger.md#open-ranges) has the present rules.
+The rule below has since been replaced: a lost feeder now puts every rank in doubt ([bug 309](bugs/bug-309-second-process-of-a-rank.md)), and a rank that finds no feeder leaves a note
+([bug 307](bugs/bug-307-start-after-a-resume.md)). [ledger.md](../docs/ledger.md#open-ranges) has the present rules.
 
 ## The problem
 

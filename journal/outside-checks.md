@@ -1095,7 +1095,7 @@ Both were changed by their author, and nobody else has read the changes yet.
 - **A run that is resumed with another scheduler has the old one's state set aside until the next update** (17009). The observer hashed the new scheduler's count of steps into the restored version, which so differed from its commit.
   The weights and their moving average were the same. Runs with `habits` now compare that count at each update, and not at a load. The rate and the optimizer's moments are compared as before, and other runs are unchanged.
   The records of 17009 cannot be judged again, since they hold only hashes. Seeds 17012, 17015 and 17018 were resumed in the same way, and passed.
-  That change hid a real fault, and has been undone: see [bug 322](bug-322-scheduler-count-after-a-new-rate.md).
+  That change hid a real fault, and has been undone: see [bug 322](bugs/bug-322-scheduler-count-after-a-new-rate.md).
 
 ## The sixteenth round: disks and clients, at commit ef7119d
 
@@ -1173,7 +1173,7 @@ Of 24 runs, 21 were clean at once, and in the others the judge was out of date. 
 - Two excuses are gone: for the audit of a frozen rank (321), and for a feeder that exits after a resume (310).
 - `disk_gone_for_good` loses a keeper in an outage, and does what the documents say: `status` must name the wait, `headrace go-on` must end it, and an empty keeper joins later.
   No older fault needed `go-on`, since each brings all keepers back. The new fault changes what a seed draws.
-- Since [bug 405](bug-405-held-out-pairs.md) was fixed, plain pairs beside a held-out step are dropped as `held_out_overlap`. The judge allowed that only for windows, so D6 fired in 90011, 90017 and 90018.
+- Since [bug 405](bugs/bug-405-held-out-pairs.md) was fixed, plain pairs beside a held-out step are dropped as `held_out_overlap`. The judge allowed that only for windows, so D6 fired in 90011, 90017 and 90018.
   It now holds pairs to H3 as it does windows, and refuses that reason for any pair or window whose steps are all known to be on one side. The same three records, judged again, pass.
   The tester made this change, and nobody else has read it.
 
@@ -1257,7 +1257,7 @@ The check had missed those in the core because it never moves a rank to another 
 `--seed 3 --faults clients` failed G9, also at 05172f6. The fault `slow_saves` slowed loads too, and was ended by an order that a trainer reads only after a step. One that had fallen behind took none,
 so it was judged with its fault still at work. The fault now ends for all at once. What it showed meanwhile is a bug all the same: a trainer whose load outlasts the log of updates loads again and again.
 
-With that mended, the same seed failed V11 once. That is [bug 226](bug-226-late-majority-loses-its-training.md), which is open. Seeds 7 and 7303 failed L6, which was a rest of [308](bug-308-rewinds-in-an-outage.md), and is fixed.
+With that mended, the same seed failed V11 once. That is [bug 226](bugs/bug-226-late-majority-loses-its-training.md), which is open. Seeds 7 and 7303 failed L6, which was a rest of [308](bugs/bug-308-rewinds-in-an-outage.md), and is fixed.
 
 ## After those fixes, at commit 8ef6129
 
@@ -1295,7 +1295,7 @@ They made 7,897 versions, and put 96 promises to the test. Several had a mix of 
 | 3030 | none | none |
 | 3031 | paused_and_newcomers x7 | V11 |
 
-Seed 3031 had two nodes of one name: that is [bug 231](bug-231-namesake-ends-the-wait.md). In seed 3026 the only current replica was paused for 16 s, and the run waited for it and lost nothing: R2 gives way to V11 there.
+Seed 3031 had two nodes of one name: that is [bug 231](bugs/bug-231-namesake-ends-the-wait.md). In seed 3026 the only current replica was paused for 16 s, and the run waited for it and lost nothing: R2 gives way to V11 there.
 In seed 3025 three trainers took over 15 s to exit on full cores, so the check did not start them again. That the cores were the cause was not confirmed.
 
 That tester and two others wrote cases of their own, and found 27 bugs that were not known: 227 to 231, 343 to 350, 427 to 431, 530 to 534, 758 to 760, and 833.
@@ -1428,21 +1428,21 @@ So the judge now requires that `close` has returned by then, unless another faul
 | Part | Result |
 |---|---|
 | The soak, 14 chaos runs, and the tests of the adapters and of hostile input | No violation. Six chaos runs missed a target for speed. |
-| 508 cases of damaged disks | In four, a lone keeper on a full disk waited without saying why. That came from [239's fix](bug-239-full-disk-passes-for-damage.md), and is mended: those four now pass. |
-| 120 mutants | One survives: the guard in `stager/batching.py` for a trainer that has missed in a drain. [709's fix](bug-709-sits-out-for-ever.md) had made it needless, and it has been removed. |
+| 508 cases of damaged disks | In four, a lone keeper on a full disk waited without saying why. That came from [239's fix](bugs/bug-239-full-disk-passes-for-damage.md), and is mended: those four now pass. |
+| 120 mutants | One survives: the guard in `stager/samples/batching.py` for a trainer that has missed in a drain. [709's fix](bugs/bug-709-sits-out-for-ever.md) had made it needless, and it has been removed. |
 | 5,000 seeds of the simulator | Two failed. |
 
-- **Seed 114059** is what is left of [301](bug-301-minority-wins-the-vote.md). The only replica took a wrong step, and it was built on just as three joiners had loaded the version before.
-- **Seed 2114402** made no version within 10 s of its last fault, as no stager had a sample. It has pairs, a small ring and 30% of its steps held out, and this is the wait that [405](bug-405-held-out-pairs.md) costs, so the check was wrong.
+- **Seed 114059** is what is left of [301](bugs/bug-301-minority-wins-the-vote.md). The only replica took a wrong step, and it was built on just as three joiners had loaded the version before.
+- **Seed 2114402** made no version within 10 s of its last fault, as no stager had a sample. It has pairs, a small ring and 30% of its steps held out, and this is the wait that [405](bugs/bug-405-held-out-pairs.md) costs, so the check was wrong.
   Steps 4 to 7 are held out and a target is 3 steps on, which bars every pair from step 1 to step 10. The first sample that may be trained on was put 11.1 s after the last fault, and a version followed 1.1 s later.
   The check allowed for such a spell only with windows. It now does with pairs too, judging by the puts and the draw alone: a version is due within 10 s of the last fault, or 3 s after the first such sample if that is later, and the spell may last 20 s.
   Of 98 other seeds with the longest spells, all pass, and one needed the allowance (2201887, 11.3 s). `tests/simulator/test_meshes.py` has the seed, and a planted bug that must still fail in it.
   A second tester found the allowance too wide: it also went to runs that hold nothing out, and to runs whose stagers still had samples to train on. Neither gets it now. Both seeds pass, as do 60 others with such pairs.
 
-At 0fea7dd1, 5,000 other seeds had 19 failures. They led to bugs [232](bug-232-new-leader-cannot-save-a-laggard.md) and 235, and to more of [319](bug-319-live-losses.md).
+At 0fea7dd1, 5,000 other seeds had 19 failures. They led to bugs [232](bugs/bug-232-new-leader-cannot-save-a-laggard.md) and 235, and to more of [319](bugs/bug-319-live-losses.md).
 
 **The tests on an overloaded machine.** With a load of 120 on 32 cores, six tests failed. Two ran out of time, and etcd wrote one entry more than a test allows. A trainer was interrupted again and again without making a step,
-and a drain did not end within a stop's 30 s. In the sixth, a rank's last puts were in no record after its feeder was killed, most likely by [816](bug-816-rank-ends-before-its-feeder.md). None of those tests was changed.
+and a drain did not end within a stop's 30 s. In the sixth, a rank's last puts were in no record after its feeder was killed, most likely by [816](bugs/bug-816-rank-ends-before-its-feeder.md). None of those tests was changed.
 
 ## A fifth round, at commit 2af1b758
 
@@ -1542,5 +1542,5 @@ The same tester read the latest changes to tests.
 | 406cb806, the simulator's allowance for pairs | Stricter: both new conditions only take the allowance away. |
 | d68023ed | It changes only the journal. |
 | b498e316, the check from outside | C12 is a new demand, though any fault on any node during the wait excuses it. Ranks no longer go back by one step straight after an interrupted put, as said above. H5's lower bound is rightly eased for shed steps, but its divisor was wrong: see 7004. |
-| 83e9eae6, first weights | Not for [bug 363](bug-363-corrected-first-weights.md), on purpose: its wider fix went with its two tests, and it is a known issue again. One of them also had a holder that was given up come back, and audited the run. `test_a_new_leader_waits_for_the_holders_node_and_says_so` now does that, and passes. The rest is as strict or stricter. |
+| 83e9eae6, first weights | Not for [bug 363](bugs/bug-363-corrected-first-weights.md), on purpose: its wider fix went with its two tests, and it is a known issue again. One of them also had a holder that was given up come back, and audited the run. `test_a_new_leader_waits_for_the_holders_node_and_says_so` now does that, and passes. The rest is as strict or stricter. |
 | cf98801f, `crash_undoes_something` | Yes, by reading. It asserts the same, on a ledger that has the latest version that a trainer was told of. The wait is bounded, and fails if the ledger never has it. |

@@ -5,7 +5,7 @@ The list was made from the README, `docs/` and `headrace.h`, by somebody who rea
 
 ## The present state
 
-The README's [known issues](../README.md#known-issues) are what is open now, and [outside-checks.md](outside-checks.md#the-whole-check-at-commit-71b68f3d) ends with the latest checks.
+The README's [known issues](../docs/known-issues.md) are what is open now, and [outside-checks.md](outside-checks.md#the-whole-check-at-commit-71b68f3d) ends with the latest checks.
 The rest of this section is from before those bugs were listed, and much of it has since been fixed.
 
 In [the fifteenth round](outside-checks.md#the-fifteenth-round-the-check-as-one-command), at 2a7bfb3, **every promise held on real processes, and one simulated seed of 1,500 [dropped samples under a light load](outside-checks.md#seed-3122400-failed).**
@@ -199,7 +199,7 @@ Apart from the first two rows, the observer does not check these.
 | After the close a trainer may work on | `cli/test_verbs` |
 | One that idles is then killed; the launcher and the keeper's log name a full disk | No test was found then. Now `cli/test_verbs`, with 1 s for the 20, and `cli/test_full_disk` |
 | A masked array loses its mask; one keeper's `--resume` is enough | Likewise: `producer/test_conformance`, `system/test_missed_end` |
-| Kinds share a ring or a deadline that is too small, whatever their order | `producer/test_room`, `producer/test_limits`. [Not among thousands of kinds](bug-840-thousands-of-kinds.md). |
+| Kinds share a ring or a deadline that is too small, whatever their order | `producer/test_room`, `producer/test_limits`. [Not among thousands of kinds](bugs/bug-840-thousands-of-kinds.md). |
 | A loop that keeps changing its weights is stopped | `simulator/test_meddling` |
 | A new `Trainer` may join with a trained optimizer; a compiled step runs as written; small `float64` buffers keep their range; a wrapped `SparseAdam` works | `trainer/test_replica`, `system/test_loops` |
 | A process with another seed is refused, and so is an edited list of keepers; a run whose ledger is damaged can still be exported | `system/test_mishaps`, `producer/test_faults` |

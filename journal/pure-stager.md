@@ -10,7 +10,7 @@ called the model in the middle of their decisions, so they could be tested only 
 | The replica must ask the model things in mid-decision: a digest, whether `.grad` still stands | Such an effect is a *job*, and carries the event that it put off. The answer brings that event back. | A "waiting for a job" phase: hooks and `on_version` call back into the machine during a job, and would have found it busy. A shell that checks before every event: the guard of I3 would have left the protocol. |
 | One machine for a node's trainers, or one each | One session for each trainer, and `Submissions` for what they share | One for all: effects such as sending an update lead back into the donor and the status, so its steps could not have kept their order |
 | How a stager's machines learn of the run | `RunFacts`, an immutable value that comes with every event | A copy in each machine: the verdicts, the all-reduce and the updates hear of an assignment in turn, and each must already see its version |
-| When to serve a batch, and how large | It stays in `stager/batching.py` | It reads the replay buffer at every turn, and no safety invariant rests on it |
+| When to serve a batch, and how large | It stays in `stager/samples/batching.py` | It reads the replay buffer at every turn, and no safety invariant rests on it |
 
 **How it was checked.** Each step was held against the simulator's fingerprints, on 12 seeds of each of its four series.
 The replica and catching up left all 48 as they were. The session changed two, and their traces of messages show why. In one, the awake clock is read

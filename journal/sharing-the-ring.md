@@ -34,7 +34,7 @@ What is left:
 - A kind's first two puts, and one that breaks its period, get only a part of what the others leave. One that stops holds its room for one more step, unless another takes its place.
 - A put that is somebody's target is never held back, since two steps' samples would be lost.
 - If a feeder is slower than its rank for good, small kinds can keep the ring too full for a large whole one.
-- The table of 8,192 slots holds 3,968 small puts. A kind's boxes take turns for it, but [whole kinds do not](bug-840-thousands-of-kinds.md).
+- The table of 8,192 slots holds 3,968 small puts. A kind's boxes take turns for it, but [whole kinds do not](bugs/bug-840-thousands-of-kinds.md).
 
 ## The deadline
 

@@ -16,8 +16,8 @@ timeouts, and links on which a payload takes time. It has no shared queues, and 
 
 | Mechanism | Where |
 |---|---|
-| The limit on a standstill is learnt from those that ended by themselves, and bytes arriving across the grid count as progress | `protocol/stalls.py` |
-| The leader waits for a majority that is catching up, and for stagers still receiving a slow mean | `protocol/pacing.py` |
+| The limit on a standstill is learnt from those that ended by themselves, and bytes arriving across the grid count as progress | `protocol/round/stalls.py` |
+| The leader waits for a majority that is catching up, and for stagers still receiving a slow mean | `protocol/round/pacing.py` |
 | A pulse carries its sender's time, so the network's delay is told from a pause, and is remembered across terms | `keeper/peers.py` |
 | A socket that builds a standing queue is capped until that drains | `wire/rate_caps.py` |
 | TCP's least timeout is 20 ms, on Linux 6.15 and later | `wire/sockets.py` |

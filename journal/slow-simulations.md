@@ -10,7 +10,7 @@ model got too few steps to converge, though its samples were all in the reservoi
 | No limit | A simulation that hangs overnight leaves a model that has memorised its reservoirs. |
 | Retire each sample after so many replays | The oldest retire first, so the reservoir stops being a uniform draw from the whole run, which is its purpose. |
 | A ratio of replays to fresh samples over the run, as in Reverb's `SampleToInsertRatio` | An hour of overload would save up for thousands of passes over a small reservoir. |
-| **That ratio, with the savings capped at as many passes over the reservoir** | Chosen: `stager/batching.py`. One number says both. |
+| **That ratio, with the savings capped at as many passes over the reservoir** | Chosen: `stager/samples/batching.py`. One number says both. |
 
 A fifth of the load needs 9 replays for each fresh sample, and trainers that idle 92% of the time need 24. The default of 32 covers both.
 It was not tuned against overfitting. Replays are charged when they are dealt, and not when they are used, or a loop that skips every batch would spin for ever.

@@ -5,7 +5,7 @@ durable. The mean's spread, and with `step_ahead` the optimizer, already overlap
 
 | It also waited for | Now |
 |---|---|
-| A swap already under way, which names a segment or confirms the keeper | Such a change goes with the next version if it could not be done before that is due (`protocol/swap.py`) |
+| A swap already under way, which names a segment or confirms the keeper | Such a change goes with the next version if it could not be done before that is due (`protocol/log/swap.py`) |
 | etcd writing its database, up to ten times a second and at each compaction | If a sync takes 10 ms when the member starts, it writes every 5 s and compacts every 10 s. Swaps are durable in its log as before. |
 | Perhaps an election, since a leader sends no heartbeat while it syncs | On such a disk the election timeout is ten syncs, up to 2 s. Replacing a paused etcd leader takes that much longer. |
 

@@ -60,4 +60,4 @@ Each failed once on a busy machine, and the kept run showed that the system had 
 - The FNO example's test looked for a restore as soon as the new trainers had stepped, before the segment with it was filed. It now waits until the ledger has their latest version.
 - The checkpoint benchmark's crash struck when etcd had commit 7 and the disks only commit 2. The run went on from 7, and the test wanted 2. It now takes the latest commit before the crash from the resumed ledger, and requires that to be no earlier than the disks' or than any that was seen. A second reader found that as strict, and asked for the commit to go by its time.
 
-A third such failure was [a bug in the plugin](bug-842-plugin-loses-its-first-step.md).
+A third such failure was [a bug in the plugin](bugs/bug-842-plugin-loses-its-first-step.md).

@@ -23,7 +23,7 @@ So the way to gain is to read fewer bytes between the passes, and hashes per ten
 
 ## Shadows
 
-With `step_ahead=True`, each trained parameter has a *shadow*: a copy of it and of its optimizer state (`trainer/shadow.py`, `ahead.py`).
+With `step_ahead=True`, each trained parameter has a *shadow*: a copy of it and of its optimizer state (`trainer/optimizer/shadow.py`, `ahead.py`).
 
 1. After a version's digest, one thread copies the state into the shadows, and checks each copy against that digest's hashes.
 2. When a parameter's whole mean has arrived, one of three threads steps its shadow with the user's own optimizer class, and hashes it.
@@ -60,7 +60,7 @@ touches a flipped tensor, the digest reads everything. A list of known scheduler
 
 After a plain exchange of memory, a kept `state_dict()` or NumPy view would show the next *shadow*, which is undecided. So a tensor whose
 storage has any other holder is copied into place, and hashed again. That is slower and right. It needs PyTorch's private count of a
-storage's holders. The count misses memory that PyTorch has only borrowed, so that is [always copied into place](bug-521-stepping-ahead-went-wrong.md).
+storage's holders. The count misses memory that PyTorch has only borrowed, so that is [always copied into place](bugs/bug-521-stepping-ahead-went-wrong.md).
 
 ## Which optimizers
 

@@ -4,7 +4,7 @@
 hook can send each parameter's gradient as soon as it exists. But a hook cannot know that a gradient is final: a loop may call `backward`
 again, clip, unscale or edit before `step`. What is summed must be `.grad` as it stands at `step`, with no change to the user's loop.
 
-**Choice.** Guess, send, and check. `trainer/streaming.py` guesses from earlier steps, `streaming.py` has the hooks, and `writer.py` writes
+**Choice.** Guess, send, and check. `trainer/gradients/streaming.py` guesses from earlier steps, `streaming.py` has the hooks, and `writer.py` writes
 and checks. A wrong guess costs a second send and can never make a sum wrong.
 
 ## How a change is noticed

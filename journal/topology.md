@@ -53,7 +53,7 @@ not worth keeping. What pays is waking a process less often.
    dials time out grows patient with all stagers, not only with the one that it tried.
 5. **Work leaves the round's two ends.** The next batch is dealt in the middle of a long compute, and holding a link costs
    no system call unless something arrives on it.
-6. **Most beats are left out** while versions come on time (`protocol/membership.py`), and a plan goes only to those who sum.
+6. **Most beats are left out** while versions come on time (`protocol/run/membership.py`), and a plan goes only to those who sum.
 
 The last was compared on 128 trainers pinned to 8 of the Xeon's cores, with the full grid's rate of beats and visits:
 

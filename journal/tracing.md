@@ -12,7 +12,7 @@
 | The client dialling each stager | It needs a route to every node, and a socket for each. |
 | Aligning by the time of day | Its error is unknown. Assignments and statuses already cross in both directions, which bounds the error at no cost. |
 
-The replica's calls are timed by a wrapper (`trainer/tracing.py`), so the trainer's protocol has no tracing in it.
+The replica's calls are timed by a wrapper (`trainer/loop/tracing.py`), so the trainer's protocol has no tracing in it.
 
 While nothing is recorded, a mark costs 0.06 microseconds, a span 0.16 and a call through the wrapper 0.4. While recording, a span costs 1.3.
 No whole run was timed with and without. The alignment of different clocks has been tested only with made-up timelines.

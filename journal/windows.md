@@ -47,7 +47,7 @@ A held-out window shares K of its K + 1 states with each neighbour, so holding o
 - **Hold steps out in stretches, and drop a window that crosses an edge,** as `held_out_overlap`. This is the purging of cross-validation for time series.
   The stretch is a setting of the run. One that is too short would leave nothing to score, in silence, so `declare` refuses it.
 
-Pairs without `targets` at first kept their old rule, by which a held-out step could be an earlier pair's target: see [bug 405](bug-405-held-out-pairs.md).
+Pairs without `targets` at first kept their old rule, by which a held-out step could be an earlier pair's target: see [bug 405](bugs/bug-405-held-out-pairs.md).
 States on the two sides of an edge are still alike, and a halo still shows the next rank's cells. Holding out whole members avoids both.
 
 **Wrong guess: that the lattice for steps would do for stretches.** Its multiplier was searched for over many intervals between puts, and moves only 0.07 of a

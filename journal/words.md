@@ -135,3 +135,6 @@ The older files of this journal use names that the code no longer has. This tabl
 | `core/chronicle.py`, `core/vitals.py`; scene | `core/metrics.py`; current state |
 | `core/cycle.py`; `core/attendance.py` | part of `core/messages/relay.py`; part of `protocol/log_state.py` |
 | `protocol/vote.py`, `protocol/copies.py`; `protocol/majority.py` | `protocol/quorums.py`; part of `protocol/pacing.py` |
+| flat files in `protocol/`, `stager/`, `trainer/`; `keeper/admission.py`, `horizon.py`, `balance.py` | the same names, in folders by subject: see [the tree](tree.md) |
+| `ledger/client.py`, `close_detector.py`, `exits.py`; `ledger/keepers.py` | the same under `client/`; `transport/keepers.py` |
+| `producer/declaration.py`; `storage/checked_store.py` | `ring/declaration.py`; `storage/etcd/checked_store.py` |

@@ -7,8 +7,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 import headrace
+from headrace.client.close_detector import committed_on_disk
 from headrace.core.run import Run
-from headrace.ledger.close_detector import committed_on_disk
 from tests.system.rig import PATIENCE_S, Rig, until
 
 ENDS = ("crashed", "closed")

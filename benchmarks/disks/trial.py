@@ -15,17 +15,17 @@ import msgspec
 import headrace
 from benchmarks.disks.damage import SHARED, full_disk, spoil
 from benchmarks.disks.originals import Original, copy
+from headrace.client.close_detector import latest_pointer
 from headrace.core.archive import Manifest
 from headrace.core.columns import checksum
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.records import Commit, Phase
 from headrace.core.run import Run
-from headrace.ledger.close_detector import latest_pointer
-from headrace.ledger.keepers import ask
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.source import Source
 from headrace.storage.disk import KINDS, list_files, read_pointer
+from headrace.transport.keepers import ask
 from tests.system.rig import ENV, HEADRACE, Rig
 
 PATIENCE_S = 60.0  # for each thing that is waited for

@@ -26,7 +26,7 @@ from headrace.core.run import Run
 from headrace.core.samples import Span
 from headrace.ledger.compaction import compact_for_keeper
 from headrace.ledger.source import Source
-from headrace.protocol.log_state import LogState
+from headrace.protocol.log.log_state import LogState
 from headrace.storage.disk import list_files
 
 ROUND_S = STEP_S / ROUNDS_A_STEP

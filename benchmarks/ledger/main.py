@@ -64,7 +64,7 @@ from headrace.keeper.service import MAX_LINKS
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.ledger import claims as says
 from headrace.ledger.source import Source
-from headrace.protocol.commit_log_events import Append, BatchesArrived, Decide
+from headrace.protocol.log.commit_log_events import Append, BatchesArrived, Decide
 from headrace.storage.disk import FileDisk
 from headrace.storage.etcd.client import EtcdClient
 from headrace.storage.etcd.process import EtcdSupervisor

@@ -19,7 +19,7 @@ from benchmarks.harness.watcher import Sweeper
 from benchmarks.topology.roles import MAX_SHARED_FILES, members, owners_path
 from headrace.core.messages import Ask
 from headrace.core.run import Run
-from headrace.ledger.keepers import ask
+from headrace.transport.keepers import ask
 
 SWEEP_EVERY_S = 0.1
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")

@@ -6,7 +6,7 @@
 !>
 !> gfortran 12 cannot pass `particles%x` so. To a Fortran procedure it gives the address of `particles`, and for a
 !> BIND(C) one it moves the simulation's own `particles` on to `x`, for good. It is right only where it passes a
-!> temporary, which descriptor.c then keeps until the put. journal/bug-410-fortran-components.md has what was tried.
+!> temporary, which descriptor.c then keeps until the put. journal/bugs/bug-410-fortran-components.md has what was tried.
 !> That form also takes a function's result, which freed.c sees go.
 #ifdef PASSES_TEMPORARIES
 #define ARRAY_ATTRIBUTE target

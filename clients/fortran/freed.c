@@ -2,7 +2,7 @@
  *
  * gfortran passes a function's allocatable result exactly as it passes a variable, and frees it as soon as the field is
  * made. That call to `free` is the only difference between the two, so this file looks at each on its way to the
- * allocator. It never holds one back. journal/bug-416-fortran-function-result.md has what else was tried.
+ * allocator. It never holds one back. journal/bugs/bug-416-fortran-function-result.md has what else was tried.
  *
  * Some results go with no call that comes here: a `matmul` of fixed size has a variable of the compiler's, and a program's
  * `free` may pass this library by. Those show only by their place being used again.

@@ -7,19 +7,19 @@ from importlib import import_module
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
+    from headrace.client.client import status, stop
     from headrace.core.columns import Ragged
     from headrace.core.errors import HeadraceError
     from headrace.core.samples import SampleId
     from headrace.launch.local import LocalRun
-    from headrace.ledger.client import status, stop
     from headrace.ledger.ledger import Ledger
     from headrace.producer.producer import Producer
     from headrace.trainer.frameworks.accelerate import Accelerator as Accelerator
     from headrace.trainer.frameworks.lightning import LightningStrategy as LightningStrategy
-    from headrace.trainer.loader import Loader
-    from headrace.trainer.normalization import RunningNorm
-    from headrace.trainer.progress import ProgressLR
-    from headrace.trainer.trainer import Trainer
+    from headrace.trainer.loop.loader import Loader
+    from headrace.trainer.loop.trainer import Trainer
+    from headrace.trainer.optimizer.progress import ProgressLR
+    from headrace.trainer.state.normalization import RunningNorm
     from headrace.watch.overview import overview
 
 # Accelerator and LightningStrategy are left out, since each needs a library that may not be installed.
@@ -44,17 +44,17 @@ _HOMES = {
     "HeadraceError": "core.errors",
     "Ledger": "ledger.ledger",
     "LightningStrategy": "trainer.frameworks.lightning",
-    "Loader": "trainer.loader",
+    "Loader": "trainer.loop.loader",
     "LocalRun": "launch.local",
     "Producer": "producer.producer",
-    "ProgressLR": "trainer.progress",
+    "ProgressLR": "trainer.optimizer.progress",
     "Ragged": "core.columns",
-    "RunningNorm": "trainer.normalization",
+    "RunningNorm": "trainer.state.normalization",
     "SampleId": "core.samples",
-    "Trainer": "trainer.trainer",
+    "Trainer": "trainer.loop.trainer",
     "overview": "watch.overview",
-    "status": "ledger.client",
-    "stop": "ledger.client",
+    "status": "client.client",
+    "stop": "client.client",
 }
 
 

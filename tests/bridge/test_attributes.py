@@ -10,7 +10,7 @@ import headrace
 from headrace.bridge.remembered import RememberedAttributes
 from headrace.bridge.step import Step
 from headrace.core.columns import MISSED
-from headrace.trainer.attributes import guarded
+from headrace.trainer.loop.attributes import guarded
 from tests.bridge.test_skips import NEVER_WAIT, recorded_steps, write_until_one_comes_in
 from tests.system.rig import until
 

@@ -9,13 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import headrace
+from headrace.client.close_detector import phase_on_disk
+from headrace.client.exits import STOP_FILE
 from headrace.core.metrics import SinceOpened
 from headrace.core.records import Decision, Phase, Version
 from headrace.core.run import Run
 from headrace.launch.members import MemberQueue
 from headrace.launch.rundir import create_run, free_keepers
-from headrace.ledger.close_detector import phase_on_disk
-from headrace.ledger.exits import STOP_FILE
 from headrace.watch.overview import Watcher
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_mistakes import launch

@@ -14,6 +14,7 @@ import pytest
 
 import headrace
 from headrace.cli import follow
+from headrace.client.exits import PAUSE_FILE, STOP_FILE, forget_stop, is_stop_asked
 from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import ATTEMPT_BITS
 from headrace.core.records import CommitPointer, Decision, Phase
@@ -22,7 +23,6 @@ from headrace.launch import reaper
 from headrace.launch.policy import Launch
 from headrace.launch.rundir import create_run
 from headrace.launch.slurm import job
-from headrace.ledger.exits import PAUSE_FILE, STOP_FILE, forget_stop, is_stop_asked
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_failures import ENDLESS, after_loop, awaiting, shell
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until

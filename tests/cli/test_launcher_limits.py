@@ -9,10 +9,10 @@ import time
 import pytest
 
 import headrace
+from headrace.client.exits import STOP_FILE
 from headrace.core.messages import Stop
 from headrace.launch import local, rundir
 from headrace.launch.rundir import create_run, free_keepers
-from headrace.ledger.exits import STOP_FILE
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 

@@ -7,9 +7,9 @@ import subprocess
 import pytest
 
 import headrace
+from headrace.client.close_detector import last_close
+from headrace.client.exits import Exits, ExitsWriter, last_launch, recorded_exits
 from headrace.core.run import Run
-from headrace.ledger.close_detector import last_close
-from headrace.ledger.exits import Exits, ExitsWriter, last_launch, recorded_exits
 from tests.cli.programs import simulation, training
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 

@@ -15,12 +15,12 @@ import torch
 
 import headrace
 from headrace.cli import demo
+from headrace.client.close_detector import phase_on_disk
 from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.examples.turbulence.evaluate import score
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP
 from headrace.examples.turbulence.surrogate import Surrogate
-from headrace.ledger.close_detector import phase_on_disk
 
 EXAMPLE = [sys.executable, "-m"]
 SIMULATION = [*EXAMPLE, "headrace.examples.turbulence.simulate", "--steps=4", "--wait-for-trainers=1"]

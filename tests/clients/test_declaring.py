@@ -9,7 +9,7 @@ from hypothesis import HealthCheck, assume, given, settings
 
 from headrace import Ragged
 from headrace.core.records import Offered
-from headrace.producer.declaration import read_recipe
+from headrace.ring.declaration import read_recipe
 from headrace.ring.reader import RingReader
 from tests.meshes import reference
 from tests.meshes.test_cutting import meshes, particles

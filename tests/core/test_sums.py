@@ -10,7 +10,7 @@ from torch import nn
 from headrace.core import sums
 from headrace.core.layout import ModelSpec
 from headrace.core.sums import CHUNK, Kernel, add, scale, widen
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.state.replica import TorchReplica
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 native = pytest.mark.skipif(not sums.NATIVE, reason="the native sums were not built")

@@ -16,8 +16,8 @@ from headrace.trainer.batch import Batch
 from headrace.trainer.cuda.gpu import Gpu
 from headrace.trainer.cuda.pinning import TRACT_BYTES, Pinning
 from headrace.trainer.cuda.writer import DeviceGradients, DeviceWriter
-from headrace.trainer.gradients import Gradients
-from headrace.trainer.writer import HostWriter
+from headrace.trainer.gradients.gradients import Gradients
+from headrace.trainer.gradients.writer import HostWriter
 from headrace.transport.memory import Arena, ArenaView
 from tests.trainer.test_batch import OTHER, SCHEMA, SEED, served
 

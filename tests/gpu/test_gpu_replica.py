@@ -6,8 +6,8 @@ import torch
 from torch import optim
 
 from headrace.trainer.cuda.gpu import Gpu, warn_of_a_shared_gpu
-from headrace.trainer.evaluation import score
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.loop.evaluation import score
+from headrace.trainer.state.replica import TorchReplica
 from tests.trainer.test_replica import Zoo, make, mlp
 
 
@@ -40,7 +40,7 @@ def capturable(parameters, lr):
     ],
 )
 def test_a_joiner_becomes_the_same_replica_and_stays_so(device, build, optimizer, monkeypatch):
-    monkeypatch.setattr("headrace.trainer.replica.device_of", lambda _: Gpu(device))
+    monkeypatch.setattr("headrace.trainer.state.replica.device_of", lambda _: Gpu(device))
     first, joiner = (make(lambda: build().to(device), optimizer, seed=seed, clip_norm=0.1) for seed in (1, 2))
     assert first[1].spec == joiner[1].spec and first[1].digest() != joiner[1].digest()
     train([first], device)

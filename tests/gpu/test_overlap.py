@@ -8,7 +8,7 @@ import torch
 import headrace
 from headrace.trainer.cuda.gpu import Gpu
 from headrace.trainer.cuda.pinning import Pinning
-from headrace.trainer.driver import Draft
+from headrace.trainer.loop.driver import Draft
 
 
 def test_a_copy_that_ends_after_backward_has_returned_is_announced_while_the_gpu_is_busy(
@@ -30,7 +30,7 @@ def test_a_copy_that_ends_after_backward_has_returned_is_announced_while_the_gpu
             busy_until = 0.0  # reading a loss waits for the whole pass
             return 1.0
 
-    monkeypatch.setattr("headrace.trainer.replica.device_of", lambda _: Gpu(torch.device("cpu")))
+    monkeypatch.setattr("headrace.trainer.state.replica.device_of", lambda _: Gpu(torch.device("cpu")))
     monkeypatch.setattr(Pinning, "_pin", lambda *_: None)
     monkeypatch.setattr(Gpu, "busy", is_busy)
     monkeypatch.setattr(torch.cpu.Event, "query", lambda _: busy_until > 0)

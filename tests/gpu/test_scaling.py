@@ -5,7 +5,7 @@ import torch
 from torch import nn
 
 from headrace import HeadraceError
-from headrace.trainer.scaling import Scaling
+from headrace.trainer.gradients.scaling import Scaling
 
 
 class Loop:

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 import headrace
-from headrace.ledger.exits import EXITS_FILE
+from headrace.client.exits import EXITS_FILE
 from tests.hostile.target import TRAINERS, live_target
 from tests.system.rig import ENV, PATIENCE_S, until
 

@@ -13,11 +13,11 @@ import pytest
 
 from headrace.core.messages import Ask, Stop, WantFile
 from headrace.core.run import Run
-from headrace.ledger.keepers import ask
 from headrace.storage.etcd.settings import write_credentials
 from headrace.transport import sockets
 from headrace.transport.blocking import Connection
 from headrace.transport.handshake import GREETING_BYTES, MAC_BYTES, Refused
+from headrace.transport.keepers import ask
 from tests.hostile.attacker import framed, proved, raw, say
 from tests.hostile.target import SETTINGS, TRAINERS
 from tests.system.rig import PATIENCE_S, Rig, until

@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.keeper.horizon import Flows, Horizon
+from headrace.keeper.flow.horizon import Flows, Horizon
 
 INTAKE, DEMAND = 100.0, 1000.0
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from headrace.keeper.admission import Throttle
+from headrace.keeper.flow.admission import Throttle
 
 TICK_S = 0.25
 

@@ -1,4 +1,4 @@
-"""Shows each bug in the README's known issues, as a test that is expected to fail.
+"""Shows each bug in docs/known-issues.md, as a test that is expected to fail.
 
 A script is one case of its bug, and its docstring gives the promise, what happens and the likely cause. It
 exits with 1 while the bug shows, with 0 once the behaviour is right, and with 2 if it cannot tell, as without
@@ -6,7 +6,7 @@ root. Many are races, so a pass does not fail the build. `make test` runs them a
 they would starve.
 
 When you fix a bug, give it a test beside its part, and remove its scripts, its line in bugs.toml and its row
-in the README.
+on that page.
 """
 
 import os
@@ -48,7 +48,7 @@ def run(script: Path, log: Path) -> int | None:
         process.wait()
 
 
-@pytest.mark.xfail(raises=StillShowsError, reason="see the README's known issues")
+@pytest.mark.xfail(raises=StillShowsError, reason="see docs/known-issues.md")
 @pytest.mark.parametrize(("bug", "script"), [(bug, script) for bug in SCRIPTS for script in SCRIPTS[bug]])
 def test_the_behaviour_is_right(bug, script, tmp_path):
     code = run(HERE / script, log := tmp_path / "output")
@@ -63,9 +63,9 @@ def test_the_behaviour_is_right(bug, script, tmp_path):
         pytest.skip(f"{script} could not tell: {lines[-1]}")
 
 
-def test_the_readme_lists_just_these_bugs_and_every_script_is_run():
-    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
-    assert re.findall(r"(?m)^\| (\d+) \|", section) == list(SCRIPTS)
+def test_the_page_lists_just_these_bugs_and_every_script_is_run():
+    page = (ROOT / "docs/known-issues.md").read_text()
+    assert re.findall(r"(?m)^\| (\d+) \|", page) == list(SCRIPTS)
     assert {HERE / script for scripts in SCRIPTS.values() for script in scripts} == set(
         HERE.glob("*/[a-z]*.py")
     )

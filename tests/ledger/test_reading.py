@@ -17,6 +17,7 @@ from typer.testing import CliRunner
 import headrace
 from headrace import HeadraceError, Ledger
 from headrace.cli.main import app
+from headrace.client import client
 from headrace.core.columns import checksum
 from headrace.core.config import Config
 from headrace.core.host import Receiver
@@ -34,15 +35,15 @@ from headrace.core.records import (
 )
 from headrace.core.run import Run, create_secret, locked
 from headrace.launch.rundir import free_keepers
-from headrace.ledger import client, source
-from headrace.ledger.keepers import Replies
+from headrace.ledger import source
 from headrace.ledger.source import decode_segment
 from headrace.storage import identity
 from headrace.storage.copies import note_home
 from headrace.storage.etcd.move import moving_mark
 from headrace.storage.identity import note_high_water, unused_mark
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.state.replica import TorchReplica
 from headrace.transport.host import RealHost
+from headrace.transport.keepers import Replies
 from headrace.watch.overview import Watcher
 from tests.ledger.book import FEEDER, SEED, Book, span
 

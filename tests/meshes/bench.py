@@ -14,8 +14,8 @@ from headrace.core.samples import Permutation
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.source import RingSource
 from headrace.producer.budget import Stopwatch
-from headrace.producer.declaration import declare
 from headrace.producer.rank import Rank
+from headrace.ring.declaration import declare
 from headrace.ring.layout import Geometry
 from headrace.ring.reader import RingReader
 

@@ -1,5 +1,5 @@
 ----------------------------- MODULE LateVotes -----------------------------
-(* The vote that stays open on a version which only one replica has computed: protocol/late_votes.py.
+(* The vote that stays open on a version which only one replica has computed: protocol/log/late_votes.py.
 
    Recovery.tla lets a commit or a restore come at any time. This says what follows from when they do come.
    At most one step goes wrong, so a state is only right or wrong, and its digest is the state itself. A commit

@@ -1,5 +1,5 @@
 ------------------------------ MODULE Salvage ------------------------------
-(* What is committed before a restore, so that no more is undone than must be: protocol/checkpoint_schedule.py.
+(* What is committed before a restore, so that no more is undone than must be: protocol/recovery/checkpoint_schedule.py.
 
    Recovery.tla lets a restore begin at any time. This says how much is lost when one does: because those who
    held the latest version have died, or because a stop's deadline finds its vote short. Every step is right,

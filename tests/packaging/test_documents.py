@@ -9,8 +9,10 @@ import headrace
 from headrace.cli.main import app
 
 ROOT = Path(__file__).parents[2]
-PATTERNS = ("*.md", "docs/**/*.md", "journal/*.md", "examples/*/*.md")
+PATTERNS = ("*.md", "docs/**/*.md", "journal/**/*.md", "examples/*/*.md")
 PAGES = {page: page.read_text() for pattern in PATTERNS for page in ROOT.glob(pattern)}
+# The journal is history, so it may name modules and options that have gone.
+MANUAL = {page: text for page, text in PAGES.items() if not page.is_relative_to(ROOT / "journal")}
 
 
 def prose(text):
@@ -49,11 +51,9 @@ def test_every_relative_link_leads_somewhere():
 
 
 def test_every_module_that_is_named_exists():
-    """Only the table of old and new names may name a module that has gone."""
     packages = "|".join(path.name for path in (ROOT / "src/headrace").iterdir() if path.is_dir())
     pattern = re.compile(rf"`((?:{packages})/[\w/]+\.py)`")
-    pages = {page: text for page, text in PAGES.items() if page != ROOT / "journal/words.md"}
-    named = {(page.name, name) for page, text in pages.items() for name in pattern.findall(text)}
+    named = {(page.name, name) for page, text in MANUAL.items() for name in pattern.findall(text)}
     homes = ROOT / "src/headrace", ROOT / "tests", ROOT
     assert named and not [
         f"{page}: {name}" for page, name in named if not any((home / name).exists() for home in homes)
@@ -63,7 +63,7 @@ def test_every_module_that_is_named_exists():
 def test_every_option_that_is_shown_exists():
     shown = [
         (verb, option)
-        for text in PAGES.values()
+        for text in MANUAL.values()
         for verb, rest in re.findall(rf"headrace ({'|'.join(VERBS)}) ([^`#&|\n]*)", text)
         for option in re.findall(r"(?<![\w-])--[a-z][\w-]*", re.sub(r'"[^"]*"', "", rest))
         if option != "--help"

@@ -54,7 +54,7 @@ def test_no_modules_import_each_other_in_a_circle():
 
 def test_only_what_handles_a_model_imports_pytorch():
     users = {module for module in MODULES if any(name.split(".")[0] == "torch" for name in imports(module))}
-    assert "headrace.trainer.replica" in users
+    assert "headrace.trainer.state.replica" in users
     assert not {
         module for module in users if not module.removeprefix("headrace.").startswith(MAY_IMPORT_TORCH)
     }

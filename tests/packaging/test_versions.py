@@ -13,7 +13,7 @@ from headrace.core.records import CommitPointer, Row, Segment
 from headrace.core.run import FixedSettings
 from headrace.ledger.fold import Events, Summary
 from headrace.ledger.step_index import StepIndex
-from headrace.protocol.log_state import FinalAttendance, LogState
+from headrace.protocol.log.log_state import FinalAttendance, LogState
 from headrace.storage.identity import FORMAT, HighWaterMark, Identity
 from headrace.transport.handshake import PROTOCOL
 

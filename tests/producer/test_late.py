@@ -12,9 +12,9 @@ import pytest
 from headrace import Ragged
 from headrace.core.config import Config
 from headrace.producer.budget import Stopwatch
-from headrace.producer.declaration import declare
 from headrace.producer.rank import Rank
 from headrace.ring import layout as ring
+from headrace.ring.declaration import declare
 from tests.producer.test_ring import MB, Drain
 from tests.producer.test_unruly import at_each_call
 

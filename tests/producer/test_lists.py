@@ -12,11 +12,11 @@ from headrace import Ragged
 from headrace.core.config import Config
 from headrace.core.records import Offered
 from headrace.producer.budget import Stopwatch
-from headrace.producer.declaration import declare
 from headrace.producer.gather import Fields, array_in_time
 from headrace.producer.rank import Rank
 from headrace.producer.whole import Whole
 from headrace.ring import layout as ring
+from headrace.ring.declaration import declare
 from tests.producer.test_ring import MB
 
 LONG = 10_000

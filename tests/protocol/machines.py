@@ -4,10 +4,10 @@ from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
 from headrace.core.messages import BatchRef, Load, Message, Part, Slot, Status, Update
 from headrace.core.records import Decision
 from headrace.core.samples import PutId, Span
-from headrace.protocol import replica_events as ev
 from headrace.protocol.effects import Propose
-from headrace.protocol.replica import ReplicaMachine
-from headrace.protocol.round import Reported, Round, RoundHistory, Surveyed
+from headrace.protocol.replica import replica_events as ev
+from headrace.protocol.replica.replica import ReplicaMachine
+from headrace.protocol.round.round import Reported, Round, RoundHistory, Surveyed
 from tests.protocol.rig import STATE, sealed
 
 MODEL = ModelSpec(100, "float32", 0)

@@ -10,10 +10,10 @@ from headrace.core.config import Config
 from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.messages import Announcement, Status
 from headrace.core.records import Contribution, Decision, PartialSum
-from headrace.protocol.coordinator import Coordinator, OrphanReported, OrphanSettled, Review
 from headrace.protocol.effects import Propose, Then
-from headrace.protocol.log_state import LogState
-from headrace.protocol.round import Reported
+from headrace.protocol.log.log_state import LogState
+from headrace.protocol.round.coordinator import Coordinator, OrphanReported, OrphanSettled, Review
+from headrace.protocol.round.round import Reported
 
 STATE, COMPUTE_S = 7, 0.5
 

@@ -19,8 +19,8 @@ from headrace.core.config import MB, Config, DropSettings, RunSettings, StagingS
 from headrace.core.host import Receiver
 from headrace.core.messages import Answer, Assignment, Begin, Message, Stop, WantBatch
 from headrace.core.records import CommitPointer, Phase
-from headrace.protocol.swap import POINTER_KEY
-from headrace.storage.checked_store import unseal
+from headrace.protocol.log.swap import POINTER_KEY
+from headrace.storage.etcd.checked_store import unseal
 from tests.simulator.checks import Checks
 from tests.simulator.network import End
 from tests.simulator.scenario import Scenario

@@ -6,8 +6,8 @@ import pytest
 from headrace.core.layout import ModelSpec
 from headrace.core.measures import LARGEST_METRIC, MOST_METRICS, Measures, keep_latest, pool
 from headrace.core.records import Contribution, Decision, EventBatch, PartialSum
-from headrace.protocol.annotation import annotate
-from headrace.protocol.log_state import LogState
+from headrace.protocol.log.log_state import LogState
+from headrace.protocol.round.annotation import annotate
 from tests.protocol.rig import status
 
 MODEL = ModelSpec(1, "float32", 7, hyperparameters="{}")

@@ -3,7 +3,7 @@
 In seed 413857 and seed 414176, five splits within 1.6 s were taken for a step that is not reproducible.
 """
 
-from headrace.protocol.checkpoint_schedule import MOST_SPLITS
+from headrace.protocol.recovery.checkpoint_schedule import MOST_SPLITS
 from tests.protocol.script import story
 
 

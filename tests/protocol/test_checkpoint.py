@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from headrace.core.chunks import Share
 from headrace.core.messages import Snapshot
 from headrace.core.records import FileRef
-from headrace.protocol.checkpoint import (
+from headrace.protocol.recovery.checkpoint import (
     Checkpoint,
     Collected,
     Described,

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from headrace.core.messages import BatchRef, Begin, Gradient, Save, Saved
 from headrace.core.run import Run as Directory
 from headrace.launch.rundir import create_run
-from headrace.ledger.keepers import Replies
 from headrace.ledger.source import Source
-from headrace.protocol.session import WRONG_MODEL
+from headrace.protocol.replica.session import WRONG_MODEL
+from headrace.transport.keepers import Replies
 from tests.protocol.script import Run, story
 
 FAULTY, CORRECTED, ANOTHER = 0, 1, 2

@@ -1,7 +1,7 @@
 """One replica's optimizer gets other bits than the rest (I3, I12, I18, C1)."""
 
 from headrace.core.messages import Attach, Gradient, Reached, Saved, Verdict
-from headrace.protocol.quorums import Vote
+from headrace.protocol.round.quorums import Vote
 from tests.protocol.machines import OneRound, Trainer
 from tests.protocol.rig import STATE, sealed, status
 from tests.protocol.script import story

@@ -5,9 +5,9 @@ from msgspec.structs import replace
 
 from headrace.core.messages import Heartbeat
 from headrace.core.records import CommitPointer
-from headrace.protocol.election import SILENCE_S, Election, ElectionPhase, KeeperTicked, Lead, StepDown
-from headrace.protocol.peers import HeartbeatHeard, Learn, Peers
-from headrace.protocol.swap import POINTER_KEY, CompareAndSwap, ReadStore, StoreRead, SwapEnded
+from headrace.protocol.log.election import SILENCE_S, Election, ElectionPhase, KeeperTicked, Lead, StepDown
+from headrace.protocol.log.peers import HeartbeatHeard, Learn, Peers
+from headrace.protocol.log.swap import POINTER_KEY, CompareAndSwap, ReadStore, StoreRead, SwapEnded
 
 LAST_HEARD = CommitPointer(serial=10, term=3, keeper=0)
 TICK = KeeperTicked(resigned=False, deaf=False, caught_up=True)

@@ -6,8 +6,8 @@ from unittest.mock import patch
 import pytest
 
 from headrace.core.messages import EvalBatch, EvalLoss, Gradient
-from headrace.stager.eval_buffer import EvalBuffer
-from headrace.stager.replay_buffer import Draw
+from headrace.stager.samples.eval_buffer import EvalBuffer
+from headrace.stager.samples.replay_buffer import Draw
 from tests.protocol.script import story
 from tests.simulator.training import TrainingLoop
 
@@ -94,7 +94,7 @@ def test_it_counts_again_though_each_evaluation_outlasts_its_round():
 def test_a_trainer_that_dies_before_its_gradient_is_not_held_against_what_it_was_lent():
     with (
         with_a_killer((0,), most_deaths=0) as (run, _, _),
-        patch("headrace.stager.eval_buffer.Death") as death,
+        patch("headrace.stager.samples.eval_buffer.Death") as death,
     ):
         run.next(Gradient)
         run.next(EvalBatch)

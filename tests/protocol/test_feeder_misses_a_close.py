@@ -4,7 +4,7 @@ import pytest
 
 from headrace.core.messages import FeederReports
 from headrace.core.records import Joined, Phase
-from headrace.protocol.commit_log import CommitLog
+from headrace.protocol.log.commit_log import CommitLog
 from tests.protocol.script import KEEPERS, story
 
 STAGERS, TRAINERS = ([f"{role}-{n}" for n in range(3)] for role in ("stager", "trainer"))

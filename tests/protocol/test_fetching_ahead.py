@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.core.messages import Gradient
-from headrace.protocol import replica_events as ev
+from headrace.protocol.replica import replica_events as ev
 from tests.protocol.machines import Trainer
 
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.core.messages import Attach, Begin
-from headrace.protocol.session import WRONG_MODEL
+from headrace.protocol.replica.session import WRONG_MODEL
 from tests.protocol.script import KEEPERS, story
 
 

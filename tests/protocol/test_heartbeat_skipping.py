@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from headrace.protocol.membership import LARGE_GRID, HeartbeatSkipping, LeaderTicked
+from headrace.protocol.run.membership import LARGE_GRID, HeartbeatSkipping, LeaderTicked
 
 HEARTBEAT_S, GAP_S = 0.16, 0.32
 

@@ -8,8 +8,8 @@ import pytest
 from headrace.core.config import Config, RunSettings
 from headrace.core.layout import Layout, Member
 from headrace.core.records import CommitPointer
-from headrace.protocol.log_state import LogState
-from headrace.protocol.membership import AdoptLayout, LeaderTicked, Membership, StatusesHeard
+from headrace.protocol.log.log_state import LogState
+from headrace.protocol.run.membership import AdoptLayout, LeaderTicked, Membership, StatusesHeard
 from tests.protocol.rig import status
 
 STAGERS, TERM, TICK_S = (1, 2, 3), 2, 0.03

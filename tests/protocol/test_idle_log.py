@@ -4,7 +4,7 @@ import pytest
 
 from headrace.core.messages import Answer
 from headrace.core.records import Phase
-from headrace.protocol.membership import SetModel
+from headrace.protocol.run.membership import SetModel
 from tests.protocol.script import Run, story
 
 

@@ -11,8 +11,8 @@ from headrace.core.messages import (
     Verdict,
     WantBatch,
 )
-from headrace.keeper.balance import Handovers, Stocks
-from headrace.stager.batching import DRAIN_VERSIONS
+from headrace.keeper.flow.balance import Handovers, Stocks
+from headrace.stager.samples.batching import DRAIN_VERSIONS
 from tests.protocol.rig import status
 from tests.protocol.script import story
 from tests.simulator.world import Process

@@ -18,7 +18,7 @@ from headrace.core.messages import (
     WantSnapshot,
 )
 from headrace.core.records import Phase
-from headrace.protocol.donor import AnswerReader, ReaderAsked
+from headrace.protocol.recovery.donor import AnswerReader, ReaderAsked
 from tests.protocol.script import KEEPERS, Run, story
 from tests.simulator import replicas
 

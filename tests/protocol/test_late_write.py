@@ -1,7 +1,7 @@
 """Something is still writing to memory that its stager is done with (I10)."""
 
 from headrace.core.messages import Slice, Slot
-from headrace.protocol.attempt import MEAN
+from headrace.protocol.round.attempt import MEAN
 from tests.protocol.script import story
 
 

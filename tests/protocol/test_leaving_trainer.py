@@ -5,8 +5,8 @@ from unittest.mock import patch
 import pytest
 
 from headrace.core.messages import Committed, Dismiss, Keep, Leave, Load, WantSnapshot
-from headrace.protocol import replica_events as ev
-from headrace.protocol.replica import ReplicaMachine
+from headrace.protocol.replica import replica_events as ev
+from headrace.protocol.replica.replica import ReplicaMachine
 from tests.protocol.script import story
 
 STATE = 7
@@ -34,7 +34,7 @@ def test_the_only_one_leaves_just_after_its_replica_has_gone_wrong():
 
 
 def test_trainers_that_leave_together_are_not_asked_for_a_version_that_will_never_come():
-    in_shares = patch("headrace.protocol.checkpoint_schedule.LEAST_SHARE_BYTES", 1)
+    in_shares = patch("headrace.protocol.recovery.checkpoint_schedule.LEAST_SHARE_BYTES", 1)
     with story(homes=(0, 1), grace_ms=3000) as run, in_shares:
         for name in ("trainer-0", "trainer-1"):
             run.loop(name).slowness = 15

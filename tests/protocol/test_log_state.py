@@ -1,6 +1,6 @@
 from headrace.core.layout import Layout, Member
 from headrace.core.records import Contribution, Decision, EventBatch, Joined, Lost, PartialSum, Version
-from headrace.protocol.log_state import FIGURES_KEY, FinalAttendance, LogState
+from headrace.protocol.log.log_state import FIGURES_KEY, FinalAttendance, LogState
 
 
 def version(number, stager, trainer):

@@ -8,9 +8,9 @@ import pytest
 
 from headrace.core.messages import Block, Stored, Taken
 from headrace.core.records import Correction, EventBatch, Handoff, Joined, Lost, PartialSum, PassedOn
-from headrace.protocol.commit_log import CommitLog
-from headrace.protocol.log_state import FORGET_AFTER_SEGMENTS, LogState
-from headrace.protocol.losses import MOST_WAYS_IN_A_VERSION, with_unfiled_ways
+from headrace.protocol.log.commit_log import CommitLog
+from headrace.protocol.log.log_state import FORGET_AFTER_SEGMENTS, LogState
+from headrace.protocol.log.losses import MOST_WAYS_IN_A_VERSION, with_unfiled_ways
 from headrace.ring.reader import RingReader
 from tests.protocol.script import story
 
@@ -125,7 +125,9 @@ def test_samples_that_were_passed_on_are_counted_once_whoever_had_them_first():
             log_state.segments += FORGET_AFTER_SEGMENTS + 1
             log_state.forget_the_long_gone()
             assert log_state.figures()["samples"] == before, order
-            with patch("headrace.protocol.log_state.MAX_FEEDERS_AWAY", 0):  # as once many more have been lost
+            with patch(
+                "headrace.protocol.log.log_state.MAX_FEEDERS_AWAY", 0
+            ):  # as once many more have been lost
                 log_state.forget_the_long_gone()
             assert FEEDER not in log_state.accounts and log_state.figures()["samples"] == before
 

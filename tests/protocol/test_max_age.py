@@ -5,8 +5,8 @@ from unittest.mock import patch
 import pytest
 
 from headrace.core.messages import Block
-from headrace.stager.replay_buffer import ReplayBuffer
-from headrace.stager.transit import Transit
+from headrace.stager.samples.replay_buffer import ReplayBuffer
+from headrace.stager.samples.transit import Transit
 from tests.protocol.script import story
 from tests.simulator.network import decode
 

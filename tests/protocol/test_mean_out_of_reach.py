@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.core.messages import Slice
-from headrace.protocol.attempt import MEAN
+from headrace.protocol.round.attempt import MEAN
 from tests.protocol.script import story
 
 

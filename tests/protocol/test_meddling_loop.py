@@ -2,9 +2,9 @@
 
 from headrace.core.chunks import WHOLE
 from headrace.core.messages import Gradient, Reached, Save, Saved, Withdrawn
-from headrace.protocol import replica_events as ev
 from headrace.protocol.effects import Stream
-from headrace.protocol.partial_sums import DraftOpened, DraftWritten, PartialSums
+from headrace.protocol.replica import replica_events as ev
+from headrace.protocol.round.partial_sums import DraftOpened, DraftWritten, PartialSums
 from tests.protocol.machines import Trainer
 from tests.protocol.rig import STATE
 from tests.protocol.script import story

@@ -7,7 +7,7 @@ import pytest
 
 from headrace.core.messages import Assignment, Attach, Begin, Dismiss, Gradient, StagerJoin
 from headrace.core.records import Phase
-from headrace.protocol.session import NO_VERDICT
+from headrace.protocol.replica.session import NO_VERDICT
 from tests.protocol.script import story
 
 

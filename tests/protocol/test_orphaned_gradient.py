@@ -9,10 +9,10 @@ from headrace.core.messages import Attach, Begin, Gradient, Verdict
 from headrace.core.messages.rounds import FORGOTTEN
 from headrace.core.records import Joined
 from headrace.keeper import archiver
-from headrace.protocol import log_state
-from headrace.protocol.log_state import LogState
-from headrace.protocol.round import GradientVoided
-from headrace.protocol.session import FORGOTTEN_VERDICT
+from headrace.protocol.log import log_state
+from headrace.protocol.log.log_state import LogState
+from headrace.protocol.replica.session import FORGOTTEN_VERDICT
+from headrace.protocol.round.round import GradientVoided
 from tests.protocol.machines import OneRound
 from tests.protocol.rig import computing, sealed
 from tests.protocol.script import story

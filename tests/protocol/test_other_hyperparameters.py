@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from headrace.core.messages import Gradient, Reached, Update
 from headrace.core.records import Decision
-from headrace.protocol import replica_events as ev
-from headrace.protocol.session import WRONG_MODEL
+from headrace.protocol.replica import replica_events as ev
+from headrace.protocol.replica.session import WRONG_MODEL
 from tests.protocol.machines import MODEL, Trainer
 from tests.protocol.script import story
 

@@ -13,9 +13,9 @@ from headrace.core.messages import (
     Unavailable,
     WantSnapshot,
 )
-from headrace.protocol.donor import AnswerReader, ReaderAsked, SnapshotDonor
-from headrace.protocol.session import TrainerSession
-from headrace.protocol.session_events import RunFacts
+from headrace.protocol.recovery.donor import AnswerReader, ReaderAsked, SnapshotDonor
+from headrace.protocol.replica.session import TrainerSession
+from headrace.protocol.replica.session_events import RunFacts
 from tests.protocol.machines import MODEL
 from tests.protocol.script import story
 

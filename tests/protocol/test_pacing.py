@@ -1,6 +1,6 @@
 from random import Random
 
-from headrace.protocol.pacing import Lateness, Straggler, choose_batch_s
+from headrace.protocol.round.pacing import Lateness, Straggler, choose_batch_s
 
 
 def test_slow_trainers_are_cut_to_the_fast_ones_time_unless_the_exchange_dwarfs_both():

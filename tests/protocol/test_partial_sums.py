@@ -1,7 +1,7 @@
 """How a node's gradients are put together, as short stories (I3, I6)."""
 
 from headrace.protocol.effects import Seal, Stream, Withdraw
-from headrace.protocol.partial_sums import (
+from headrace.protocol.round.partial_sums import (
     Cutoff,
     DraftDropped,
     DraftOpened,

@@ -6,7 +6,7 @@ import pytest
 
 from headrace.core.messages import Heartbeat, Hello
 from headrace.core.records import Phase
-from headrace.protocol import election
+from headrace.protocol.log import election
 from tests.protocol.script import KEEPERS, story
 
 

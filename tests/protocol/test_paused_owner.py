@@ -1,7 +1,7 @@
 """An owner pauses while it holds slices that everybody needs (I8, I18). docs/protocol.md tells this story."""
 
 from headrace.core.messages import Slice, Update, WantSlices
-from headrace.protocol.attempt import MEAN, PARTIAL, ROW_SUM
+from headrace.protocol.round.attempt import MEAN, PARTIAL, ROW_SUM
 from tests.protocol.script import story
 
 

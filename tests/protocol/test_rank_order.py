@@ -5,8 +5,8 @@ from random import Random
 
 from headrace.core.leader_clock import LeaderClock
 from headrace.core.records import EventBatch, Joined, Sighting
-from headrace.protocol.log_state import LogState
-from headrace.protocol.rank_order import ClockReadings, RankOrder
+from headrace.protocol.log.log_state import LogState
+from headrace.protocol.run.rank_order import ClockReadings, RankOrder
 
 
 def last_word(random, longest_delay_s):

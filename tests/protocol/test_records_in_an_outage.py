@@ -6,11 +6,11 @@ from msgspec import msgpack
 
 from headrace.core import event_buffer
 from headrace.core.records import CommitPointer, EventBatch, Superseded
-from headrace.protocol.commit_log import CommitLog
-from headrace.protocol.commit_log_events import BatchesArrived, FileSegment, TermBegan
-from headrace.protocol.log_state import Account
-from headrace.protocol.peers import PointerCopied
-from headrace.protocol.swap import POINTER_KEY
+from headrace.protocol.log.commit_log import CommitLog
+from headrace.protocol.log.commit_log_events import BatchesArrived, FileSegment, TermBegan
+from headrace.protocol.log.log_state import Account
+from headrace.protocol.log.peers import PointerCopied
+from headrace.protocol.log.swap import POINTER_KEY
 from tests.protocol.script import KEEPERS, story
 
 
@@ -33,7 +33,7 @@ def test_stagers_stop_taking_samples_once_their_records_fill_the_bound_and_no_fa
 
 
 def test_a_leader_that_cannot_file_holds_little_more_than_its_bound_and_takes_the_rest_later(monkeypatch):
-    monkeypatch.setattr("headrace.protocol.commit_log.MAX_UNFILED_BYTES", most := 1 << 20)
+    monkeypatch.setattr("headrace.protocol.log.commit_log.MAX_UNFILED_BYTES", most := 1 << 20)
     feeder, sent = event_buffer.EventBuffer(1), []
     for step in range(400):  # with figures that take far more than the rows
         feeder.write(Superseded(step))

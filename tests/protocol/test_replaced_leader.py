@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.core.messages import Assignment, Heartbeat
-from headrace.protocol.round import PlanFailed
+from headrace.protocol.round.round import PlanFailed
 from tests.protocol.machines import OneRound
 from tests.protocol.rig import computing, sealed
 from tests.protocol.script import KEEPERS, story

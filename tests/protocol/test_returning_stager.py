@@ -7,8 +7,8 @@ from types import SimpleNamespace
 
 from headrace.core.messages import Assignment, Slice, Update, WantSlices
 from headrace.core.records import Decision
-from headrace.protocol.allreduce import AllReduce, Assigned, LinkRestored, Received
-from headrace.protocol.attempt import MEAN
+from headrace.protocol.round.allreduce import AllReduce, Assigned, LinkRestored, Received
+from headrace.protocol.round.attempt import MEAN
 from tests.protocol.machines import MODEL, grid
 from tests.protocol.script import Run, story
 

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from headrace.protocol.pacing import LastChances
+from headrace.protocol.round.pacing import LastChances
 from tests.protocol.rig import STATE, Leader, computing, sealed, status
 
 FOUR = [1, 2, 3, 4]

@@ -30,10 +30,16 @@ from headrace.core.messages import (
 )
 from headrace.core.records import Decision, FileRef, Phase
 from headrace.core.samples import PutId, Span
-from headrace.protocol import catch_up, donor
-from headrace.protocol import session_events as ev
-from headrace.protocol.session import TrainerSession
-from headrace.protocol.submissions import FactsChanged, FromSession, ReportSealed, Submissions, ToSession
+from headrace.protocol.recovery import catch_up, donor
+from headrace.protocol.replica import session_events as ev
+from headrace.protocol.replica.session import TrainerSession
+from headrace.protocol.round.submissions import (
+    FactsChanged,
+    FromSession,
+    ReportSealed,
+    Submissions,
+    ToSession,
+)
 
 ME, PEER, STATE, MODEL = 1, 2, 7, ModelSpec(100, "float32", 0)
 BUDGET = Budget(0, 0, 0, log_updates=2, backlog_updates=2, error="")

@@ -1,6 +1,6 @@
 from types import SimpleNamespace
 
-from headrace.protocol.stalls import REMEMBERED_VERSIONS, Stalls
+from headrace.protocol.round.stalls import REMEMBERED_VERSIONS, Stalls
 
 PATIENCE_S, STAGERS = 0.12, range(1, 9)
 

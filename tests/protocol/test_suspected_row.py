@@ -6,7 +6,7 @@ import pytest
 
 from headrace.core.messages import Plan
 from headrace.core.records import Decision
-from headrace.protocol.allreduce import AllReduce, Assigned
+from headrace.protocol.round.allreduce import AllReduce, Assigned
 from tests.protocol.machines import grid
 
 

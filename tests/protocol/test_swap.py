@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.protocol.swap import (
+from headrace.protocol.log.swap import (
     GIVE_UP_AFTER_S,
     POINTER_KEY,
     CompareAndSwap,

@@ -7,7 +7,7 @@ from headrace.core.messages import GroupReport
 from headrace.core.metrics import MetricsHistory
 from headrace.core.records import Phase, TrainOn
 from headrace.core.run import Run
-from headrace.protocol.log_state import FinalAttendance
+from headrace.protocol.log.log_state import FinalAttendance
 from headrace.watch.overview import compose
 from tests.protocol.script import story
 

@@ -5,11 +5,11 @@ from types import SimpleNamespace
 
 from headrace.core.config import Config
 from headrace.core.records import CommitPointer, Decision
-from headrace.protocol.commit_log_events import RecordDigest
-from headrace.protocol.coordinator import Coordinator
 from headrace.protocol.effects import RecordState
-from headrace.protocol.log_state import LogState
-from headrace.protocol.quorums import Vote
+from headrace.protocol.log.commit_log_events import RecordDigest
+from headrace.protocol.log.log_state import LogState
+from headrace.protocol.round.coordinator import Coordinator
+from headrace.protocol.round.quorums import Vote
 
 RIGHT, WRONG = 11, 22
 

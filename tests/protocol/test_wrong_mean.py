@@ -4,9 +4,9 @@ from types import SimpleNamespace
 
 from headrace.core.messages import Plan, Slice
 from headrace.core.records import Decision
-from headrace.protocol.allreduce import AllReduce, Assigned, Received
-from headrace.protocol.attempt import MEAN
 from headrace.protocol.effects import Deliver
+from headrace.protocol.round.allreduce import AllReduce, Assigned, Received
+from headrace.protocol.round.attempt import MEAN
 from tests.protocol.machines import grid
 
 ATTEMPT, ROUTES = 5, grid(3)

@@ -10,7 +10,7 @@ from headrace.core.records import CommitPointer, FileRef, Joined, Lost, Phase
 from headrace.core.samples import Holdout, Permutation, PutId
 from headrace.ledger.fates import ANY_RANK
 from headrace.ledger.ledger import Ledger
-from headrace.protocol.log_state import LogState
+from headrace.protocol.log.log_state import LogState
 from tests.simulator.compactor import read, records_of
 from tests.simulator.model import digest_of
 from tests.simulator.site import Site

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from headrace.core.samples import Permutation, PutId
-from headrace.producer.declaration import declare
+from headrace.ring.declaration import declare
 from tests.meshes import reference
 from tests.simulator.simulation import RankLoop
 from tests.simulator.truth import Put

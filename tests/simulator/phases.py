@@ -5,10 +5,10 @@ from contextlib import ExitStack
 from unittest.mock import patch
 
 from headrace.core.messages import Slice, WantSlices
-from headrace.protocol import partial_sums
-from headrace.protocol.allreduce import AllReduce, Received
-from headrace.protocol.attempt import MEAN
-from headrace.protocol.round import Round
+from headrace.protocol.round import partial_sums
+from headrace.protocol.round.allreduce import AllReduce, Received
+from headrace.protocol.round.attempt import MEAN
+from headrace.protocol.round.round import Round
 from tests.simulator.truth import Truth
 
 # Of a node's partial sum; of the leader's round; and after the decision, while the mean is still on its way.

@@ -24,10 +24,13 @@ from headrace.core.config import (
     TrainingSettings,
 )
 from headrace.feeder import backlog, held_put, sender, uplink
-from headrace.keeper import admission
+from headrace.keeper.flow import admission
 from headrace.producer import rank
-from headrace.protocol import checkpoint_schedule, commit_log, donor, membership
-from headrace.stager import shuffle, view
+from headrace.protocol.log import commit_log
+from headrace.protocol.recovery import checkpoint_schedule, donor
+from headrace.protocol.run import membership
+from headrace.stager import view
+from headrace.stager.samples import shuffle
 
 BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds

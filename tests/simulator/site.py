@@ -11,7 +11,7 @@ from headrace.core.messages import Answer, Ask, Message, Stop
 from headrace.core.records import Segment
 from headrace.feeder import uplink
 from headrace.feeder.feeder import Feeder
-from headrace.keeper import admission
+from headrace.keeper.flow import admission
 from headrace.keeper.keeper import Keeper
 from headrace.protocol.invariants import Invariants
 from headrace.stager.stager import Stager

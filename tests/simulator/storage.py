@@ -7,8 +7,8 @@ import numpy as np
 
 from headrace.core.columns import Bytes, checksum
 from headrace.core.records import CommitPointer, FileRef
-from headrace.protocol.swap import POINTER_KEY, Contents
-from headrace.storage.checked_store import unseal
+from headrace.protocol.log.swap import POINTER_KEY, Contents
+from headrace.storage.etcd.checked_store import unseal
 from headrace.storage.interfaces import Mark
 from tests.simulator.network import Network
 from tests.simulator.world import Action, Process

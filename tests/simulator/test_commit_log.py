@@ -5,8 +5,8 @@ import msgspec
 from headrace.core.records import CommitPointer, Decision, Version
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.peers import PeerLinks
-from headrace.protocol.commit_log_events import Confirm, Decide, RecordDigest
-from headrace.protocol.swap import POINTER_KEY
+from headrace.protocol.log.commit_log_events import Confirm, Decide, RecordDigest
+from headrace.protocol.log.swap import POINTER_KEY
 from headrace.storage.blobs import BlobStore
 from tests.simulator.network import Network
 from tests.simulator.storage import Consensus, Disk, Platter, Store

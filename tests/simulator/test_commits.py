@@ -7,7 +7,7 @@ import pytest
 from msgspec import structs
 
 from headrace.keeper.checkpoint_links import CheckpointLinks
-from headrace.protocol.checkpoint import CheckpointPhase, Collected
+from headrace.protocol.recovery.checkpoint import CheckpointPhase, Collected
 from tests.simulator.scenario import draw
 from tests.simulator.site import Site
 from tests.simulator.story import _undisturbed

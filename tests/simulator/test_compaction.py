@@ -8,7 +8,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.records import CommitPointer
 from headrace.keeper import archiver
 from headrace.ledger.ledger import Ledger
-from headrace.protocol.commit_log_events import NameArchive
+from headrace.protocol.log.commit_log_events import NameArchive
 from headrace.storage import repair
 from tests.ledger.answers import answers
 from tests.simulator import story

@@ -9,7 +9,7 @@ from msgspec import structs
 from headrace.core.config import SimulationSettings
 from headrace.core.messages import Block, Message
 from headrace.feeder.sender import Sender
-from headrace.stager.shuffle import MAX_FEEDER_LINKS
+from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
 from tests.simulator.grid import grid
 from tests.simulator.network import End, Network
 from tests.simulator.site import Site

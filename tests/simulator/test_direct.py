@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.feeder import sender
-from headrace.stager.shuffle import Shuffler
+from headrace.stager.samples.shuffle import Shuffler
 from tests.simulator.scenario import BLOCK_BYTES
 from tests.simulator.story import simulate
 

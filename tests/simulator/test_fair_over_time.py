@@ -11,7 +11,7 @@ from msgspec import structs
 
 from headrace.core.config import DropSettings, SimulationSettings
 from headrace.core.records import Phase
-from headrace.keeper.horizon import LEAST_PATIENCE_S
+from headrace.keeper.flow.horizon import LEAST_PATIENCE_S
 from tests.simulator.checks import Checks
 from tests.simulator.scenario import draw
 from tests.simulator.site import Site

@@ -8,8 +8,8 @@ import pytest
 from msgspec import structs
 
 from headrace.core.config import SimulationSettings
-from headrace.protocol.replica import ReplicaMachine
-from headrace.protocol.session import TrainerSession
+from headrace.protocol.replica.replica import ReplicaMachine
+from headrace.protocol.replica.session import TrainerSession
 from tests.simulator.scenario import draw
 from tests.simulator.site import Post, Site
 from tests.simulator.story import _await, _undisturbed

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from headrace.protocol.replica import MAX_CHANGES_IN_A_ROW
+from headrace.protocol.replica.replica import MAX_CHANGES_IN_A_ROW
 from tests.simulator.scenario import draw
 from tests.simulator.site import Site
 from tests.simulator.story import _undisturbed

@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.protocol.replica import ReplicaMachine
+from headrace.protocol.replica.replica import ReplicaMachine
 from tests.simulator.model import Replica
 from tests.simulator.phases import PHASES
 from tests.simulator.scenario import MISSING_FROM

@@ -15,14 +15,14 @@ from headrace.core.records import Reason
 from headrace.keeper.peers import PeerLinks
 from headrace.ledger import fates
 from headrace.producer.budget import TimeBudget
-from headrace.protocol.donor import SharePhase, SnapshotDonor
-from headrace.protocol.membership import Membership
-from headrace.protocol.replica import ReplicaMachine
-from headrace.protocol.replica_events import GradientWritten
-from headrace.protocol.session import TrainerSession
-from headrace.protocol.swap import Swap, SwapAnswered
-from headrace.stager import reducer
-from headrace.stager.replay_buffer import ReplayBuffer
+from headrace.protocol.log.swap import Swap, SwapAnswered
+from headrace.protocol.recovery.donor import SharePhase, SnapshotDonor
+from headrace.protocol.replica.replica import ReplicaMachine
+from headrace.protocol.replica.replica_events import GradientWritten
+from headrace.protocol.replica.session import TrainerSession
+from headrace.protocol.run.membership import Membership
+from headrace.stager.samples.replay_buffer import ReplayBuffer
+from headrace.stager.training import reducer
 from tests.simulator.story import simulate
 
 SEEDS = 150

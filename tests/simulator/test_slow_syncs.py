@@ -4,7 +4,7 @@ from dataclasses import replace
 from statistics import mean
 
 from headrace.keeper.log_writer import LogWriter
-from headrace.protocol.commit_log_events import Decide
+from headrace.protocol.log.commit_log_events import Decide
 from tests.simulator.site import Site
 from tests.simulator.story import _undisturbed
 from tests.simulator.test_cuts import mend_and_check, two_rows_of_two

@@ -6,7 +6,7 @@ from dataclasses import replace
 from headrace.core.host import Receiver
 from headrace.core.messages import Stop
 from headrace.core.records import Phase
-from headrace.protocol import checkpoint_schedule
+from headrace.protocol.recovery import checkpoint_schedule
 from tests.simulator.model import Replica
 from tests.simulator.scenario import draw
 from tests.simulator.site import Site

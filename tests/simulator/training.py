@@ -13,8 +13,8 @@ from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import BatchRef, Load, MeanArrived, Message, Part, Slot, Update
 from headrace.core.records import Phase
 from headrace.protocol.replica import Outcome
-from headrace.protocol.session import NO_VERDICT
-from headrace.trainer.driver import Evaluator, ReplicaDriver
+from headrace.protocol.replica.session import NO_VERDICT
+from headrace.trainer.loop.driver import Evaluator, ReplicaDriver
 from tests.simulator.model import Replica
 from tests.simulator.scenario import Scenario
 from tests.simulator.truth import Evaluation, Truth

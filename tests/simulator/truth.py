@@ -17,8 +17,8 @@ from headrace.core.messages import Part
 from headrace.core.records import CommitPointer, Phase, Started, Version
 from headrace.core.samples import PutId, Span
 from headrace.producer.rank import Receipt
-from headrace.protocol.commit_log import VERSION_PREFIX
-from headrace.protocol.swap import POINTER_KEY
+from headrace.protocol.log.commit_log import VERSION_PREFIX
+from headrace.protocol.log.swap import POINTER_KEY
 from tests.simulator.model import Gradient, Vector
 from tests.simulator.storage import Platter
 from tests.simulator.world import Broken, World

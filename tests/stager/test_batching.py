@@ -9,9 +9,9 @@ import pytest
 from headrace.core.columns import LENGTH, Columns, encode_schema
 from headrace.core.config import Config
 from headrace.core.samples import PutId, Span
-from headrace.protocol.speed import Cost, Speed
-from headrace.stager.batching import Batcher, ReplayAllowance
-from headrace.stager.replay_buffer import Draw, ReplayBuffer
+from headrace.protocol.replica.speed import Cost, Speed
+from headrace.stager.samples.batching import Batcher, ReplayAllowance
+from headrace.stager.samples.replay_buffer import Draw, ReplayBuffer
 
 SCHEMA = encode_schema([("x", np.dtype("u1"), (), True)])
 BLOCK, MEAN_BYTES, TARGET_S = 16, 1000, 0.3

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 from headrace.core.messages import Withdrawn
-from headrace.stager.peers import GradientLinks
+from headrace.stager.training.peers import GradientLinks
 
 ME, PEER = 1, 2
 

@@ -8,7 +8,7 @@ import pytest
 from headrace.core.columns import Columns, encode_schema
 from headrace.core.config import MB, Config, StagingSettings, TrainingSettings
 from headrace.core.samples import PutId, Span
-from headrace.stager.eval_buffer import EvalBuffer
+from headrace.stager.samples.eval_buffer import EvalBuffer
 from headrace.stager.view import View
 
 SCHEMA = encode_schema([("x", np.dtype("u1"), (1024,), False)])

@@ -8,7 +8,7 @@ import pytest
 
 from headrace.core.config import MB
 from headrace.feeder.sender import PATIENCE_S
-from headrace.stager.gate import Gate
+from headrace.stager.samples.gate import Gate
 
 
 class Rig:

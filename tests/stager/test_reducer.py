@@ -10,8 +10,8 @@ from headrace.core.layout import Layout, Member, ModelSpec, Routes
 from headrace.core.messages import Plan, Slice
 from headrace.core.records import Decision
 from headrace.core.trace import Recorder
-from headrace.protocol.allreduce import MAX_ATTEMPTS, Assigned
-from headrace.stager.reducer import Reducer
+from headrace.protocol.round.allreduce import MAX_ATTEMPTS, Assigned
+from headrace.stager.training.reducer import Reducer
 
 MEAN = np.ones(100, np.float32)
 FIRST = Decision(0, restores=0)

@@ -8,7 +8,7 @@ from headrace.core.columns import Columns, encode_schema
 from headrace.core.config import MB, Config, StagingSettings
 from headrace.core.records import Reason
 from headrace.core.samples import Permutation, PutId, Span
-from headrace.stager.replay_buffer import Draw, ReplayBuffer
+from headrace.stager.samples.replay_buffer import Draw, ReplayBuffer
 
 SAMPLE_BYTES = 1024
 

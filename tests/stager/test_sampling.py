@@ -4,7 +4,7 @@ from random import Random
 import pytest
 
 from headrace.core.samples import PutId
-from headrace.stager.sampling import Sieve, Strata
+from headrace.stager.samples.sampling import Sieve, Strata
 
 
 def test_a_sieve_gives_each_sample_its_share_and_no_stretch_more():

@@ -6,8 +6,8 @@ import pytest
 from msgspec import msgpack
 
 from headrace.core.records import CommitPointer
-from headrace.protocol.swap import POINTER_KEY, checksum_of_others
-from headrace.storage.checked_store import DAMAGED, CheckedStore, seal
+from headrace.protocol.log.swap import POINTER_KEY, checksum_of_others
+from headrace.storage.etcd.checked_store import DAMAGED, CheckedStore, seal
 from tests.etcd.test_disk import each_bit_flipped
 
 OTHERS = {"books/ids": b"ids", "version/7": b"seven"}

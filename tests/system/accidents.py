@@ -9,7 +9,7 @@ import time
 import torch
 
 import headrace
-from headrace.trainer import signals
+from headrace.trainer.loop import signals
 from tests.system.model import Model, digest
 from tests.system.notes import Notes
 from tests.system.rig import until

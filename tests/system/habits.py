@@ -13,7 +13,7 @@ import torch
 from torch import nn
 
 import headrace
-from headrace.trainer.streaming import Announcer, GradientStream
+from headrace.trainer.gradients.streaming import Announcer, GradientStream
 from tests.system.notes import Notes
 
 WIDTH, BLOCK, RATE = 501, 509, 0.05

@@ -10,6 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 import headrace
+from headrace.client.client import close_before_stop
+from headrace.client.close_detector import CloseDetector
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import Ask
@@ -18,10 +20,8 @@ from headrace.core.run import Run, check_settled, draw_of, settle
 from headrace.launch.local import no_keeper
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import create_run, free_keepers
-from headrace.ledger.client import close_before_stop
-from headrace.ledger.close_detector import CloseDetector
-from headrace.ledger.keepers import ask
 from headrace.storage.identity import FORMAT, check_identity, record_identity
+from headrace.transport.keepers import ask
 from tests.ledger.book import Book
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 from tests.system.test_missed_end import close_empty_run

@@ -14,8 +14,8 @@ import torch
 
 import headrace
 from headrace.core.messages import Dismiss, Update
-from headrace.trainer.ending import LeavingWait
-from headrace.trainer.gradients import Gradients
+from headrace.trainer.gradients.gradients import Gradients
+from headrace.trainer.loop.ending import LeavingWait
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 from tests.system.test_loops import SIMULATION
 

@@ -10,7 +10,7 @@ import headrace
 from headrace.core.messages import Ask
 from headrace.core.records import CommitPointer
 from headrace.core.run import Run
-from headrace.ledger.keepers import ask
+from headrace.transport.keepers import ask
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 
 

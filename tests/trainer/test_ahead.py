@@ -14,9 +14,10 @@ from torch import nn, optim
 from torch.optim import lr_scheduler as schedules
 
 from headrace import HeadraceError
-from headrace.trainer import device, optimizing, shadow
+from headrace.trainer import device
 from headrace.trainer.interfaces import StateChanged
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.optimizer import optimizing, shadow
+from headrace.trainer.state.replica import TorchReplica
 from tests.trainer.test_replica import SCHEDULERS, Zoo
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -477,7 +478,7 @@ def test_the_threads_leave_pytorchs_count_alone_and_end_with_the_replica():
 def test_a_process_can_exit_while_shadows_are_stepped_and_still_apply_at_exit():
     script = """
 import atexit, numpy as np, torch
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.state.replica import TorchReplica
 model = torch.nn.Sequential(*(torch.nn.Linear(400, 400) for _ in range(8)))
 replica = TorchReplica(model, torch.optim.Adam(model.parameters()), step_ahead=True)
 mean, before = np.ones(replica.spec.elements, np.float32), replica.digest()

@@ -12,8 +12,8 @@ import torch
 from torch import nn, optim
 from torch.optim import lr_scheduler as schedules
 
-from headrace.trainer.replica import TorchReplica
-from headrace.trainer.scaling import Scaling
+from headrace.trainer.gradients.scaling import Scaling
+from headrace.trainer.state.replica import TorchReplica
 from tests.trainer.test_like_pytorch import FORMATS, exported
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")

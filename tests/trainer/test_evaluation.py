@@ -12,9 +12,9 @@ from headrace.core.config import TrainingSettings
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, Keep
-from headrace.trainer.driver import ReplicaDriver
-from headrace.trainer.evaluation import evaluator_for
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.loop.driver import ReplicaDriver
+from headrace.trainer.loop.evaluation import evaluator_for
+from headrace.trainer.state.replica import TorchReplica
 
 X = torch.arange(12.0).view(4, 3)
 

@@ -7,7 +7,7 @@ import sys
 # Only one start in tens would show it, so they are forked from one import.
 STARTS = """
 import os, sys, torch, torch._dynamo
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.state.replica import TorchReplica
 
 for _ in range(50):
     if not os.fork():

@@ -16,8 +16,8 @@ from torch.optim import lr_scheduler as schedules
 from headrace import HeadraceError, ProgressLR, RunningNorm
 from headrace.core.measures import Measures, pool
 from headrace.core.records import Decision
-from headrace.trainer.metrics import measures_of
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.loop.metrics import measures_of
+from headrace.trainer.state.replica import TorchReplica
 
 
 def update(replica, version):

@@ -8,8 +8,8 @@ from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Load, Save, Update
 from headrace.core.records import Decision
-from headrace.protocol.replica import MAX_CHANGES_IN_A_ROW
-from headrace.trainer.driver import ReplicaDriver
+from headrace.protocol.replica.replica import MAX_CHANGES_IN_A_ROW
+from headrace.trainer.loop.driver import ReplicaDriver
 from tests.simulator.model import model_spec
 
 GOOD, SPOILED = 1, 2

@@ -15,10 +15,10 @@ from torch.optim import lr_scheduler as schedules
 from headrace import HeadraceError, ProgressLR, RunningNorm
 from headrace.core.records import Commit
 from headrace.ledger.ledger import parts_of
-from headrace.trainer.dry_run import dry_run
 from headrace.trainer.frameworks.lightning_schedules import Schedules
-from headrace.trainer.replica import TorchReplica
-from headrace.trainer.scaling import Scaling
+from headrace.trainer.gradients.scaling import Scaling
+from headrace.trainer.optimizer.dry_run import dry_run
+from headrace.trainer.state.replica import TorchReplica
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
 
@@ -541,7 +541,7 @@ def test_a_resume_at_another_rate_replays_a_scheduler_whose_state_has_no_rate():
 def test_a_run_from_before_functions_were_compared_keeps_its_schedule(monkeypatch):
     first, resumed = (scheduled(lambda o: ProgressLR(o, lambda done: 1 - done, steps=10)) for _ in range(2))
     with monkeypatch.context() as older:
-        older.setattr("headrace.trainer.schedulers.function_values", lambda _: [])
+        older.setattr("headrace.trainer.optimizer.schedulers.function_values", lambda _: [])
         replica = first.replica()
     first.scheduler.progress = 0.5  # which no replay could bring back
     first.train(range(2), replica)
@@ -557,7 +557,7 @@ def test_so_does_one_from_before_lightnings_schedules_were_renamed(monkeypatch):
 
     first, resumed = named("_Schedules"), named(Schedules.__name__)
     with monkeypatch.context() as older:
-        older.setattr("headrace.trainer.schedulers.function_values", lambda _: [])
+        older.setattr("headrace.trainer.optimizer.schedulers.function_values", lambda _: [])
         replica = first.replica()
     first.scheduler.progress = 0.5
     first.train(range(2), replica)

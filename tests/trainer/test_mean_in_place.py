@@ -13,8 +13,9 @@ import torch
 from torch import nn, optim
 from torch.optim.optimizer import register_optimizer_step_post_hook
 
-from headrace.trainer import gradients, optimizing
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.gradients import gradients
+from headrace.trainer.optimizer import optimizing
+from headrace.trainer.state.replica import TorchReplica
 
 
 def make(optimizer=optim.Adam, width=9, **options):
@@ -140,7 +141,7 @@ def test_a_step_that_is_interrupted_leaves_no_view_of_the_mean(monkeypatch):
 
 MEMORY = """
 import mmap, numpy as np, psutil, torch
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.state.replica import TorchReplica
 
 def build(width):
     model = torch.nn.Sequential(*(torch.nn.Linear(width, width) for _ in range(16)))

@@ -10,7 +10,7 @@ from torch import nn, optim
 from torch._dynamo.testing import CompileCounter
 from torch.utils.checkpoint import checkpoint
 
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.state.replica import TorchReplica
 
 X = torch.arange(8.0).view(4, 2)
 

@@ -13,7 +13,7 @@ from torch.optim import lr_scheduler as schedules
 
 from headrace import HeadraceError
 from headrace.storage import snapshot
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.state.replica import TorchReplica
 
 
 class Zoo(nn.Module):

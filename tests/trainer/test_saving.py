@@ -9,8 +9,8 @@ from torch import nn
 from headrace.core.chunks import WHOLE, Share, chunk_at, chunk_bytes
 from headrace.core.columns import checksum
 from headrace.storage import snapshot
-from headrace.trainer.replica import TorchReplica
-from headrace.trainer.saving import ShareCopy
+from headrace.trainer.state.replica import TorchReplica
+from headrace.trainer.state.saving import ShareCopy
 
 
 def finished(saving):

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from headrace.trainer import signals
+from headrace.trainer.loop import signals
 
 
 @pytest.fixture

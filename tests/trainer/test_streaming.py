@@ -16,12 +16,12 @@ import pytest
 import torch
 from torch import nn, optim
 
-from headrace.trainer import streaming
 from headrace.trainer.cuda.gpu import Gpu
 from headrace.trainer.cuda.pinning import Pinning
-from headrace.trainer.gradients import as_real
-from headrace.trainer.replica import TorchReplica
-from headrace.trainer.streaming import WINDOW_STEPS
+from headrace.trainer.gradients import streaming
+from headrace.trainer.gradients.gradients import as_real
+from headrace.trainer.gradients.streaming import WINDOW_STEPS
+from headrace.trainer.state.replica import TorchReplica
 from headrace.transport.memory import Arena, ArenaView
 
 WIDTH, SAMPLES = 401, 3  # odd, so that parameters share elements of a bfloat16 wire
@@ -123,7 +123,7 @@ def loop_of(request, monkeypatch):
         pytest.skip("PyTorch finds no CUDA GPU here")
     device = torch.device("cuda:0" if request.param == "cuda" else "cpu")
     if request.param == "device":
-        monkeypatch.setattr("headrace.trainer.replica.device_of", lambda _: Gpu(device))
+        monkeypatch.setattr("headrace.trainer.state.replica.device_of", lambda _: Gpu(device))
         monkeypatch.setattr("headrace.trainer.cuda.pinning.Pinning._pin", lambda *_: None)
     torch.manual_seed(0)
     loops, threads = [], torch.get_num_threads()
@@ -430,7 +430,7 @@ def test_a_copy_that_is_under_way_is_not_announced_and_ends_before_its_slot_is_g
             while self in queue:
                 start_download(*queue.pop(0).arguments)
 
-    monkeypatch.setattr("headrace.trainer.replica.device_of", lambda _: Gpu(device))
+    monkeypatch.setattr("headrace.trainer.state.replica.device_of", lambda _: Gpu(device))
     monkeypatch.setattr(Pinning, "_pin", lambda *_: None)
     monkeypatch.setattr(Pinning, "start_download", lambda *arguments: (arguments[-1], Late(*arguments)))
     loop = Loop(layers(), device)

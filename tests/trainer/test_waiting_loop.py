@@ -11,9 +11,9 @@ import pytest
 
 from headrace.core.chunks import WHOLE
 from headrace.core.messages import BatchRef, Dismiss, Keep, Save, Saved, StartBy
-from headrace.trainer.driver import ReplicaDriver
-from headrace.trainer.signals import Calls
-from headrace.trainer.trainer import Trainer
+from headrace.trainer.loop.driver import ReplicaDriver
+from headrace.trainer.loop.signals import Calls
+from headrace.trainer.loop.trainer import Trainer
 
 VERSION, STATE, POLLS_TO_SAVE = 3, 7, 5
 

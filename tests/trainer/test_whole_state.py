@@ -17,7 +17,7 @@ from headrace.core.chunks import WHOLE
 from headrace.core.records import Commit, Decision, FileRef
 from headrace.ledger.ledger import parts_of
 from headrace.storage import snapshot
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.state.replica import TorchReplica
 
 
 def update(replica, *versions):

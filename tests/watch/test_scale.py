@@ -21,7 +21,7 @@ from headrace.core.metrics import (
 )
 from headrace.core.records import Decision, Evaluated, EventBatch, Version
 from headrace.core.run import Run
-from headrace.ledger.keepers import Replies
+from headrace.transport.keepers import Replies
 from headrace.watch import panels
 from headrace.watch.diagnosis import out_of_touch
 from headrace.watch.overview import Watcher, compose

@@ -16,8 +16,8 @@ from headrace.bridge.arrays import Array, Attributes, Frame, Values, listed
 from headrace.bridge.settings import Kind, RowShare, with_halo
 from headrace.core.columns import MISSED, POSITION
 from headrace.core.errors import HeadraceError
-from headrace.producer import declaration
 from headrace.producer.whole import Whole
+from headrace.ring import declaration
 
 log = logging.getLogger(__name__)
 

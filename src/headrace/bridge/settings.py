@@ -12,7 +12,7 @@ from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
 from headrace.core.errors import HeadraceError
-from headrace.producer.declaration import MAX_TARGETS
+from headrace.ring.declaration import MAX_TARGETS
 
 Positive = Annotated[int, Meta(ge=1)]
 Cells = Annotated[int, Meta(ge=0)]

@@ -17,12 +17,12 @@ from rich.table import Table
 import headrace
 from headrace.cli import report
 from headrace.cli.follow import follow
+from headrace.client.exits import EXITS_FILE, LOCK_FILE, STOP_FILE
 from headrace.core.errors import HeadraceError
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP
 from headrace.launch.children import THREAD_VARIABLES
 from headrace.launch.local import LocalRun
 from headrace.launch.rundir import claim_directory
-from headrace.ledger.exits import EXITS_FILE, LOCK_FILE, STOP_FILE
 
 RANKS, FEEDERS, TRAINERS, GROUP_SIZE = 4, 2, 6, 2
 BATCH, REPLAY_SHARE, ROUND_MS = 128, 0.5, 40

@@ -11,7 +11,7 @@ from rich.live import Live
 from headrace.core.messages import Ask
 from headrace.launch.local import NO_KEEPER_S, LocalRun, no_keeper
 from headrace.launch.supervisor import FirstFailure
-from headrace.ledger.keepers import ask
+from headrace.transport.keepers import ask
 from headrace.watch import terminal
 from headrace.watch.overview import Overview, Watcher
 

@@ -19,11 +19,11 @@ from headrace.core.layout import MAX_SLICE_BYTES, Layout, Member, ModelSpec, Rou
 from headrace.core.memory_budget import Budget, Models, divide_trainer_node, ring_bytes
 from headrace.feeder.sender import LINKS_A_STAGER
 from headrace.feeder.uplink import FANOUT as FEEDER_FANOUT
-from headrace.keeper.admission import FANOUT as KEEPER_FANOUT
-from headrace.keeper.admission import TARGET_FILL
+from headrace.keeper.flow.admission import FANOUT as KEEPER_FANOUT
+from headrace.keeper.flow.admission import TARGET_FILL
 from headrace.keeper.relays import RELAYS
 from headrace.producer.rank import MIN_CAPACITY_BYTES, STEPS_OF_ROOM
-from headrace.stager.shuffle import MAX_FEEDER_LINKS
+from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
 
 # Costs on one core, as measured on loopback.
 MESSAGE_S = 0.0002

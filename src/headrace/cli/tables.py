@@ -15,7 +15,7 @@ app = typer.Typer(help="Work with the run's ledger.", no_args_is_help=True)
 
 # It rescues what one surviving disk has, which is no gain that could be measured. It is off because the
 # answer may be an old one: use it if the other keepers' directories are gone. See
-# journal/bug-304-old-copy-passed-off.md.
+# journal/bugs/bug-304-old-copy-passed-off.md.
 AtHand = Annotated[
     bool,
     Option("--at-hand", help="Read the keepers' directories that are here, though others may have more."),

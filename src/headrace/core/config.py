@@ -123,13 +123,15 @@ class TrainingSettings(Section, frozen=True):
     held_out_members: tuple[Count, ...] = ()
     evaluate_every: Annotated[int, Meta(ge=1, lt=1 << 31)] = 20  # versions
     leave_timeout_s: Positive = 300.0  # that `Trainer.close` waits for a commit, beyond the save's own time
-    max_replays: Annotated[float, Meta(ge=0, le=1e9)] = 32.0  # for each fresh sample; stager/batching.py
+    max_replays: Annotated[float, Meta(ge=0, le=1e9)] = (
+        32.0  # for each fresh sample; stager/samples/batching.py
+    )
     # These two finish a schedule after the stream. With the sampler alone, 299 more versions took a loss from
     # 65.1 to 52.6; the gain in a real run was not measured. They are off because the job then outlasts its
     # simulation: set one if the stream ends while the learning rate is high. See journal/learning.md.
     train_on_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.0
     train_on_versions: Count = 0
-    wait_for_trainer_s: Positive = 1800.0  # that lives and does not answer; protocol/absences.py
+    wait_for_trainer_s: Positive = 1800.0  # that lives and does not answer; protocol/recovery/absences.py
     wait_for_node_s: Positive = 60.0  # whose trainers may be alive, though no stager answers for it
 
     def __post_init__(self) -> None:

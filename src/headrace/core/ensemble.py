@@ -17,7 +17,7 @@ MOST_LISTED = 32  # of the members in one state, in a status
 
 
 class RankStates(NamedTuple):
-    """By each rank's latest incarnation: see protocol/rank_order.py."""
+    """By each rank's latest incarnation: see protocol/run/rank_order.py."""
 
     running: BitMap
     ended: BitMap

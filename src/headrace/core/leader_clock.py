@@ -1,7 +1,7 @@
 """What a feeder knows of the leader's clock, which counts seconds from the start of its term.
 
 Both clocks are monotonic, so no time of day matters. An assignment arrives after it was sent, which bounds
-the leader's clock from below. protocol/rank_order.py bounds it from above, by the reports.
+the leader's clock from below. protocol/run/rank_order.py bounds it from above, by the reports.
 """
 
 from collections import deque

@@ -18,7 +18,7 @@ MOST_MAXIMA, MOST_WEIGHT = 2048, 1 << 48
 
 MetricName = Annotated[str, Meta(min_length=1, max_length=LONGEST_METRIC_NAME)]
 MetricValue = Annotated[float, Meta(ge=-LARGEST_METRIC, le=LARGEST_METRIC)]
-# By place among a model's running extremes (see trainer/normalization.py). Only new records are listed.
+# By place among a model's running extremes (see trainer/state/normalization.py). Only new records are listed.
 Maxima = Annotated[
     tuple[tuple[Annotated[int, Meta(ge=0, lt=MOST_MAXIMA)], float], ...], Meta(max_length=MOST_MAXIMA)
 ]

@@ -255,7 +255,7 @@ RankNews = Literal["running", "finished", "failed", "failed_when_told"]  # the l
 
 
 class Sighting(Struct, array_like=True, gc=False):
-    """A feeder's news of one start of a rank: see protocol/rank_order.py."""
+    """A feeder's news of one start of a rank: see protocol/run/rank_order.py."""
 
     rank: Int31
     incarnation: int
@@ -372,7 +372,7 @@ class Decision(Struct, frozen=True, array_like=True):
     samples: int = 0
     loss: float = 0.0
     restores: int | None = None  # the checkpoint's version; every version since then is undone
-    # The rest is an update's, from protocol/annotation.py.
+    # The rest is an update's, from protocol/round/annotation.py.
     metrics: tuple[tuple[str, float], ...] = ()  # the user's own, each a mean over samples
     maxima: Maxima = ()
     main: int = 0  # the one trainer that should log this version
@@ -421,7 +421,7 @@ class Commit(Record):
     time: float
     used_since: int | None = None  # fresh samples in the later versions so far, if its leader saw them all
     # Most replicas got this state, where the vote had ended otherwise. A restore of it follows: see
-    # protocol/late_votes.py.
+    # protocol/log/late_votes.py.
     overrules: bool = False
     untrained: bool | None = None  # it holds a model's first weights. Older runs do not say.
 
@@ -493,8 +493,8 @@ class CommitPointer(Struct, frozen=True):
     commit: Commit | None = None
     segment: FileRef | None = None
     archive: ArchiveRef | None = None
-    attendance: bytes = b""  # while the run is closed: see protocol/log_state.py
-    others: int = 0  # the checksum of etcd's other keys: see protocol/swap.py
+    attendance: bytes = b""  # while the run is closed: see protocol/log/log_state.py
+    others: int = 0  # the checksum of etcd's other keys: see protocol/log/swap.py
     run: int = 0  # its id, if it has one
     is_agreed: bool = False  # two replicas or more voted for `state`, which is not committed yet
 

@@ -15,8 +15,8 @@ from headrace.core.columns import LENGTH, Bytes
 from headrace.core.samples import Permutation
 from headrace.feeder.matching import NO_ROW, later_rows
 from headrace.feeder.slabs import Reach, cut_out, interleave, take_rows
-from headrace.producer.declaration import MAX_NUMBER, Cut, Recipe
 from headrace.producer.gather import Array, Indices, as_raw
+from headrace.ring.declaration import MAX_NUMBER, Cut, Recipe
 
 LARGE_BYTES = 1 << 20  # of one field of one sample
 LONG_AXIS = 1 << 13  # of a tile: indexing may take a call for each cell along it

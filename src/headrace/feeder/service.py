@@ -12,6 +12,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
+from headrace.client.close_detector import CloseDetector
 from headrace.core.atomics import require_ordering
 from headrace.core.records import Started
 from headrace.core.run import Run, check_settled, node_name
@@ -19,7 +20,6 @@ from headrace.feeder.feeder import Feeder
 from headrace.feeder.note_taker import NoteTaker
 from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT
-from headrace.ledger.close_detector import CloseDetector
 from headrace.ledger.traces import note_idle, swap_trace
 from headrace.ring.endings import endings_of_node, forget_bytes
 from headrace.ring.handover import OtherSettings, find_rings, receive_ring

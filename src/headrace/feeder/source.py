@@ -36,7 +36,7 @@ from headrace.feeder.backlog import Backlog
 from headrace.feeder.demand import Demand
 from headrace.feeder.held_put import HeldChunk, HeldPut
 from headrace.feeder.windows import WholeCopy, Windows
-from headrace.producer.declaration import Recipe, read_recipe
+from headrace.ring.declaration import Recipe, read_recipe
 from headrace.ring.layout import (
     CUT_REASONS,
     NO_SLOT,

@@ -19,7 +19,7 @@ from headrace.core.samples import Holdout, Permutation, PutId
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.cutter import Arrays, Cutter
 from headrace.feeder.held_put import HeldPut
-from headrace.producer.declaration import Recipe
+from headrace.ring.declaration import Recipe
 from headrace.ring.layout import TallyEntry
 
 

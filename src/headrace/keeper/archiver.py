@@ -21,7 +21,7 @@ from headrace.core.config import MB, LedgerSettings
 from headrace.core.host import Host
 from headrace.core.records import ArchiveRef, FileRef
 from headrace.keeper.log_writer import LogWriter
-from headrace.protocol.commit_log_events import NameArchive
+from headrace.protocol.log.commit_log_events import NameArchive
 from headrace.storage.blobs import BlobStore
 from headrace.storage.interfaces import Compactor
 

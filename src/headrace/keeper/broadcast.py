@@ -20,15 +20,15 @@ from headrace.core.messages import (
     Trace,
 )
 from headrace.core.metrics import StagerMetrics
-from headrace.keeper.admission import Admission
-from headrace.keeper.balance import Handovers, find_laggards
+from headrace.keeper.flow.admission import Admission
+from headrace.keeper.flow.balance import Handovers, find_laggards
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.metrics import Tracer
 from headrace.keeper.relays import Relays
-from headrace.protocol.catch_up import Donors
-from headrace.protocol.commit_log_events import BatchesArrived
-from headrace.protocol.coordinator import Coordinator
-from headrace.protocol.membership import Membership
+from headrace.protocol.log.commit_log_events import BatchesArrived
+from headrace.protocol.recovery.catch_up import Donors
+from headrace.protocol.round.coordinator import Coordinator
+from headrace.protocol.run.membership import Membership
 
 MAX_BACKLOG_BYTES = 1 << 20
 

@@ -28,7 +28,7 @@ from headrace.keeper.leader import TICK_S, Leader, turn_away
 from headrace.keeper.log_writer import SwapRunner
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.effects import Notice
-from headrace.protocol.election import (
+from headrace.protocol.log.election import (
     SEARCHING_S,
     Election,
     ElectionEvent,
@@ -40,10 +40,10 @@ from headrace.protocol.election import (
     Lead,
     StepDown,
 )
-from headrace.protocol.peers import Advertise, Learn
-from headrace.protocol.swap import CompareAndSwap, ReadStore, StoreRead
+from headrace.protocol.log.peers import Advertise, Learn
+from headrace.protocol.log.swap import CompareAndSwap, ReadStore, StoreRead
 from headrace.storage.blobs import BlobStore
-from headrace.storage.checked_store import CheckedStore
+from headrace.storage.etcd.checked_store import CheckedStore
 from headrace.storage.interfaces import Compactor, Disk, StoreMembers
 from headrace.storage.repair import CheckpointRepair, LedgerRepair
 

@@ -10,7 +10,7 @@ from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import Knock, Message
 from headrace.keeper.peers import PeerLinks
-from headrace.protocol.election import Knocked
+from headrace.protocol.log.election import Knocked
 
 EVERY_S = 3.0
 

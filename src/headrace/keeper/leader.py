@@ -29,16 +29,20 @@ from headrace.core.messages import (
 from headrace.core.messages.rounds import FORGOTTEN
 from headrace.core.records import Phase, Version
 from headrace.core.trace import Recorder
-from headrace.keeper.admission import Admission
 from headrace.keeper.archiver import Archiver
 from headrace.keeper.broadcast import Broadcaster
 from headrace.keeper.checkpoint_links import CheckpointLinks
+from headrace.keeper.flow.admission import Admission
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.metrics import MetricsCollector, Tracer, describe
 from headrace.keeper.old_versions import OldVersions
 from headrace.keeper.peers import PeerLinks
-from headrace.protocol.checkpoint import StartCollecting, StopCollecting
-from headrace.protocol.checkpoint_schedule import (
+from headrace.protocol.effects import Broadcast, Instant, Notice, Propose, RecordState, Soon, Then, Wake
+from headrace.protocol.log.commit_log_events import Confirm, Decide, FileSegment, RecordDigest, TermEnded
+from headrace.protocol.log.election import UNHEARD_SILENCE_S
+from headrace.protocol.log.swap import Contents
+from headrace.protocol.recovery.checkpoint import StartCollecting, StopCollecting
+from headrace.protocol.recovery.checkpoint_schedule import (
     AskDonors,
     CheckpointRead,
     CheckpointSchedule,
@@ -54,8 +58,7 @@ from headrace.protocol.checkpoint_schedule import (
     ScheduleEffect,
     ScheduleEvent,
 )
-from headrace.protocol.commit_log_events import Confirm, Decide, FileSegment, RecordDigest, TermEnded
-from headrace.protocol.coordinator import (
+from headrace.protocol.round.coordinator import (
     Coordinator,
     CoordinatorEffect,
     CoordinatorEvent,
@@ -69,9 +72,8 @@ from headrace.protocol.coordinator import (
     TracePhase,
     VersionDecided,
 )
-from headrace.protocol.effects import Broadcast, Instant, Notice, Propose, RecordState, Soon, Then, Wake
-from headrace.protocol.election import UNHEARD_SILENCE_S
-from headrace.protocol.membership import (
+from headrace.protocol.round.round import Reported
+from headrace.protocol.run.membership import (
     AdoptLayout,
     DismissAll,
     HeartbeatBegan,
@@ -85,8 +87,7 @@ from headrace.protocol.membership import (
     SetModel,
     StatusesHeard,
 )
-from headrace.protocol.round import Reported
-from headrace.protocol.shutdown import (
+from headrace.protocol.run.shutdown import (
     Announcing,
     CheckHold,
     HoldReleased,
@@ -97,7 +98,6 @@ from headrace.protocol.shutdown import (
     ShutdownEvent,
     StopAsked,
 )
-from headrace.protocol.swap import Contents
 from headrace.storage.blobs import BlobStore
 from headrace.storage.interfaces import Compactor, ConsensusStore
 from headrace.storage.repair import CheckpointRepair

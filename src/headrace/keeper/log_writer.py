@@ -7,8 +7,9 @@ import numpy as np
 
 from headrace.core.host import Host
 from headrace.keeper.peers import PeerLinks
-from headrace.protocol.commit_log import CommitLog
-from headrace.protocol.commit_log_events import (
+from headrace.protocol.effects import Then
+from headrace.protocol.log.commit_log import CommitLog
+from headrace.protocol.log.commit_log_events import (
     AwaitCopies,
     Change,
     ChangeDone,
@@ -21,9 +22,8 @@ from headrace.protocol.commit_log_events import (
     SwapLater,
     TermBegan,
 )
-from headrace.protocol.effects import Then
-from headrace.protocol.peers import Learn, PointerCopied
-from headrace.protocol.swap import (
+from headrace.protocol.log.peers import Learn, PointerCopied
+from headrace.protocol.log.swap import (
     CompareAndSwap,
     Contents,
     ReadStore,

@@ -42,13 +42,13 @@ from headrace.core.records import (
     Version,
 )
 from headrace.core.trace import Recorder
-from headrace.keeper.admission import Admission
+from headrace.keeper.flow.admission import Admission
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.peers import PeerLinks
-from headrace.protocol.commit_log import CommitLog
-from headrace.protocol.commit_log_events import Append
-from headrace.protocol.coordinator import Coordinator
-from headrace.protocol.membership import Membership
+from headrace.protocol.log.commit_log import CommitLog
+from headrace.protocol.log.commit_log_events import Append
+from headrace.protocol.round.coordinator import Coordinator
+from headrace.protocol.run.membership import Membership
 from headrace.storage.blobs import BlobStore
 
 MEASURE_EVERY_S = 0.5

@@ -18,7 +18,7 @@ from headrace.core.columns import Bytes
 from headrace.core.host import Host
 from headrace.core.messages.rounds import FORGOTTEN
 from headrace.core.records import CommitPointer, Entry, FileRef, Segment, Version, inflate
-from headrace.protocol.commit_log import CommitLog
+from headrace.protocol.log.commit_log import CommitLog
 from headrace.storage.blobs import BlobStore
 
 RETRY_S = 0.5

@@ -7,7 +7,7 @@ from headrace.core.columns import Bytes
 from headrace.core.host import AwakeClock, Host, Link, Receiver
 from headrace.core.messages import Heartbeat, Message
 from headrace.core.records import CommitPointer
-from headrace.protocol.peers import (
+from headrace.protocol.log.peers import (
     HEARTBEAT_S,
     CopiesWanted,
     CountCopies,

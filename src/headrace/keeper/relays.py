@@ -15,7 +15,7 @@ from collections.abc import Container
 from dataclasses import dataclass, field
 
 from headrace.core.messages import Status
-from headrace.protocol.membership import Membership
+from headrace.protocol.run.membership import Membership
 
 RELAYS = 2
 MOST_ANSWERING, MOST_ON_TRIAL = 4, 2  # in a group

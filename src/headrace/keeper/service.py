@@ -10,15 +10,15 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
+from headrace.client.exits import note_keeper_without_launcher
 from headrace.core.config import check_keeper_hosts
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
 from headrace.core.records import CommitPointer
 from headrace.core.run import Run, check_settled, locked, node_name, settle
-from headrace.keeper.admission import FANOUT
 from headrace.keeper.compactor import CompactorProcess
+from headrace.keeper.flow.admission import FANOUT
 from headrace.keeper.keeper import Keeper
-from headrace.ledger.exits import note_keeper_without_launcher
 from headrace.storage.copies import note_home
 from headrace.storage.disk import POINTER_FILE, FileDisk, replace_durably
 from headrace.storage.etcd.client import EtcdClient

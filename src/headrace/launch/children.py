@@ -9,14 +9,14 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from headrace.client.close_detector import last_close
+from headrace.client.exits import NAMES_VARIABLE
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import SAFE_PATH
 from headrace.core.records import FileRef
 from headrace.core.run import Run
 from headrace.launch.supervisor import Child
-from headrace.ledger.close_detector import last_close
-from headrace.ledger.exits import NAMES_VARIABLE
 
 THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS")
 # A launcher keeps this file in the run directory until the simulation's processes have exited. Until then

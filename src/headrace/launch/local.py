@@ -15,6 +15,9 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 
+from headrace.client import client
+from headrace.client.close_detector import last_close, phase_on_disk
+from headrace.client.exits import Exits, forget_stop, is_stop_asked
 from headrace.core.errors import HeadraceError
 from headrace.core.memory_budget import ring_bytes
 from headrace.core.messages import Ask, Stop
@@ -41,12 +44,9 @@ from headrace.launch.rundir import (
     free_keepers,
 )
 from headrace.launch.supervisor import STRIKES, TICK_S, Child, FirstFailure, Supervisor
-from headrace.ledger import client
-from headrace.ledger.close_detector import last_close, phase_on_disk
-from headrace.ledger.exits import Exits, forget_stop, is_stop_asked
-from headrace.ledger.keepers import ask
 from headrace.ring.endings import bytes_left_behind
 from headrace.storage.identity import check_formats
+from headrace.transport.keepers import ask
 from headrace.transport.machine import NODES_VARIABLE, RANKS_VARIABLE, machine_bytes
 
 log = logging.getLogger(__name__)

@@ -10,10 +10,10 @@ import contextlib
 import logging
 from collections import deque
 
+from headrace.client.close_detector import latest_pointer
 from headrace.core.ensemble import MEMBER_VARIABLE, MEMBERS_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
-from headrace.ledger.close_detector import latest_pointer
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import complete_members
 from headrace.ledger.source import Source

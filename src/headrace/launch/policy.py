@@ -16,19 +16,19 @@ import threading
 import time
 from collections.abc import Collection, Mapping
 
+from headrace.client.client import GIVE_UP_S, REPLY_S, status_of
+from headrace.client.close_detector import last_close, latest_pointer
+from headrace.client.exits import PAUSE_FILE, Exits, ExitsWriter, last_launch
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import ATTEMPT_BITS, Stop
 from headrace.core.records import FileRef, Phase, TrainOn
 from headrace.core.run import Run
-from headrace.ledger.client import GIVE_UP_S, REPLY_S, status_of
-from headrace.ledger.close_detector import last_close, latest_pointer
-from headrace.ledger.exits import PAUSE_FILE, Exits, ExitsWriter, last_launch
-from headrace.ledger.keepers import ask
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import lives_since
 from headrace.ledger.source import Source
-from headrace.protocol.log_state import FinalAttendance
+from headrace.protocol.log.log_state import FinalAttendance
 from headrace.ring.notes import all_notes
+from headrace.transport.keepers import ask
 
 log = logging.getLogger(__name__)
 

@@ -16,19 +16,19 @@ from pathlib import Path
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from headrace.client.close_detector import latest_pointer
+from headrace.client.exits import NAMES_VARIABLE, chosen_names
 from headrace.core.config import SimulationSettings
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.records import CommitPointer
 from headrace.core.run import Run
 from headrace.launch.supervisor import Child, Supervisor
-from headrace.ledger.close_detector import latest_pointer
-from headrace.ledger.exits import NAMES_VARIABLE, chosen_names
 from headrace.ledger.fold import Summary
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import lives_since
 from headrace.ledger.source import Source, await_keepers
-from headrace.protocol.log_state import FinalAttendance
+from headrace.protocol.log.log_state import FinalAttendance
 from headrace.ring.notes import all_notes
 
 log = logging.getLogger(__name__)

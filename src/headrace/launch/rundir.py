@@ -18,7 +18,7 @@ from headrace.core.config import Config, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.run import Run, check_path, create_secret, is_held, locked
-from headrace.ledger.keepers import ask
+from headrace.transport.keepers import ask
 from headrace.transport.local import count_ours
 
 Settings = Mapping[str, Mapping[str, Any]]

@@ -22,7 +22,7 @@ from headrace.ledger.history import Survivors
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import rank_states
 from headrace.ledger.source import Source
-from headrace.protocol.log_state import LogState
+from headrace.protocol.log.log_state import LogState
 
 SMALL_BYTES = 16 * MB  # of segments, compacted or not
 

@@ -32,7 +32,6 @@ from headrace.core.records import (
     previous_segment,
 )
 from headrace.core.run import Run, check_settled, draw_of, is_held
-from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
 from headrace.ring.overruns import read_overruns
@@ -45,6 +44,7 @@ from headrace.storage.identity import (
     unused_mark,
 )
 from headrace.transport.blocking import Connection
+from headrace.transport.keepers import Replies, ask
 
 ASK_S = 3.0  # outlasts a pause of 2 s, which must not pass for a crash
 ELECTION_S = 5.0

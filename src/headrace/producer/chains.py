@@ -17,7 +17,7 @@ from random import Random
 from typing import NamedTuple
 
 from headrace.producer.budget import Series
-from headrace.producer.declaration import Cut
+from headrace.ring.declaration import Cut
 
 TURN_WINDOWS = 8  # a turn lasts for this many times K steps. Ending it costs the samples of K steps.
 

@@ -10,9 +10,9 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from headrace.core.columns import LENGTH, Ragged
-from headrace.producer.declaration import Cut
 from headrace.producer.gather import Fields, checked_rows
 from headrace.producer.whole import Whole
+from headrace.ring.declaration import Cut
 
 MAX_FORMS = 1024
 

@@ -20,12 +20,12 @@ from headrace.core.errors import HeadraceError
 from headrace.core.memory_budget import mappable_ring_bytes, ring_bytes
 from headrace.core.run import Run
 from headrace.core.samples import MAX_COUNT
-from headrace.producer import declaration
 from headrace.producer.budget import Stopwatch, core_waits_s, work_done
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
 from headrace.producer.share import RingShare
+from headrace.ring import declaration
 from headrace.ring.endings import leave_bytes, leave_ending
 from headrace.ring.handover import Doorbell, create_ring_file
 from headrace.ring.layout import (

@@ -25,12 +25,12 @@ from headrace.core.records import Reason
 from headrace.core.samples import MAX_COUNT, Permutation, PutId
 from headrace.producer.budget import Series, Stopwatch, TimeBudget
 from headrace.producer.chains import Box, Chains
-from headrace.producer.declaration import Cut, Declaration
 from headrace.producer.gather import CHUNK_BYTES, LIST_BATCH, SEQUENCES, Fields
 from headrace.producer.outline import Outlines, has_plain_origin
 from headrace.producer.room import FEW_PIECES, Need, Room
 from headrace.producer.whole import Whole, split_origin
 from headrace.ring import layout as ring
+from headrace.ring.declaration import Cut, Declaration
 from headrace.ring.layout import Ending, Geometry, PutEntry
 from headrace.ring.writer import PublishedEntry, RingWriter, WrittenChunk
 

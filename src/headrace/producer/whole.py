@@ -15,7 +15,6 @@ import numpy as np
 
 from headrace.core.columns import Bytes, Ragged
 from headrace.core.extents import aligned
-from headrace.producer.declaration import Cut, checked_origin
 from headrace.producer.gather import (
     Array,
     Late,
@@ -27,6 +26,7 @@ from headrace.producer.gather import (
     scalars_in,
     schema_of,
 )
+from headrace.ring.declaration import Cut, checked_origin
 
 
 class Whole:

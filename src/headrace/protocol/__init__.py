@@ -6,18 +6,12 @@ inside a buffer: a shell in `keeper/`, `stager/` or `trainer/` gathers the event
 
 A gradient passes through these, in order:
 
-    replica.py        a trainer: computing, checking and submitting a gradient, and applying an update
-    session.py        its stager: what that trainer holds, has been sent and owes
-    submissions.py    the node's gradients until their verdicts; partial_sums.py says which are added together
-    allreduce.py      where each slice goes, and when it is summed; attempt.py is one try at that
-    round.py          the leader: which partial sums make a version; coordinator.py runs the rounds
-    commit_log.py     the leader: making that version durable, by a compare-and-swap (swap.py)
+    replica/    a trainer computes and submits it, and its stager keeps track of what that trainer owes
+    round/      the stagers sum it, and the leader decides which sums make a version
+    log/        the leader makes that version durable, by a compare-and-swap
 
 These keep a run going through faults, and end it:
 
-    membership.py     which stagers are members, suspected or dead
-    election.py       which keeper leads; peers.py is what each knows of the others
-    checkpoint.py     from asking for a state's shares to having it on two disks; see checkpoint_schedule.py
-    catch_up.py       fetching the updates or the snapshot that a trainer lacks; donor.py gives snapshots
-    shutdown.py       draining and closing
+    recovery/   checkpoints, restores, and catching up from a peer
+    run/        which stagers are members; draining and closing
 """

@@ -20,7 +20,7 @@ from headrace.core import messages
 from headrace.core.messages import Assignment, Message, Part, Slice, Status
 from headrace.core.records import CommitPointer, FileRef, Lost, PartialSum, Phase, Receipts, Segment, Version
 from headrace.core.samples import PutId, Span
-from headrace.protocol.attempt import MEAN, PARTIAL
+from headrace.protocol.round.attempt import MEAN, PARTIAL
 
 PROMPT_S = 0.05  # a leader never suspects a stager that answers every heartbeat within this
 

@@ -5,10 +5,10 @@ from math import exp
 
 from headrace.core.config import MB
 from headrace.core.metrics import ACTIVITIES, Activity, StagerMetrics, TrainerMetrics, TrainerState
-from headrace.protocol.session import TrainerSession
-from headrace.stager.batching import Batcher
-from headrace.stager.gate import Gate
-from headrace.stager.replay_buffer import ReplayBuffer
+from headrace.protocol.replica.session import TrainerSession
+from headrace.stager.samples.batching import Batcher
+from headrace.stager.samples.gate import Gate
+from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.view import View
 
 LEAST_EVERY_S = 0.5

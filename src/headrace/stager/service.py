@@ -5,10 +5,10 @@ import os
 import sys
 from functools import partial
 
+from headrace.client.close_detector import CloseDetector
 from headrace.core.privacy import SAFE_PATH
 from headrace.core.run import Run, check_settled, node_name, rack_name
-from headrace.ledger.close_detector import CloseDetector
-from headrace.stager.shuffle import MAX_FEEDER_LINKS
+from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
 from headrace.stager.stager import Stager
 from headrace.transport.host import RealHost, own_address
 from headrace.transport.logs import start_logging

@@ -14,17 +14,17 @@ from headrace.core.layout import Layout, Member
 from headrace.core.memory_budget import USUAL_NODE_BYTES
 from headrace.core.messages import Assignment, Hello, Message, Status, Trace, Tracing, demand_weight
 from headrace.core.records import Phase
-from headrace.protocol.catch_up import UpdateLog
-from headrace.protocol.donor import BaseWanted, DigestsRecorded, TrainerMoved
-from headrace.protocol.session import wanting_snapshot
-from headrace.protocol.session_events import Ticked
-from headrace.protocol.speed import MOST_MISSES_IN_A_ROW
-from headrace.stager.catch_up import DonorLinks, JoinerLinks, UpdateLinks
+from headrace.protocol.recovery.catch_up import UpdateLog
+from headrace.protocol.recovery.donor import BaseWanted, DigestsRecorded, TrainerMoved
+from headrace.protocol.replica.session import wanting_snapshot
+from headrace.protocol.replica.session_events import Ticked
+from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
 from headrace.stager.control import Uplink
 from headrace.stager.metrics import IntakeMeter, MetricsSampler
-from headrace.stager.reducer import Reducer
-from headrace.stager.shuffle import Shuffler
-from headrace.stager.trainers import Trainers
+from headrace.stager.samples.shuffle import Shuffler
+from headrace.stager.training.catch_up import DonorLinks, JoinerLinks, UpdateLinks
+from headrace.stager.training.reducer import Reducer
+from headrace.stager.training.trainers import Trainers
 from headrace.stager.view import TICK_S, View
 
 EVENTS_EVERY_S = 0.25  # between two sendings of event batches

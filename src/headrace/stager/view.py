@@ -21,7 +21,7 @@ from headrace.core.memory_budget import (
 from headrace.core.messages import Assignment, Hello, Lane
 from headrace.core.records import Phase
 from headrace.core.trace import Recorder
-from headrace.protocol.session_events import RunFacts
+from headrace.protocol.replica.session_events import RunFacts
 
 TICK_S = 0.1
 THREADS_FROM_BYTES = 512 << 10  # a smaller slice is sent or summed in less time than waking a thread takes

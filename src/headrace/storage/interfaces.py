@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple, Protocol
 from headrace.core.archive import Generation
 from headrace.core.columns import Bytes
 from headrace.core.records import CommitPointer, FileRef
-from headrace.protocol.swap import Contents
+from headrace.protocol.log.swap import Contents
 
 LedgerKind = Literal["segment", "archive"]
 

@@ -331,7 +331,7 @@ def model_weights(state: dict[str, Any]) -> dict[str, Any]:
 
 
 def averaged_weights(state: dict[str, Any]) -> dict[str, Any]:
-    """A replica's `state_dict`, with its moving averages (trainer/average.py) in place of the weights."""
+    """A replica's `state_dict`, with its moving averages (state/average.py) in place of the weights."""
     weights, average = model_weights(state), state["average"]
     if average is None:
         raise HeadraceError("This run keeps no average of its weights: give the Trainer an ema_decay.")

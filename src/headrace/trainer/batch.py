@@ -14,8 +14,8 @@ from headrace.core.columns import LENGTH, POSITION, Bytes, Ragged, gather_runs, 
 from headrace.core.config import Config
 from headrace.core.messages import BatchRef, Part
 from headrace.core.samples import Permutation, SampleId
-from headrace.trainer.attributes import guarded
-from headrace.trainer.modes import outside_modes
+from headrace.trainer.loop.attributes import guarded
+from headrace.trainer.loop.modes import outside_modes
 
 LEAST_BYTES = 256 << 10  # malloc does well with anything smaller
 MOST_SPARES = 16

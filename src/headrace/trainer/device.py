@@ -14,8 +14,8 @@ from headrace.core.columns import Bytes, checksum
 from headrace.core.hashing import hash_arrays
 from headrace.storage import snapshot
 from headrace.trainer.batch import Placement
-from headrace.trainer.gradients import Gradients
-from headrace.trainer.writer import GradientWriter, HostWriter
+from headrace.trainer.gradients.gradients import Gradients
+from headrace.trainer.gradients.writer import GradientWriter, HostWriter
 
 # A state's digest on the CPU: a hash of its tree, of its tensors' dtypes and shapes, and of their hashes.
 #

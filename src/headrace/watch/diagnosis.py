@@ -8,10 +8,10 @@ from collections.abc import Iterator
 from statistics import median
 from typing import Any, Literal
 
+from headrace.client.exits import Exits
 from headrace.core.records import Reason
 from headrace.core.run import Run
-from headrace.ledger.exits import Exits
-from headrace.ledger.keepers import Replies
+from headrace.transport.keepers import Replies
 from headrace.watch.bottleneck import NOTICEABLE, WASTEFUL, bottleneck
 from headrace.watch.panels import BLOCK_LIMIT_MS, duration
 from headrace.watch.situation import Finding, Situation, few, plural

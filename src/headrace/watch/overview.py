@@ -13,16 +13,16 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from headrace.client.exits import Exits, recorded_exits
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.metrics import Coverage, MetricsHistory
 from headrace.core.records import CommitPointer, FileRef, Phase
 from headrace.core.run import Run
-from headrace.ledger.exits import Exits, recorded_exits
-from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.reading import Reading, read_records
 from headrace.ledger.source import ASK_S, ELECTION_S, MissingFile, Source, pointers_on_disk
-from headrace.protocol.log_state import FinalAttendance
+from headrace.protocol.log.log_state import FinalAttendance
+from headrace.transport.keepers import Replies, ask
 from headrace.watch import panels
 from headrace.watch.diagnosis import judge, out_of_touch, succeeded, unreadable
 from headrace.watch.situation import Situation

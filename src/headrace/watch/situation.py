@@ -4,11 +4,11 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, NamedTuple
 
+from headrace.client.exits import Exits
 from headrace.core.config import Config
 from headrace.core.metrics import ACTIVITIES, CurrentState, SinceOpened
 from headrace.core.records import Reason
-from headrace.ledger.exits import Exits
-from headrace.protocol.log_state import FinalAttendance
+from headrace.protocol.log.log_state import FinalAttendance
 from headrace.watch.panels import Cell
 
 

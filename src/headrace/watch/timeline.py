@@ -13,8 +13,8 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Trace, Unavailable, WantTrace
 from headrace.core.run import Run
 from headrace.core.trace import Event, Timeline
-from headrace.ledger.keepers import ask
 from headrace.transport.blocking import Connection
+from headrace.transport.keepers import ask
 
 REPLY_S = 5.0
 ROLES = ("leader", "trainer", "stager")  # from top to bottom

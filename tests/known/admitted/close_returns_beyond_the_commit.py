@@ -3,7 +3,7 @@
 Promised (C12; reference/training.md): `close` waits until the trainer's version is committed.
 Happens: one of two trainers closes, and goes on applying the other's updates while it waits. It returns at a version
 beyond the commit. The other is then killed, and the ledger has the version that the first left with as undone.
-Cause: protocol/replica.py, `may_leave`, goes by `leaves_at`, which `_reach` moves only for the trainer's own gradient.
+Cause: protocol/replica/replica.py, `may_leave`, goes by `leaves_at`, which `_reach` moves only for the trainer's own gradient.
 `control`: the other trainer is between steps while the first closes.
 """
 

@@ -2,7 +2,7 @@
 
 Promised (bugs 363 and 723): a run that has never trained takes a corrected model, with the new trainer's first weights.
 Happens: in the simulator, the only trainer gives the run its first weights and ends before any step. It is started again with others, and loads the first.
-Cause: protocol/checkpoint_schedule.py, `weights_may_change`. Once a leader has seen a trainer hold the first weights, another is taken for a joiner that drew its own at random.
+Cause: protocol/recovery/checkpoint_schedule.py, `weights_may_change`. Once a leader has seen a trainer hold the first weights, another is taken for a joiner that drew its own at random.
 `control`: the keepers and the stager are restarted as well.
 """
 

@@ -2,7 +2,7 @@
 
 Promised (`headrace.stop`): at the deadline, only what no answering trainer holds is undone.
 Happens: in the simulator, two trainers of three are frozen after their gradients have counted. The third applies that update, which nobody confirms. The run closes at its last commit.
-Cause: a stager keeps the version before only if fewer than half of the replicas had a gradient in the update (protocol/donor.py). Keeping it always would take a copy of the state in every step.
+Cause: a stager keeps the version before only if fewer than half of the replicas had a gradient in the update (protocol/recovery/donor.py). Keeping it always would take a copy of the state in every step.
 `control`: the two are frozen while they compute, so the version before is kept and committed.
 """
 

@@ -4,7 +4,7 @@ Promised: the stream ends once every rank has finished, with no step by hand bey
 Happens: the feeder's writes under `logs` hang. A rank closes, and the feeder is killed before the ledger has that. Its successor
 knows of no ending, so roles that were started by hand would wait for that rank for ever. In the control nothing hangs.
 Cause: the feeder answers a closing rank after 20 ms, written or not, or the rank would wait for that file system too
-(journal/bug-753-rank-closes-with-no-feeder.md).
+(journal/bugs/bug-753-rank-closes-with-no-feeder.md).
 """
 
 import sys

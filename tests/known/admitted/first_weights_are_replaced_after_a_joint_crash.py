@@ -2,7 +2,7 @@
 
 Promised (C1): a committed version is in the final model, after any crash.
 Happens: in the simulator, the only trainer gives the run its first weights. Before any step it is killed, with its stager and the leader. A trainer with other weights joins, and those are taken.
-Cause: protocol/checkpoint_schedule.py, `weights_may_change`. No process remembers a holder, so this looks like a run that is started again with corrected weights (bug 363).
+Cause: protocol/recovery/checkpoint_schedule.py, `weights_may_change`. No process remembers a holder, so this looks like a run that is started again with corrected weights (bug 363).
 `control`: the stager lives on.
 """
 

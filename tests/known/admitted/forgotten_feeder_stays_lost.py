@@ -4,7 +4,7 @@ Promised (P1): every drop is reported with its true reason.
 Happens: a feeder with 10 samples is away for 2,000 segments, while 1,024 more are lost with one each. It returns and hands its
 samples to a stager, and the live totals go on calling them lost. In the control, 1,023 more are lost. Only the leader's books
 are run, as so many feeders would take too long.
-Cause: the log state is in etcd, so it keeps only so many lost feeders' accounts (journal/bug-341-*.md).
+Cause: the log state is in etcd, so it keeps only so many lost feeders' accounts (journal/bugs/bug-341-*.md).
 """
 
 import sys
@@ -12,7 +12,7 @@ import sys
 import _tools as tools
 
 from headrace.core.records import Joined, Lost
-from headrace.protocol.log_state import FORGET_AFTER_SEGMENTS, MAX_FEEDERS_AWAY
+from headrace.protocol.log.log_state import FORGET_AFTER_SEGMENTS, MAX_FEEDERS_AWAY
 from tests.protocol.test_losses import FEEDER, OFFER, after, batch, got, sent
 
 

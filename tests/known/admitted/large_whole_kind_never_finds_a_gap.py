@@ -12,7 +12,7 @@ import sys
 import _tools as tools
 import numpy as np
 
-from headrace.producer.declaration import declare
+from headrace.ring.declaration import declare
 from tests.producer.test_ring import MB, Drain, make_rank
 
 STEPS, LATE = 200, "control" not in sys.argv

@@ -3,7 +3,7 @@
 Promised (I20): a version is undone for a split only if the replicas are evenly split.
 Happens: in the simulator, one trainer of three trains alone during a cut. The second returns and computes the same versions. As soon as the leader has heard that, both die.
 The third returns and takes a wrong step. Two against one are taken for a tie, and the run goes back to its last commit.
-Cause: a late vote reaches the log state in etcd with the next segment (protocol/commit_log.py). Filing it at once would shorten that time, but a replica can always die before anybody has written its vote down.
+Cause: a late vote reaches the log state in etcd with the next segment (protocol/log/commit_log.py). Filing it at once would shorten that time, but a replica can always die before anybody has written its vote down.
 `control`: they die a second later.
 """
 

@@ -3,7 +3,7 @@
 Promised: a run that `headrace stop` has closed stays closed until it is launched anew.
 Happens: a lone keeper has written the close on its disk, and is killed before it exits with 0. Its service starts it again with
 the same command line, and the run is open. In the control it is killed a moment earlier, when only etcd has the close.
-Cause: its files and its command line are those of a resume that is meant (journal/bug-342-*.md).
+Cause: its files and its command line are those of a resume that is meant (journal/bugs/bug-342-*.md).
 """
 
 import sys

@@ -4,7 +4,7 @@ Promised: every drop is reported with its true reason, "readable during the run 
 Happens: a stager is passed samples from 80 feeders, and all die before anything but its own count is filed. The ledger has
 samples as lost that the live totals never show. The control has 4 feeders.
 Cause: the leader may do no work for each block, so a stager tells of only 32 of the ways by which samples have come
-(journal/bug-319-live-losses.md).
+(journal/bugs/bug-319-live-losses.md).
 """
 
 import sys
@@ -12,8 +12,8 @@ from unittest.mock import patch
 
 import _tools as tools
 
-from headrace.protocol.commit_log import CommitLog
-from headrace.protocol.log_state import LogState
+from headrace.protocol.log.commit_log import CommitLog
+from headrace.protocol.log.log_state import LogState
 from tests.protocol.script import story
 from tests.protocol.test_losses import only_from
 

@@ -3,8 +3,8 @@
 Promised (P3): a version is what its gradient makes of the version before, and a replica that has gone wrong is not saved.
 Happens: a step hook stands in for faulty hardware, and adds 1e6 to a weight in the tenth update, once. The only trainer trains on from
 there, the run closes, and the last checkpoint has that weight. With the argument `control` there are three trainers, and two outvote it.
-Cause: nothing repeats a lone replica's updates but the first (trainer/hook_check.py), and a wrong state bears no mark.
-journal/bug-k10-a-lone-replicas-wrong-step.md has what was tried.
+Cause: nothing repeats a lone replica's updates but the first (trainer/state/hook_check.py), and a wrong state bears no mark.
+journal/bugs/bug-k10-a-lone-replicas-wrong-step.md has what was tried.
 """
 
 import sys

@@ -3,7 +3,7 @@
 Promised: "Each service exits with 0 once the run has closed."
 Happens: two stagers are paused while the run closes. The control can see the keeper's directory, and exits. The other has
 only a copy of run.toml and the secret, as the guide for separate machines says, and goes on waiting.
-Cause: keepers exit soon after the close, so nobody is left to ask. ledger/close_detector.py then has only the disk to go by.
+Cause: keepers exit soon after the close, so nobody is left to ask. client/close_detector.py then has only the disk to go by.
 Keepers and trainers wait in the same way, and so does a feeder that is cut off.
 """
 

@@ -3,7 +3,7 @@
 Promised: the set that is kept matches what was offered, by time too. The tests' bound on the distance is 0.05.
 Happens: the load is three times what the trainers take, and five times that for 6 s of 30. Only weighting each sample by
 its chance puts the mix right.
-Cause: the keep rate follows the load of the moment (keeper/horizon.py), and the stock holds only a few steps. So each step
+Cause: the keep rate follows the load of the moment (keeper/flow/horizon.py), and the stock holds only a few steps. So each step
 gets about the same number of places, however many samples it has.
 """
 

@@ -2,7 +2,7 @@
 
 Promised: "a pause of one process or node costs the others a small part of its length".
 Happens: in the simulator, with one trainer on one node and two on another, no version is made while the second node is paused.
-Cause: the fix of bug 301. protocol/quorums.py, `Vote.count`, builds on no state that fewer than half of the live replicas have confirmed. Only a round that
+Cause: the fix of bug 301. protocol/round/quorums.py, `Vote.count`, builds on no state that fewer than half of the live replicas have confirmed. Only a round that
 could be undone without loss would keep both promises.
 `control`: each node has two trainers.
 """

@@ -3,8 +3,8 @@
 Promised: a sample that is older than `drops.max_age_s` is dropped as `too_old`.
 Happens: every message from the feeder to a stager takes 0.25 s, and `max_age_s` is 0.2. Its samples are trained on all the same.
 In the control, the links become so slow only once they are open.
-Cause: stager/transit.py counts only what a block took beyond the link's quickest message, since a delay that never changes
-looks just like a difference between the two clocks (journal/bug-830-*.md).
+Cause: stager/samples/transit.py counts only what a block took beyond the link's quickest message, since a delay that never changes
+looks just like a difference between the two clocks (journal/bugs/bug-830-*.md).
 """
 
 import sys
@@ -13,7 +13,7 @@ from unittest.mock import patch
 import _tools as tools
 
 from headrace.core.messages import Block
-from headrace.stager.replay_buffer import ReplayBuffer
+from headrace.stager.samples.replay_buffer import ReplayBuffer
 from tests.protocol.script import story
 from tests.simulator.network import Network
 

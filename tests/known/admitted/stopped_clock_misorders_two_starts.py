@@ -4,7 +4,7 @@ Promised (honest success): a run whose rank failed in its latest start has not s
 Happens: a machine is suspended for a minute, and comes back cut off from the keepers. Meanwhile the rank has finished elsewhere.
 It is then run on the first machine, and fails. That report gets through before any assignment does, and the rank counts as
 finished, with no doubt. In the control the clock runs on. Only the leader's ordering is run: no process can stop its clock.
-Cause: protocol/rank_order.py dates a start by its machine's monotonic clock (journal/bug-331-late-records-of-a-rank.md).
+Cause: protocol/run/rank_order.py dates a start by its machine's monotonic clock (journal/bugs/bug-331-late-records-of-a-rank.md).
 """
 
 import sys
@@ -12,8 +12,8 @@ import sys
 import _tools as tools
 
 from headrace.core.records import EventBatch, Joined, Sighting
-from headrace.protocol.log_state import LogState
-from headrace.protocol.rank_order import ClockReadings, RankOrder
+from headrace.protocol.log.log_state import LogState
+from headrace.protocol.run.rank_order import ClockReadings, RankOrder
 
 SUSPENDED, OTHER = 1, 2
 

@@ -4,7 +4,7 @@ Promised (P1): an open range is the one allowance for records that never left th
 Happens: the feeder of rank 0 is killed once, and comes back. Rank 1 has one start, on another node, and every put of
 it is on record. It gets the range `(1, 0, 0)` all the same. The control, with no kill, has no range.
 Cause: the keepers hear the same whether or not a dead feeder had one more ring, so the ledger doubts every rank
-(journal/bug-309-second-process-of-a-rank.md).
+(journal/bugs/bug-309-second-process-of-a-rank.md).
 """
 
 import _tools as tools

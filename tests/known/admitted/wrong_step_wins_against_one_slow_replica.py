@@ -2,7 +2,7 @@
 
 Promised (P3): a replica that is corrupted by a fault "is caught before a gradient from its wrong weights is in a version, and before it is saved or copied".
 Happens: in the simulator, the sound trainer spends 1 s in its own loop. Versions are built on the wrong state meanwhile, and the sound one is then reloaded from it.
-Cause: protocol/quorums.py, `Vote.count`, takes half of the votes as enough after a moment. Waiting for more would make one of two trainers wait out each pause of the other, which another promise forbids.
+Cause: protocol/round/quorums.py, `Vote.count`, takes half of the votes as enough after a moment. Waiting for more would make one of two trainers wait out each pause of the other, which another promise forbids.
 `control`: the sound trainer is not slow, so the vote is a tie, and the run goes back to its last commit.
 """
 

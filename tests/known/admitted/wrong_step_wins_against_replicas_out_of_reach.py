@@ -2,8 +2,8 @@
 
 Promised (P3): a replica that is corrupted by a fault "is caught before a gradient from its wrong weights is in a version, and before it is saved or copied".
 Happens: in the simulator, the sound trainers' stagers are cut off from every other machine for 8 s. The trainers live throughout.
-Cause: protocol/coordinator.py, `_electorate`. A replica has no vote once its stager has been declared lost, or has had nothing of an update for a second (`CutOff`
-in protocol/quorums.py). Nobody can tell such a replica from a dead one, and training is promised to go on with one trainer.
+Cause: protocol/round/coordinator.py, `_electorate`. A replica has no vote once its stager has been declared lost, or has had nothing of an update for a second (`CutOff`
+in protocol/round/quorums.py). Nobody can tell such a replica from a dead one, and training is promised to go on with one trainer.
 `control`: the cut lasts 2 s, which is less than `lost_after_s`.
 """
 

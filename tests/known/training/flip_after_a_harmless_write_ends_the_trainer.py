@@ -2,7 +2,7 @@
 
 Promised: a replica that a fault has corrupted is reloaded.
 Happens: the loop clamps its weights to a range that they are in. One bit then flips, and the script is blamed.
-Cause: trainer/writes.py sees a counted write and one changed element, just as if the clamp had changed that.
+Cause: trainer/state/writes.py sees a counted write and one changed element, just as if the clamp had changed that.
 With `control`, there is no clamp.
 """
 
@@ -12,7 +12,7 @@ import numpy as np
 import torch
 
 from headrace import HeadraceError
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.state.replica import TorchReplica
 
 model = torch.nn.Linear(4, 2)
 replica = TorchReplica(model, torch.optim.SGD(model.parameters(), 0.01))

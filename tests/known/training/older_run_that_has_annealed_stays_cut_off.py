@@ -2,7 +2,7 @@
 
 Promised: a scheduler of the user's works as in plain PyTorch.
 Happens: the scheduler anneals a copy, and the script goes on reading the first value, as it did before the upgrade.
-Cause: an older state does not say whether that dictionary was annealed or exchanged for another (journal/bug-534-*.md).
+Cause: an older state does not say whether that dictionary was annealed or exchanged for another (journal/bugs/bug-534-*.md).
 `control` resumes before the annealing begins.
 """
 

@@ -2,7 +2,7 @@
 
 Promised: a trainer that is restarted with the same script is admitted beside its peers.
 Happens: its fingerprint is not theirs, so it is refused.
-Cause: its trial steps are made again, from the state that it has loaded (journal/bug-766-*.md).
+Cause: its trial steps are made again, from the state that it has loaded (journal/bugs/bug-766-*.md).
 `control` sets the rate before making the Trainer.
 """
 
@@ -12,7 +12,7 @@ import sys
 import numpy as np
 import torch
 
-from headrace.trainer.replica import TorchReplica
+from headrace.trainer.state.replica import TorchReplica
 
 
 class OwnAdam(torch.optim.Adam):

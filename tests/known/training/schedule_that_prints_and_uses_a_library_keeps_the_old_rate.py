@@ -3,7 +3,7 @@
 Promised (C10): after a resume, the schedule is where the new script's would be after as many versions.
 Happens: both scripts' functions print at step 5, from which the first decays and the second does not. The resumed run goes on
 from the first one's rate.
-Cause: the copy that trainer/dry_run.py calls may not call a library, which might be the side effect.
+Cause: the copy that trainer/optimizer/dry_run.py calls may not call a library, which might be the side effect.
 With `control`, they do not print.
 """
 

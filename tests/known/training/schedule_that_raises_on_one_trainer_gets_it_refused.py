@@ -2,7 +2,7 @@
 
 Promised: trainers with the same model and settings are admitted beside each other.
 Happens: one trainer notes each factor in a table that is as long as its run. Its fingerprint is not its peer's.
-Cause: trainer/dry_run.py calls a copy of the function at steps beyond that table, where it raises and so has no value.
+Cause: trainer/optimizer/dry_run.py calls a copy of the function at steps beyond that table, where it raises and so has no value.
 With `control`, the note is made in a function of its own.
 """
 

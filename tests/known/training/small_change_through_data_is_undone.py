@@ -2,7 +2,7 @@
 
 Promised: what a script does to its model takes effect, or is refused.
 Happens: the script sets its bias by `bias.data.fill_`, once. The model is reloaded, and the run ends with no error.
-Cause: PyTorch does not count such a write, so trainer/writes.py cannot tell it from a flipped bit.
+Cause: PyTorch does not count such a write, so trainer/state/writes.py cannot tell it from a flipped bit.
 With `control`, the script writes under `torch.no_grad()`.
 """
 

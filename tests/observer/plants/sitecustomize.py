@@ -101,7 +101,7 @@ def a_put_that_waits():
 
 
 def used_samples_stay_unseen():
-    from headrace.stager.replay_buffer import ReplayBuffer
+    from headrace.stager.samples.replay_buffer import ReplayBuffer
 
     @around(ReplayBuffer, "mark_used")
     def mark_used(original, self, draws, version):
@@ -109,7 +109,7 @@ def used_samples_stay_unseen():
 
 
 def a_stager_hands_out_other_bits():
-    from headrace.stager.catch_up import UpdateLinks
+    from headrace.stager.training.catch_up import UpdateLinks
 
     @around(UpdateLinks, "add")
     def add(original, self, decision, vector, *token):
@@ -132,7 +132,7 @@ def a_commit_is_never_stored():
 
 
 def an_owner_adds_a_partial_sum_twice():
-    from headrace.stager import reducer
+    from headrace.stager.training import reducer
 
     def add(terms, out, model, lo, divisor=1, original=reducer.add):
         return original([*terms, terms[-1]], out, model, lo, divisor)
@@ -141,7 +141,7 @@ def an_owner_adds_a_partial_sum_twice():
 
 
 def a_changed_gradient_is_not_sent_again():
-    from headrace.trainer.streaming import GradientStream
+    from headrace.trainer.gradients.streaming import GradientStream
 
     @around(GradientStream, "stands")
     def stands(original, self):
@@ -151,7 +151,7 @@ def a_changed_gradient_is_not_sent_again():
 
 def a_shadow_is_stepped_with_half_the_mean():
     """Only while the round is open, so that the constructor's trial passes."""
-    from headrace.trainer.ahead import AheadStepper
+    from headrace.trainer.optimizer.ahead import AheadStepper
 
     halves = {}  # by token: the stepper reads later ranges in the first vector that it was given
 

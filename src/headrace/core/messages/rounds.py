@@ -95,7 +95,9 @@ class Assignment(Message):
     # For each of the statuses' `leavers`, once the checkpoint has been read for it: whether it is intact.
     checked: dict[int, bool] = field(default_factory=dict)
     overruling: tuple[int, int] = (0, 0)  # the version and digest of the latest commit that overrules
-    keeps_base: bool = False  # too few trainers may be at hand to confirm this version: see protocol/donor.py
+    keeps_base: bool = (
+        False  # too few trainers may be at hand to confirm this version: see protocol/recovery/donor.py
+    )
     weights_may_change: bool = False  # a trainer with other first weights should wait, and not load the run's
     is_final: bool = False  # this version is saved, and the run will close without training again
 
@@ -110,7 +112,7 @@ class Absent(Struct, array_like=True):
 
 
 class Computed(Struct, array_like=True, gc=False):
-    """The versions that a replica has computed by itself: see protocol/late_votes.py."""
+    """The versions that a replica has computed by itself: see protocol/log/late_votes.py."""
 
     trainer: int  # one that is reported twice, as by its stager and by that one's successor, has one vote
     loaded: int  # the one before them, or -1 if that is not known

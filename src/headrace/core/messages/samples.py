@@ -12,7 +12,7 @@ from headrace.core.samples import Span
 # Each kind of traffic has links of its own, so that none queues behind another.
 Lane = Literal["samples", "gradients", "catch_up", "assignments", "reports"]
 
-# Stagers that cannot use their samples hand them over to others: see keeper/balance.py.
+# Stagers that cannot use their samples hand them over to others: see keeper/flow/balance.py.
 HUNGRY_FILL = 0.5  # handovers fill a buffer no further than this
 PARTNERS = 4  # the most stagers that one hands over to, or is handed samples by, at a time
 
@@ -29,8 +29,8 @@ class Stocking(Struct, array_like=True, frozen=True):
     """How many unseen samples a group's stagers should hold, in seconds of their training. 0 is no limit."""
 
     intakes: dict[int, Amount] = {}  # by stager with trainers: the bytes of fresh samples they use a second
-    level_s: Amount = 0.0  # what each would hold if the stock were even: see keeper/balance.py
-    # See keeper/horizon.py for the rest.
+    level_s: Amount = 0.0  # what each would hold if the stock were even: see keeper/flow/balance.py
+    # See keeper/flow/horizon.py for the rest.
     overdue_s: Amount = 0.0  # samples that are older are drawn first
     limit_s: Amount = 0.0  # a larger stock is thinned, so that it lasts until the next step with a reserve
     reserve_s: Amount = 0.0

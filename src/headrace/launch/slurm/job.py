@@ -27,6 +27,17 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from headrace.client.client import GIVE_UP_S
+from headrace.client.close_detector import phase_on_disk
+from headrace.client.exits import (
+    PAUSE_FILE,
+    Exits,
+    forget_stop,
+    is_stop_asked,
+    last_launch,
+    note_unseen_close,
+    was_job_stopped,
+)
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
 from headrace.core.records import Phase
@@ -41,19 +52,8 @@ from headrace.launch.slurm.allocation import Allocation, NodeRoles, place
 from headrace.launch.slurm.node import NodeSpec
 from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps, has_run, members_run_to_the_end
 from headrace.launch.supervisor import Supervisor
-from headrace.ledger.client import GIVE_UP_S
-from headrace.ledger.close_detector import phase_on_disk
-from headrace.ledger.exits import (
-    PAUSE_FILE,
-    Exits,
-    forget_stop,
-    is_stop_asked,
-    last_launch,
-    note_unseen_close,
-    was_job_stopped,
-)
-from headrace.ledger.keepers import ask
 from headrace.ledger.source import pointers_on_disk
+from headrace.transport.keepers import ask
 from headrace.transport.machine import RANKS_VARIABLE
 from headrace.watch.overview import Watcher
 

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from headrace.client.close_detector import last_close
 from headrace.core.errors import HeadraceError
 from headrace.core.records import FileRef, Phase
 from headrace.core.run import Run
@@ -21,7 +22,6 @@ from headrace.launch.policy import phase_since
 from headrace.launch.reaper import reap
 from headrace.launch.slurm.allocation import Allocation, NodeRoles
 from headrace.launch.supervisor import STRIKES, Child, Supervisor
-from headrace.ledger.close_detector import last_close
 
 SILENCE_S = 3.0
 TURN_S = 2.0

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import msgspec
 
+from headrace.client.close_detector import latest_pointer
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import SAFE_PATH
@@ -25,7 +26,6 @@ from headrace.launch.reaper import have_ranks_finished
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.node import EXITED, FAILED, GONE, SPEC_FILE, NodeSpec
 from headrace.launch.supervisor import Child, Supervisor
-from headrace.ledger.close_detector import latest_pointer
 
 log = logging.getLogger(__name__)
 

@@ -4,7 +4,7 @@
 that member's status moves it on when the member is silent or has no leader. A proposal that was forwarded to
 a leader who then paused is never answered, so calls are given up at a short deadline, or as soon as the probe
 sees a new term. A call that may have been sent is never sent again: its caller hears None, and reads to learn
-what happened (see protocol/swap.py).
+what happened (see protocol/log/swap.py).
 """
 
 import base64
@@ -23,7 +23,7 @@ import h11
 import msgspec
 
 from headrace.core.run import Run
-from headrace.protocol.swap import POINTER_KEY, Contents
+from headrace.protocol.log.swap import POINTER_KEY, Contents
 from headrace.storage.etcd.settings import (
     Address,
     Resolved,

@@ -22,8 +22,8 @@ from headrace.trainer.batch import Placement
 from headrace.trainer.cuda.pinning import Pinning
 from headrace.trainer.cuda.writer import DeviceGradients, DeviceWriter
 from headrace.trainer.device import Device
-from headrace.trainer.gradients import Gradients
-from headrace.trainer.writer import GradientWriter
+from headrace.trainer.gradients.gradients import Gradients
+from headrace.trainer.gradients.writer import GradientWriter
 
 log = logging.getLogger(__name__)
 

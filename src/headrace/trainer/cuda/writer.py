@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from headrace.trainer.cuda.pinning import Pinning
-from headrace.trainer.gradients import Gradients
+from headrace.trainer.gradients.gradients import Gradients
 
 NORM_LANES, FOLDED_LANES = 1 << 22, 1 << 8
 

@@ -19,10 +19,10 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 from headrace.core.errors import HeadraceError
 from headrace.trainer.frameworks import origin
 from headrace.trainer.frameworks.turns import taking_turns
-from headrace.trainer.loader import Loader
-from headrace.trainer.optimizing import NEEDS_CLOSURE, load_optimizer, parameters_of
-from headrace.trainer.schedulers import parts_of
-from headrace.trainer.trainer import Trainer
+from headrace.trainer.loop.loader import Loader
+from headrace.trainer.loop.trainer import Trainer
+from headrace.trainer.optimizer.optimizing import NEEDS_CLOSURE, load_optimizer, parameters_of
+from headrace.trainer.optimizer.schedulers import parts_of
 
 try:
     import accelerate

@@ -20,9 +20,9 @@ from headrace.core.errors import HeadraceError
 from headrace.core.measures import MOST_METRICS
 from headrace.trainer.batch import Batch
 from headrace.trainer.frameworks import origin
-from headrace.trainer.loader import Loader
-from headrace.trainer.metrics import is_metric_name
-from headrace.trainer.trainer import Trainer
+from headrace.trainer.loop.loader import Loader
+from headrace.trainer.loop.metrics import is_metric_name
+from headrace.trainer.loop.trainer import Trainer
 
 try:
     import lightning.pytorch as pl

@@ -17,8 +17,8 @@ import lightning.pytorch as pl
 
 from headrace.core.errors import HeadraceError
 from headrace.core.measures import LONGEST_METRIC_NAME
-from headrace.trainer import optimizing
-from headrace.trainer.progress import ProgressLR, decision_being_applied
+from headrace.trainer.optimizer import optimizing
+from headrace.trainer.optimizer.progress import ProgressLR, decision_being_applied
 
 log = logging.getLogger(__name__)
 

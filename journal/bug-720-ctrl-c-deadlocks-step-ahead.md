@@ -1,14 +1,0 @@
-# Bug 720: Ctrl-C deadlocked a trainer that steps ahead
-
-**How it showed.** With `step_ahead=True`, after some interrupts the loop never took another step, and `close` hung too.
-
-**Who found it.** Independent review and testing.
-
-**Cause.** A `KeyboardInterrupt` between a lock's `acquire` and its `try` left a shadow locked for good. The thread pool's semaphore and its futures have the same gap inside them.
-
-**Fix.** The bug's script had stopped showing it, because signal handlers are now held while a trainer works (`trainer/signals.py`). But a second Ctrl-C is not held, so the gaps were still there.
-The loop's thread now takes only plain locks, by `with`, which no handler can split. It waits for no future, and the pool no longer counts idle threads, since all are started at once.
-
-**Cost.** It relies on one private name of `ThreadPoolExecutor`, and the test fails if that stops working.
-
-**Test.** `test_an_interrupt_at_any_call_of_a_step_leaves_no_lock_held` in `tests/trainer/test_ahead.py` interrupts a step at each call in turn.

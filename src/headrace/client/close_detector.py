@@ -1,0 +1,96 @@
+"""Detects that the run closed while this process was disconnected, by reading the commit pointer from disk.
+
+Keepers exit soon after a run closes, so a process that was paused or cut off just then has nobody left to
+ask. If it can see a keeper's directory, it reads the answer there. A close from before the process began does
+not count, since that run may be about to be resumed, and processes may start in any order. In that case, and
+when no directory can be seen, the process goes on waiting and logs why.
+"""
+
+import contextlib
+import logging
+from collections.abc import Callable
+
+from headrace.core.errors import HeadraceError
+from headrace.core.host import Host
+from headrace.core.messages import Ask
+from headrace.core.records import CommitPointer, FileRef, Phase
+from headrace.core.run import Run
+from headrace.ledger.source import pointers_on_disk
+from headrace.transport.keepers import ask
+
+log = logging.getLogger(__name__)
+
+LOOK_EVERY_S, REPLY_S = 1.0, 0.5
+FIRST_COMPLAINT, LOOKS_BETWEEN_COMPLAINTS = 5, 60
+
+
+def last_close(run: Run) -> FileRef | None:
+    """The ledger's final segment, if the disks here say that the run is closed. Each close has its own."""
+    pointer = latest_pointer(run)
+    return pointer.segment if pointer and pointer.phase is Phase.CLOSED else None
+
+
+def phase_on_disk(run: Run) -> Phase | None:
+    pointer = latest_pointer(run)
+    return pointer.phase if pointer else None
+
+
+def committed_on_disk(run: Run) -> int:
+    pointer = latest_pointer(run)
+    return pointer.commit.file.number if pointer and pointer.commit else -1
+
+
+def latest_pointer(run: Run) -> CommitPointer | None:
+    with contextlib.suppress(HeadraceError):
+        return max(pointers_on_disk(run), key=lambda pointer: pointer.serial, default=None)
+    return None
+
+
+class CloseDetector:
+    def __init__(self, run: Run, waiting_for: str = "") -> None:
+        """`waiting_for` names what is missing, if not the keepers."""
+        self._run, self._earlier_close = run, last_close(run)
+        self._waiting_for = waiting_for or f"a keeper in charge, at {', '.join(run.config.run.keepers)}"
+        self._looks = 0
+
+    def heard(self) -> None:
+        self._looks = 0
+
+    def missed_the_end(self, was_told: bool = False) -> bool:
+        """Whether the run has closed meanwhile. Call it every LOOK_EVERY_S while nothing is heard.
+
+        `was_told` says that a link had word of a close, which counts as one on the disk does.
+        """
+        close = last_close(self._run)
+        # A keeper that still answers may only be catching up with an old close, on its way to a resume.
+        has_closed = was_told or close not in (None, self._earlier_close)
+        if has_closed and not ask(self._run, Ask(), REPLY_S).alive:
+            log.warning("The run closed while this process was out of touch")
+            return True
+        self._looks += 1
+        if self._looks % LOOKS_BETWEEN_COMPLAINTS == FIRST_COMPLAINT:
+            advice = (
+                "The run had closed already: start its keepers with --resume, or end this process."
+                if close
+                else "Start it, or end this process if `headrace status` beside a keeper says closed."
+            )
+            log.warning("Still waiting for %s. %s", self._waiting_for, advice)
+        return False
+
+    def watch(
+        self,
+        host: Host,
+        in_touch: Callable[[], bool],
+        on_closed: Callable[[], None],
+        was_told: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """Check on a timer, for a process with an event loop, and call `on_closed` if the run has closed."""
+
+        def look() -> None:
+            if in_touch():
+                self.heard()
+            elif self.missed_the_end(was_told()):
+                return on_closed()
+            host.after(LOOK_EVERY_S, look)
+
+        host.after(LOOK_EVERY_S, look)

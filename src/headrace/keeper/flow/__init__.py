@@ -1,0 +1,1 @@
+"""The leader's control of the samples' flow: how many are kept, for how long, and where they go."""

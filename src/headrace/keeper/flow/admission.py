@@ -1,0 +1,368 @@
+"""Admission control: the leader's side of the feeders, and the keep rate that sheds overload at its source.
+
+The leader is the root of the feeders' relay tree (`core/relay.py`). Their reports and event batches come up
+it, and the layout and the keep rate go down. The keep rate is the lesser of two: what the stagers' memory
+allows (`Throttle`), and what training could use within a few steps (horizon.py).
+"""
+
+import logging
+import math
+import statistics
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+
+from headrace.core.bounds import MAX_AMOUNT
+from headrace.core.config import MB, Config
+from headrace.core.host import Host
+from headrace.core.messages import FeederAssignment, FeederReport, Status, Stocking
+from headrace.core.messages.relay import cycle_s
+from headrace.core.records import Joined, Lost, Phase
+from headrace.core.relay import Children
+from headrace.keeper.flow import balance
+from headrace.keeper.flow.horizon import Flows, Horizon
+from headrace.keeper.log_writer import LogWriter
+from headrace.protocol.log.commit_log_events import Append, BatchesArrived, SetKeepRate
+from headrace.protocol.round.coordinator import Coordinator
+from headrace.protocol.run.rank_order import ClockReadings
+from headrace.protocol.run.shutdown import FIND_KEEPER_S
+
+log = logging.getLogger(__name__)
+
+FANOUT = 16
+BLOCKS_A_BUFFER = 2048
+FILLING_MB = 256  # a buffer that is sized by the node's memory counts as no larger, for BLOCKS_A_BUFFER
+BLOCKS_PER_S = 250  # for each trainer: a block's samples travel together, so more blocks mix better
+MIN_EVERY_S = 0.25
+REPORTS_PER_S = 4096
+GATHERED_AFTER_S, LONGEST_GATHERING_S = 0.5, 3.0  # see `Admission._gathering`
+
+
+class Admission:
+    def __init__(
+        self,
+        host: Host,
+        writer: LogWriter,
+        rounds: Coordinator,
+        config: Config,
+        clock: Callable[[], float],
+        serving_clock: Callable[[], float],
+    ):
+        """A feeder's silence is measured by `serving_clock`, which stands still in an outage of keepers."""
+        self._serving_clock = serving_clock
+        self._writer, commit_log = writer, writer.commit_log
+        self._commit_log, self._rounds, self._config, self._clock = commit_log, rounds, config, clock
+        began_at = host.now()
+        self._term_s: Callable[[], float] = lambda: host.now() - began_at  # unlike `clock`, it counts pauses
+        self._resumes, self._resumed_s = commit_log.log_state.resumes, 0.0
+        self.children = Children(host, FANOUT, self._on_reports)
+        self.throttle = Throttle(commit_log.log_state.keep_rate)
+        self._horizon = Horizon(1.0, clock())
+        if config.staging.stock == "steps":
+            self._horizon = Horizon(
+                commit_log.log_state.keep_rate, clock(), commit_log.log_state.doubted_load
+            )
+        self._steered_in = Phase.RUNNING  # the phase that the horizon's limit is meant for
+        self.stocks = balance.Stocks({})
+        self.reports: dict[int, FeederReport] = {}
+        self.blocked_ms = self.burst_bytes = self._supply = 0.0
+        self._capacity: float = FILLING_MB * MB  # of a stager's buffer, on average
+        self._payload = 1.0
+        self._step_fill = 0.0  # how many stagers' buffers the samples kept of one step would fill
+        live = [
+            feeder
+            for feeder, account in commit_log.log_state.accounts.items()
+            if account.live and not account.is_stager
+        ]
+        self._heard_at = dict.fromkeys(live, serving_clock() + 1.0)  # they have yet to find this keeper
+        self._any_heard_at = serving_clock()
+        self._first_heard_at: dict[int, float] = {}  # for each feeder in `reports`, the earliest first
+        self._layout = (-1, b"")
+        self._first_layout_at: float | None = None
+        self._layout_at = clock()
+        decision = commit_log.pointer.decision
+        has_trained = decision is not None and not decision.is_untrained
+        # Feeders that have the last leader's layout would hang up on blocks in flight if it were withheld.
+        self._gathered = has_trained or bool(commit_log.log_state.layout.groups)
+
+    @property
+    def keep_rate(self) -> float:
+        """The stock is limited both by memory and by the time that training would take to use it."""
+        return min(self.throttle.rate, self._horizon.rate)
+
+    @property
+    def every_s(self) -> float:
+        return max(MIN_EVERY_S, len(self._heard_at) / REPORTS_PER_S)
+
+    @property
+    def crowded(self) -> bool:
+        """There are so many feeders that an assignment out of turn would cost more than it gains."""
+        return self.every_s > MIN_EVERY_S
+
+    @property
+    def drained(self) -> bool:
+        return all(feeder in self.reports and self.reports[feeder].drained for feeder in self._heard_at)
+
+    @property
+    def hears_no_feeder(self) -> bool:
+        """Though one that can reach us has had the time to."""
+        return self._serving_clock() - self._any_heard_at > max(FIND_KEEPER_S, 10 * self.every_s)
+
+    @property
+    def open_ranks(self) -> int:
+        return sum(report.open_ranks for report in self.reports.values())
+
+    def demand_weights(self, statuses: dict[int, Status]) -> dict[int, float]:
+        # A stock cannot be corrected faster than steps arrive.
+        even_in_s = max(self._horizon.stocking.step_s, self._horizon.period_s / 2)
+        if self._horizon.stocking.backlog_after_s:  # all train on the newest steps, whoever has more backlog
+            even_in_s = math.inf
+        return balance.demand_weights(statuses, self.stocks, self._step_fill, even_in_s)
+
+    def stocking(self, members: list[int]) -> Stocking:
+        intakes, is_current = self.stocks.intakes, self._commit_log.pointer.phase is self._steered_in
+        return msgspec.structs.replace(
+            self._horizon.stocking,
+            intakes={member: intakes[member] for member in members if member in intakes},
+            level_s=self.stocks.level_s,
+            limit_s=self._horizon.stocking.limit_s if is_current else 0.0,
+        )
+
+    def tick(self) -> None:
+        """Call every `every_s`."""
+        horizon = self._serving_clock() - max(self._config.run.lost_after_s, 16 * self.every_s)
+        for feeder in [feeder for feeder, at in self._heard_at.items() if at < horizon]:
+            del self._heard_at[feeder]
+            report = self.reports.pop(feeder, None)
+            self._first_heard_at.pop(feeder, None)
+            if (
+                (account := self._commit_log.log_state.accounts.get(feeder))
+                and account.live
+                and not self._commit_log.log_state.closed
+            ):
+                log.warning("Feeder %s is lost", report.name if report else f"{feeder:x}")
+                self._writer.step(Append(Lost(feeder)))
+        self._steer()
+        self.broadcast()
+
+    def broadcast(self) -> None:
+        rounds, published = self._rounds, self._commit_log.published
+        assert published is not None
+        if self._layout[0] != rounds.layout.epoch:
+            self._layout = rounds.layout.epoch, msgspec.msgpack.encode(rounds.layout)
+            self._layout_at = self._clock()
+        statuses = {status.stager: status for status in rounds.statuses()}
+        wanted = self.demand_weights(statuses)
+        demand_weights = [
+            sum(wanted.get(member.id, 0.0) for member in group) for group in rounds.layout.groups
+        ]
+        if self._resumes != self._commit_log.log_state.resumes:
+            self._resumes, self._resumed_s = self._commit_log.log_state.resumes, self._term_s()
+        event_batches = published.event_batches
+        trainers = max(len(statuses), sum(status.active for status in statuses.values()))
+        self.children.broadcast(
+            FeederAssignment(
+                term=self._commit_log.pointer.term,
+                path=[],
+                every_s=self.every_s,
+                phase=published.pointer.phase,
+                keep_rate=self.keep_rate,
+                layout=b"" if self._gathering() else self._layout[1],
+                demand_weights=demand_weights,
+                trainers=trainers,
+                feeders=len(self._heard_at),
+                block_bytes=self._block_bytes(max(1, trainers)),
+                resumes=self._commit_log.log_state.resumes,
+                sent_s=self._term_s(),
+                resumed_s=self._resumed_s,
+                long_pairs=tuple(
+                    sorted({pair for each in self.reports.values() for pair in each.long_pairs})
+                ),
+                suspected=sorted(rounds.suspected),
+                durable={
+                    f: event_batches[f]
+                    for f, report in self.reports.items()
+                    if event_batches.get(f, 0) > report.durable
+                },
+            )
+        )
+
+    def _gathering(self) -> bool:
+        """A new run's stagers are still joining, so the first steps wait in the rings for a moment.
+
+        Sent at once, they would all go to the few that came first, whose trainers would then replay them
+        in place of a fair mix of the ranks.
+        """
+        now = self._clock()
+        if self._gathered or not self._rounds.layout.groups:
+            return not self._gathered
+        if self._first_layout_at is None:
+            self._first_layout_at = now
+        until = min(self._layout_at + GATHERED_AFTER_S, self._first_layout_at + LONGEST_GATHERING_S)
+        self._gathered = now >= until
+        return not self._gathered
+
+    def _block_bytes(self, trainers: int) -> float:
+        """The smallest block that is affordable at the present flow.
+
+        While the buffers first fill, the flow is many times the intake, so their size limits the answer.
+        """
+        buffer_bytes = self._config.staging.unseen_mb * MB or min(FILLING_MB * MB, self._capacity)
+        filling = buffer_bytes / BLOCKS_A_BUFFER
+        most = max(filling, 2 * self.throttle.intake / trainers / BLOCKS_PER_S)
+        return min(self._supply / trainers / BLOCKS_PER_S or most, most)
+
+    def _on_reports(self, reports: list[FeederReport]) -> None:
+        commit_log, now = self._commit_log, self._serving_clock()
+        self._any_heard_at = now
+        if commit_log.log_state.closed:
+            return
+        for report in reports:
+            # I19: a feeder that was written off before a close is never taken back.
+            if report.resumes != commit_log.log_state.resumes:
+                continue
+            account = commit_log.log_state.accounts.get(report.feeder)
+            if account is None or account.lost:
+                self._writer.step(Append(Joined(report.feeder, "feeder", report.name)))
+            clocks = ClockReadings(report.sent_at, report.sent_after, self._term_s())
+            self._writer.step(BatchesArrived(report.feeder, report.durable, report.event_batches, clocks))
+            report.event_batches = []
+            self._first_heard_at.setdefault(report.feeder, now)
+            self.reports[report.feeder], self._heard_at[report.feeder] = report, now
+            self.blocked_ms = max(self.blocked_ms, report.blocked_ms)
+
+    def _current_reports(self) -> list[FeederReport]:
+        """A feeder that died is not yet lost when its successor reports the same ranks' demand."""
+        newest = {self.reports[feeder].name: at for feeder, at in self._first_heard_at.items()}
+        return [r for feeder, r in self.reports.items() if self._heard_at[feeder] >= newest[r.name]]
+
+    def _queued(self, reports: list[FeederReport], capacity: float) -> float:
+        """What is overdue in the rings, in bufferfuls. A node counts for at most its share of the demand."""
+        demand = sum(report.demand for report in reports)
+        if not demand or capacity <= 0:
+            return 0.0
+        return sum(min(r.overdue_bytes / capacity, r.demand / demand) for r in reports)
+
+    def _steer(self) -> None:
+        statuses, log_state = self._rounds.statuses(), self._commit_log.log_state
+        self.stocks = balance.Stocks({status.stager: status for status in statuses})
+        if not (fed := [status for status in statuses if status.active] or statuses):
+            return
+        self._capacity = statistics.fmean(status.capacity for status in statuses)
+        reports = self._current_reports()
+        offered = sum(report.burst_bytes for report in reports)
+        self.burst_bytes = min(offered / len(statuses), MAX_AMOUNT)  # or no stager could decode it
+        steps_s = [report.step_s for report in reports if report.step_s]
+        self._steered_in = self._commit_log.pointer.phase
+        if self._steered_in is not Phase.RUNNING:
+            self._horizon.drain(self._clock(), sum(self.stocks.intakes.values()))
+        else:
+            flows = [(report.cycle_s, report.demand) for report in reports]
+            held_out = self._config.training.held_out_share  # fills no buffer
+            demand = (1 - held_out) * sum(rate for _, rate in flows)
+            capacity = sum(status.payload * status.capacity for status in fed)
+            step_s = max(statistics.median(steps_s or [0.0]), cycle_s(flows))
+            self.throttle.update(
+                self._clock(),
+                used_bytes=log_state.counts.get("used_bytes", 0),
+                fill=statistics.fmean(status.fill for status in fed),
+                capacity=capacity,
+                demand=demand,
+                step_s=step_s,
+                grain=statistics.fmean(status.grain for status in fed) / len(fed),
+                queued=self._queued(reports, capacity / (1 - held_out)),
+            )
+            if self._config.staging.stock == "steps":
+                self._horizon.update(
+                    self._clock(),
+                    Flows(
+                        intake=sum(self.stocks.intakes.values()),
+                        stock=sum(status.stock for status in fed),
+                        demand=demand,
+                        latest_demand=(1 - held_out) * sum(r.latest_demand for r in reports),
+                        step_s=step_s,
+                        batch_s=self.stocks.batch_s,
+                        cycle_s=self._rounds.cycle_s,
+                        trainers=sum(status.active for status in fed),
+                        staffed=len(fed) / len(statuses),
+                        is_full=self.throttle.rate < 1,
+                    ),
+                )
+            self._writer.step(SetKeepRate(self.keep_rate, self._horizon.doubted_load))
+            self._supply = self.keep_rate * demand
+            # An empty buffer cannot say how much of it would be overhead, so go by those that hold something,
+            # or that did last. Otherwise a step that finds them all empty overflows the trainers' stagers.
+            self._payload = statistics.fmean([s.payload for s in statuses if s.stock] or [self._payload])
+            buffer_bytes = max(1.0, self._payload * self._capacity)
+            self._step_fill = self.keep_rate * (1 - held_out) * offered / buffer_bytes
+
+
+TARGET_FILL, START_FILL = 0.7, 0.9
+MIN_WINDOW_S, MIN_HORIZON_S = 4.0, 3.0
+REPORT_AGE_S = 0.6
+MIN_GAIN = 0.4  # as a share of the intake, for buffers that hold only moments of it
+MIN_SUPPLY = 0.7  # of the intake: full buffers are run down slowly, so that no step goes unseen
+SMOOTH_BLOCKS = 128  # buffers of fewer fill by jumps, and are followed more slowly
+MAX_SLOWING = 4.0
+MAX_QUEUED = 0.5  # of the fill, so that nodes that are cut off from the stagers cannot starve the rest
+
+
+class _Reading(NamedTuple):
+    at: float
+    used_bytes: int
+    fill: float
+
+
+class Throttle:
+    """Sets the keep rate that the stagers' memory allows.
+
+    The ranks should keep what training uses, plus a correction that holds the buffers' peak at a set level.
+    It moves slowly, over whole steps of the simulation, because a rate that swings favours some times over
+    others. It stays at 1 until the buffers are nearly full, so that a light load loses nothing.
+
+    What queues in the rings counts as if it had arrived. Where a flood is more than the stagers can read, the
+    buffers would otherwise look roomy while the rings overflow, and rings overflow at the heavy ranks first.
+    """
+
+    def __init__(self, rate: float) -> None:
+        self.rate = rate
+        self.intake = 0.0  # bytes a second
+        self._idle_at = float("-inf")
+        self._history: deque[_Reading] = deque(maxlen=4096)
+
+    def update(
+        self,
+        now: float,
+        used_bytes: int,
+        fill: float,
+        capacity: float,
+        demand: float,
+        step_s: float,
+        queued: float = 0.0,
+        grain: float = 0.0,
+    ) -> None:
+        """`used_bytes` is a running total; `demand` is the bytes a second kept for each unit of rate.
+
+        `queued` is what the rings would add to `fill`, and `grain` what a usual block does.
+        """
+        history, slowing = self._history, min(max(1.0, SMOOTH_BLOCKS * grain), MAX_SLOWING)
+        if not history or (not history[-1].fill and used_bytes == history[0].used_bytes):
+            self._idle_at = now
+        history.append(_Reading(now, used_bytes, fill))
+        while len(history) > 2 and now - history[1].at >= max(slowing * MIN_WINDOW_S, 2 * step_s):
+            history.popleft()
+        peak = max(earlier for at, _, earlier in history if now - at <= 1.1 * step_s)
+        elapsed_s = now - history[0].at
+        # Time in which there was nothing to train on says nothing of what training can take.
+        busy_s = max(min(elapsed_s, now - self._idle_at), 0.1)
+        self.intake = intake = (used_bytes - history[0].used_bytes) / busy_s
+        # What has arrived since the feeders reported must not count twice.
+        floor = min(earlier for at, _, earlier in history if now - at <= REPORT_AGE_S)
+        if demand <= 0 or elapsed_s < 1.0 or (self.rate >= 1 and max(peak, floor + queued) < START_FILL):
+            return
+        peak = max(peak, floor + min(queued, MAX_QUEUED))
+        gain = max(capacity / max(slowing * MIN_HORIZON_S, 3 * step_s), MIN_GAIN * intake)
+        supply = max(MIN_SUPPLY * intake, intake + (TARGET_FILL - peak) * gain)
+        self.rate = min(1.0, supply / demand)

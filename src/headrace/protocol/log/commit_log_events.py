@@ -1,0 +1,211 @@
+"""The events and effects of the commit log (commit_log.py), which all of the leader's parts write through."""
+
+from dataclasses import dataclass
+
+from headrace.core.layout import Layout
+from headrace.core.records import ArchiveRef, CommitPointer, Entry, EventBatch, FileRef, TrainOn, Version
+from headrace.protocol.effects import FileReceipts, Then
+from headrace.protocol.log.late_votes import LateVoter
+from headrace.protocol.log.peers import Learn, PointerCopied
+from headrace.protocol.log.swap import CompareAndSwap, SwapEnded
+from headrace.protocol.run.rank_order import ClockReadings
+
+# Writes. Each takes effect in the log state at once, and becomes durable with the next segment.
+
+
+@dataclass(slots=True)
+class Append:
+    entry: Entry
+
+
+@dataclass(slots=True)
+class BatchesArrived:
+    writer: int
+    durable: int  # the last event batch that the writer has been told is durable
+    batches: list[EventBatch]
+    clocks: ClockReadings | None = None  # of a feeder's report
+
+
+@dataclass(slots=True)
+class SetLayout:
+    layout: Layout
+
+
+@dataclass(slots=True)
+class NoteLostNode:
+    """Its stager has been declared dead, but its trainers may live, and hold the latest version."""
+
+    name: str
+
+
+@dataclass(slots=True)
+class SetLateVoters:
+    voters: list[LateVoter]
+
+
+@dataclass(slots=True)
+class SetKeepRate:
+    rate: float
+    doubted_load: float
+
+
+@dataclass(slots=True)
+class SetStop:
+    """The terms of all requests to stop so far, so that the next leader keeps to them."""
+
+    patience_s: float | None
+    deadline: float | None  # a time of day
+    train_on: TrainOn | None
+    undo_at: float | None  # the time of day from which no busy trainer is waited for
+    drains: bool
+
+
+@dataclass(slots=True)
+class BeginTrainingOn:
+    """From now and from the latest version, the run trains on its reservoirs alone."""
+
+
+@dataclass(slots=True)
+class CutTrainingOn:
+    """It ends early, because a restore has left nothing to replay. The run has then failed."""
+
+
+@dataclass(slots=True)
+class FileSegment:
+    """File what has been written: now, or as soon as the segment before is published."""
+
+
+Write = (
+    Append
+    | BatchesArrived
+    | SetLayout
+    | NoteLostNode
+    | SetLateVoters
+    | SetKeepRate
+    | SetStop
+    | BeginTrainingOn
+    | CutTrainingOn
+    | FileReceipts
+    | FileSegment
+)
+
+
+# Changes. Each goes in a swap, and `ChangeDone` follows only if this keeper was still the leader.
+
+
+@dataclass(slots=True, eq=False)
+class Decide:
+    """Make this the next version. Only one may be under way."""
+
+    version: Version
+    state: int  # its digest, if that is known already
+
+
+@dataclass(slots=True, eq=False)
+class RecordDigest:
+    """Put a version's digest on record, if that version is still the latest."""
+
+    version: int
+    state: int
+    is_agreed: bool = False  # see CommitPointer
+
+
+@dataclass(slots=True, eq=False)
+class NameArchive:
+    """Its files must be on two keepers, and it may hold only segments that have been published."""
+
+    archive: ArchiveRef
+
+
+@dataclass(slots=True, eq=False)
+class Confirm:
+    """Changes nothing, and so only proves that this keeper has not been replaced."""
+
+
+Change = Decide | RecordDigest | NameArchive | Confirm
+
+
+# What the shell reports.
+
+
+@dataclass(slots=True)
+class TermBegan:
+    pass
+
+
+@dataclass(slots=True)
+class TermEnded:
+    pass
+
+
+@dataclass(slots=True)
+class SegmentStored:
+    """Answers `StoreSegment`."""
+
+
+@dataclass(slots=True)
+class SwapDue:
+    """Answers `SwapLater`."""
+
+
+# What the machine asks of itself, through `Then`.
+
+
+@dataclass(slots=True)
+class CompleteChange:
+    """Report the next change of the swap that has just been made."""
+
+
+@dataclass(slots=True)
+class FileIfAsked:
+    """File the next segment, if that was asked for while the last was on its way."""
+
+
+LogEvent = (
+    Write | Change | TermBegan | TermEnded | SegmentStored | SwapDue | SwapEnded | PointerCopied
+    | CompleteChange | FileIfAsked
+)  # fmt: skip
+
+
+# Effects.
+
+
+@dataclass(slots=True)
+class StoreSegment:
+    """Sync this file on enough keepers."""
+
+    file: FileRef
+    data: bytes
+
+
+@dataclass(slots=True)
+class AwaitCopies:
+    """Answer with `PointerCopied` once enough keepers' disks lead to this commit pointer's segment."""
+
+    pointer: CommitPointer
+
+
+@dataclass(slots=True)
+class SwapLater:
+    delay_s: float
+
+
+@dataclass(slots=True)
+class ChangeDone:
+    change: Change
+
+
+@dataclass(slots=True)
+class Published:
+    """`CommitLog.published` has moved on to a new segment."""
+
+
+@dataclass(slots=True)
+class Resign:
+    """Another keeper has taken over, or etcd is out of reach: the term is over."""
+
+
+LogEffect = (
+    StoreSegment | CompareAndSwap | Learn | AwaitCopies | SwapLater | ChangeDone | Published | Resign
+    | Then[LogEvent]
+)  # fmt: skip

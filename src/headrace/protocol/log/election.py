@@ -1,0 +1,334 @@
+"""Leader election: when a keeper tries to become the leader, when it steps down, and when it exits.
+
+    STANDING_BY  another keeper leads, or none does and it is not yet our turn
+    READING      the leader seems to be silent, so etcd is asked whether it has swapped lately
+    SWAPPING     the swap that would name this keeper, in the next term, has been sent
+    LEADING      that swap got in
+
+It is always safe to try, because the swap that names a new leader fences the old one (I1). So the timers here
+decide only how fast a silent leader is replaced, and how rarely a healthy one is.
+
+A leader that is heard is replaced too, if the run cannot go on under it and a standby may do better: it is
+cut off from all trainers, from all that hold the latest version, or from all feeders, which keep calling the
+standby; it says that it cannot commit; or it takes no calls. Trainers count for more than feeders, so that
+keepers who each reach only one of the two do not take turns, and commit nothing.
+
+Once the run has closed, keepers stay until each has a whole copy of it, for as long as any gets on with that.
+Each also stays while it is being read.
+"""
+
+import logging
+from dataclasses import dataclass, field
+from enum import Enum, auto
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from headrace.core.files import transfer_time_s
+from headrace.core.messages import LeaderReach
+from headrace.core.records import CommitPointer, Phase
+from headrace.protocol.effects import Notice
+from headrace.protocol.log.peers import USUAL_DELAY_S, Advertise, Learn, Peers
+from headrace.protocol.log.swap import (
+    POINTER_KEY,
+    CompareAndSwap,
+    Contents,
+    ReadStore,
+    StoreRead,
+    SwapEnded,
+    checksum_of_others,
+)
+
+SILENCE_S = 0.22
+STAGGER_S = 0.08  # between standbys, so that they do not all try at once
+# A lossy network's delay may be several times longer next time, as TCP doubles its timeout with each loss.
+DELAY_MARGIN = 8
+# A leader swaps the commit pointer at least twice in this time, so etcd shows that it is alive even to a
+# standby that cannot hear it.
+UNHEARD_SILENCE_S = 2.0
+READ_EVERY_S = 0.1
+JOINING_S = 1.0
+SEARCHING_S = 1.5  # a feeder asks every keeper within this, so one that takes longer is cut off
+MOST_KNOCKS = 2  # in a row that only the leader leaves unanswered
+STUCK_S = 1.0  # for a leader that cannot commit to notice if that has passed
+UNFIT_S = 120.0  # after leading without reaching the trainers, before a feeder or a holder is a reason again
+LINGER_S = 1.5  # after the run has closed, to tell everybody
+LONGEST_LINGER_S = 10.0  # for a keeper that is silent, or whose copy gets no further
+TELL_S = 0.2  # for a few heartbeats to say that our copy is whole
+FORGOTTEN = (
+    "etcd has forgotten part of this run: put back the keepers' latest directories, "
+    "or start a new run from the weights that `headrace export` saves."
+)
+NOT_RESUMING = (
+    "The run closed while this keeper was being restarted, so --resume does not open it: "
+    "to go on with it, start the keepers with --resume once they have all exited."
+)
+
+
+# Events.
+
+
+@dataclass(slots=True)
+class KeeperTicked:
+    resigned: bool  # our term has ended by itself
+    deaf: bool  # we lead, and have heard from no stager with a trainer for a while
+    caught_up: bool  # our disk has the latest checkpoint and the whole ledger
+    progress: int = 0  # grows for as long as it gets on with that
+    member_is_sound: bool = True  # our etcd member has been seen to have the run's keys
+    is_read: bool = False  # a reader is fetching our files, or may be about to
+    reach: LeaderReach = field(default_factory=LeaderReach)  # if we lead
+
+
+@dataclass(slots=True)
+class JoinRefused:
+    """A stager with a trainer has asked us to let it join. So it hears no leader, and yet can reach us."""
+
+
+@dataclass(slots=True)
+class HolderRefused:
+    """A stager has asked us to let it join, and a trainer of its node holds this version."""
+
+    version: int
+
+
+@dataclass(slots=True)
+class FeederRefused:
+    """A feeder that has searched for over SEARCHING_S has asked us to let it join."""
+
+
+@dataclass(slots=True)
+class Knocked:
+    """We have called the other keepers that we hear, each on a new link."""
+
+    term: int  # in which the calls began
+    answered: set[int] = field(default_factory=set)
+    unanswered: set[int] = field(default_factory=set)
+
+
+ElectionEvent = KeeperTicked | JoinRefused | HolderRefused | FeederRefused | Knocked | StoreRead | SwapEnded
+
+
+# Effects.
+
+
+@dataclass(slots=True)
+class Lead:
+    contents: Contents
+    reopen: bool  # if the run is closed, open it again
+
+
+@dataclass(slots=True)
+class StepDown:
+    pass
+
+
+@dataclass(slots=True)
+class ExitKeeper:
+    """The run is over."""
+
+    whole: bool  # our copy of it is
+
+
+ElectionEffect = ReadStore | CompareAndSwap | Learn | Advertise | Lead | StepDown | ExitKeeper | Notice
+
+
+class ElectionPhase(Enum):
+    STANDING_BY = auto()
+    READING = auto()
+    SWAPPING = auto()
+    LEADING = auto()
+
+
+class Election:
+    def __init__(
+        self,
+        peers: Peers,
+        resume: bool,
+        now: float,
+        high_water: int = 0,
+        run_id: int = 0,
+        wait_for_node_s: float = 0.0,
+    ) -> None:
+        """`peers` is only read, and `now` is by its clock. With `resume`, a closed run is opened again.
+
+        `high_water` is a serial that the commit pointer is known to have reached.
+        """
+        self._peers, self._told_to_resume, self._high_water = peers, resume, high_water
+        self._run_id, self._wait_for_node_s = run_id, wait_for_node_s
+        self.phase = ElectionPhase.STANDING_BY
+        self.error = ""  # why no keeper may lead until somebody steps in
+        # What was known when the last read began.
+        self._read_at, self._known, self._heard_at = float("-inf"), peers.pointer, peers.leader_heard_at
+        self._serial, self._unchanged_since = -1, 0.0  # of the commit pointer, as reads have found it
+        self._joining_since = self._join_asked_at = self._feeder_asked_at = float("-inf")
+        self._holding_since = self._holder_asked_at = float("-inf")  # with more than the leader has
+        self._knocks = (0, 0)  # a term, and how many its leader has left unanswered in a row
+        self._unstuck_at = now  # when the leader last could commit, or we could have done no better
+        self._unfit_at = float("-inf")  # when a term of ours last ended with us cut off from the trainers
+        self._was_closing = peers.noted.phase is Phase.CLOSING  # by our disk, as we started
+        self._was_in_the_run = peers.noted.serial > 0 and peers.noted.phase is not Phase.CLOSED
+        # Our latest bid: its commit pointer, and etcd's keys if it gets in.
+        self._bid, self._keys = CommitPointer(), dict[str, bytes]()
+        self._seen_open = self._term_reopens = False
+        self._open_at = now  # when the run was last known to be open, or about to be
+        self._lacked_at = now  # when our copy was last not whole
+        self._progress, self._progress_at = 0, now  # of all keepers' copies
+
+    def step(self, event: ElectionEvent, now: float) -> list[ElectionEffect]:
+        match self.phase, event:
+            case _, KeeperTicked():
+                return self._on_tick(event, now)
+            case _, JoinRefused():
+                if now - self._join_asked_at > 2 * JOINING_S:
+                    self._joining_since = now
+                self._join_asked_at = now
+            case _, HolderRefused(version):
+                at_hand = self._peers.leaders_reach(now).lacks_after
+                if at_hand is not None and version > at_hand:
+                    if now - self._holder_asked_at > 2 * JOINING_S:
+                        self._holding_since = now
+                    self._holder_asked_at = now
+            case _, FeederRefused():
+                self._feeder_asked_at = now
+            case _, Knocked(term, answered, unanswered):
+                before = self._knocks[1] if self._knocks[0] == term else 0
+                is_shut = self._peers.pointer.keeper in unanswered and 1 + len(answered) >= self._peers.copies
+                self._knocks = term, (before + 1) * is_shut
+            case ElectionPhase.READING, StoreRead(contents):
+                self.phase = ElectionPhase.STANDING_BY
+                return self._on_read(contents, now) if contents else []
+            case ElectionPhase.SWAPPING, SwapEnded(revision):
+                self.phase = ElectionPhase.STANDING_BY
+                return self._lead(revision, now) if revision else []
+        return []
+
+    def _on_tick(self, tick: KeeperTicked, now: float) -> list[ElectionEffect]:
+        peers, effects = self._peers, list[ElectionEffect]()
+        is_open = peers.pointer.phase is not Phase.CLOSED
+        self._seen_open |= peers.confirmed and is_open
+        if not peers.leaders_reach(now).cannot_commit or 1 + len(peers.fresh(now)) < peers.copies:
+            self._unstuck_at = now
+        if self._told_to_resume and not self._seen_open and self._was_restarted_in_the_close(now):
+            self._told_to_resume = False
+            effects.append(Notice(logging.WARNING, NOT_RESUMING))
+        resuming = self._is_resuming(now)
+        asked_late = resuming and not self._term_reopens  # only the start of a term opens the run
+        replaced = peers.pointer.term > self._bid.term
+        if self.phase is ElectionPhase.LEADING and (tick.resigned or replaced or asked_late):
+            self.phase = ElectionPhase.STANDING_BY
+            if tick.deaf or tick.reach.cannot_commit or tick.reach.lacks_after is not None:
+                self._unfit_at = now
+            effects += [Notice(logging.INFO, "No longer in charge"), StepDown()]
+        whole = not is_open and tick.caught_up and tick.member_is_sound
+        effects.append(self._advertise(tick.deaf, whole, tick.progress, tick.reach))
+        if self.phase is ElectionPhase.STANDING_BY and self._is_time_to_read(now):
+            self.phase, self._read_at = ElectionPhase.READING, now
+            self._known, self._heard_at = peers.pointer, peers.leader_heard_at
+            effects.append(ReadStore(""))
+        if resuming or is_open:
+            self._open_at = now
+        if not whole:
+            self._lacked_at = now
+        if (progress := tick.progress + peers.progress) > self._progress:
+            self._progress, self._progress_at = progress, now
+        if self._is_time_to_exit(now) and not tick.is_read:
+            effects.append(ExitKeeper(tick.caught_up))
+        return effects
+
+    def _is_time_to_exit(self, now: float) -> bool:
+        peers = self._peers
+        if now - self._lacked_at > TELL_S and not peers.any_lacking(since=now - LONGEST_LINGER_S):
+            return now - self._open_at > (LINGER_S if peers.confirmed else LONGEST_LINGER_S)
+        # Reading a checkpoint through shows no progress until it is done.
+        nbytes = peers.pointer.commit.file.nbytes if peers.pointer.commit else 0
+        patience_s = LONGEST_LINGER_S + transfer_time_s(nbytes) - transfer_time_s(0)
+        return now - max(self._open_at, self._progress_at) > patience_s
+
+    def _is_resuming(self, now: float) -> bool:
+        """One keeper that was told to resume is enough, but only until the run has been seen open."""
+        is_told = self._told_to_resume and not self._was_restarted_in_the_close(now)
+        return not self._seen_open and (is_told or self._peers.any_resuming(now))
+
+    def _was_restarted_in_the_close(self, now: float) -> bool:
+        """Then `resume` is left over from our last start, and was not meant for a close that came after it.
+
+        A lone keeper shows a close to nobody before its own disk has it. Others may close the run without us.
+        """
+        peers = self._peers
+        if not self._was_in_the_run or peers.pointer.phase is not Phase.CLOSED:
+            return False
+        return self._was_closing if peers.keepers == 1 else peers.any_has_seen_open(now)
+
+    def _advertise(
+        self, deaf: bool, whole: bool = False, progress: int = 0, reach: LeaderReach | None = None
+    ) -> Advertise:
+        leads, resume = self.phase is ElectionPhase.LEADING, self._told_to_resume and not self._seen_open
+        return Advertise(
+            leads, leads and deaf, resume, whole, progress, reach or LeaderReach(), self._seen_open
+        )
+
+    def _is_time_to_read(self, now: float) -> bool:
+        peers = self._peers
+        network_s = DELAY_MARGIN * max(0.0, peers.recurring_delay_s(now) - USUAL_DELAY_S)
+        silence_s = min(max(SILENCE_S + network_s, 2.5 * peers.longest_gap_s), UNHEARD_SILENCE_S)
+        wanted = now - peers.leader_heard_at > silence_s + self._turn * STAGGER_S
+        return (wanted or self._is_better_placed(now)) and now - self._read_at > READ_EVERY_S
+
+    @property
+    def _turn(self) -> int:
+        return (self._peers.index - self._peers.pointer.keeper - 1) % self._peers.keepers
+
+    def _is_better_placed(self, now: float) -> bool:
+        """The leader reaches us and etcd, but not all that the run needs, or they cannot reach it."""
+        pointer, reach = self._peers.pointer, self._peers.leaders_reach(now)
+        if self._knocks >= (pointer.term, MOST_KNOCKS) and pointer.phase is not Phase.CLOSED:
+            return True
+        if reach.cannot_commit and now - self._unstuck_at > STUCK_S * (1 + self._turn / 2):
+            return True
+        is_fit = now - self._unfit_at > UNFIT_S
+        if reach.hears_no_feeder and is_fit and now - self._feeder_asked_at < JOINING_S:
+            return True
+        is_holder_calling = self._holder_asked_at > max(self._holding_since + JOINING_S, now - JOINING_S)
+        # Each takeover starts the wait for that node afresh, so the last one's must have time to run out.
+        is_fit = now - self._unfit_at > UNFIT_S + self._wait_for_node_s
+        # I20: a leader that hears other trainers would undo what only that node holds.
+        if reach.lacks_after is not None and is_fit and is_holder_calling:
+            return True
+        insistent = self._join_asked_at > self._joining_since + JOINING_S
+        return self._peers.leader_is_deaf and insistent and now - self._join_asked_at < JOINING_S
+
+    def _on_read(self, contents: Contents, now: float) -> list[ElectionEffect]:
+        (revision, keys), peers, known = contents, self._peers, self._known
+        pointer = CommitPointer()
+        if POINTER_KEY in keys:
+            pointer = msgpack.decode(keys[POINTER_KEY], type=CommitPointer)
+        reached = max(known.serial, self._high_water)
+        if pointer.serial < reached:  # I1: an etcd that has forgotten versions would decide them again
+            told, self.error = self.error, FORGOTTEN
+            return [] if told else [Notice(logging.ERROR, FORGOTTEN)]
+        self.error = ""
+        if pointer.serial != self._serial:
+            self._serial, self._unchanged_since = pointer.serial, now
+        # The leader that we were hearing may have swapped a few times after its last heartbeat.
+        just_stopped = self._heard_at > now - UNHEARD_SILENCE_S and pointer.term == known.term
+        just_stopped &= pointer.serial <= known.serial + 4 and peers.leader_heard_at == self._heard_at
+        vacant = pointer.keeper in (-1, peers.index) or now - self._unchanged_since > UNHEARD_SILENCE_S
+        still_cut_off = pointer.term <= peers.pointer.term and self._is_better_placed(now)
+        if not (just_stopped or vacant or still_cut_off):
+            return [Learn(pointer)]
+        self.phase = ElectionPhase.SWAPPING
+        self._bid = replace(pointer, serial=pointer.serial + 1, term=pointer.term + 1, keeper=peers.index)
+        self._bid = replace(self._bid, others=checksum_of_others(keys), run=pointer.run or self._run_id)
+        puts = {POINTER_KEY: msgpack.encode(self._bid)}
+        self._keys = keys | puts
+        return [Learn(pointer), CompareAndSwap(revision, puts, [])]
+
+    def _lead(self, revision: int, now: float) -> list[ElectionEffect]:
+        self.phase, self._term_reopens = ElectionPhase.LEADING, self._is_resuming(now)
+        keys, self._keys = self._keys, {}
+        return [
+            Learn(self._bid),
+            Notice(logging.INFO, f"In charge, for term {self._bid.term}"),
+            self._advertise(deaf=False),
+            Lead((revision, keys), self._term_reopens),
+        ]

@@ -1,0 +1,547 @@
+"""The log state: what the leader must remember of the ledger so far, as the fold of all its entries.
+
+It is stored in etcd with each segment, so a new leader reads no files. Most of its bytes are ids and
+addresses, which do not compress and seldom change. So those have keys of their own, and a segment usually
+rewrites only the figures.
+"""
+
+import math
+import zlib
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+from msgspec import Struct, field, msgpack
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from headrace.core.ensemble import RankStates
+from headrace.core.layout import Layout
+from headrace.core.measures import keep_latest
+from headrace.core.messages.rounds import FORGOTTEN
+from headrace.core.records import (
+    Batches,
+    Commit,
+    Correction,
+    Entry,
+    Evaluated,
+    EventBatch,
+    Handoff,
+    Joined,
+    LeaderTime,
+    Lost,
+    PassedOn,
+    Phase,
+    PhaseChange,
+    Reason,
+    TrainOn,
+    Version,
+    inflate,
+)
+from headrace.protocol.log.late_votes import LateVoter
+from headrace.protocol.log.losses import LOST, Balance, LinkId
+
+# Attendance: which ranks have ended and which trainers have trained, for launchers that wait for their
+# processes. Every node of a job needs it at the close, and none can afford to read the ledger for it. So the
+# commit pointer of a closed run carries a copy.
+
+MAX_NAMES = 16384
+
+
+class Attendance(Struct, array_like=True):
+    """The parts that change only when a process comes or goes."""
+
+    running_ranks: bytes = BitMap().serialize()
+    ended_ranks: bytes = BitMap().serialize()  # finished, aborted or died, and not opened again
+    names: dict[int, str] = field(default_factory=dict)  # of trainers, by id, the oldest first
+    failed_ranks: bytes = BitMap().serialize()  # those of `ended_ranks` that aborted or died
+
+    @property
+    def ranks(self) -> RankStates:
+        return RankStates(*map(BitMap.deserialize, (self.running_ranks, self.ended_ranks, self.failed_ranks)))
+
+    def enter(self, batch: EventBatch) -> None:
+        if batch.opened_ranks or batch.finished_ranks or batch.failed_ranks:
+            opened, ended = BitMap(batch.opened_ranks), BitMap([*batch.finished_ranks, *batch.failed_ranks])
+            self.running_ranks = ((BitMap.deserialize(self.running_ranks) | opened) - ended).serialize()
+            self.ended_ranks = (BitMap.deserialize(self.ended_ranks) - opened | ended).serialize()
+            failed = BitMap.deserialize(self.failed_ranks) - opened - ended
+            self.failed_ranks = (failed | BitMap(batch.failed_ranks)).serialize()
+        self.names.update(batch.trainers)
+
+    def forget_names(self, keep: set[int]) -> None:
+        """Drops the oldest beyond the bound, except for those in `keep`."""
+        excess = max(0, len(self.names) - MAX_NAMES)
+        for trainer in [trainer for trainer in self.names if trainer not in keep][:excess]:
+            del self.names[trainer]
+
+    def at_close(self, applied_at: dict[int, float], in_vain: bool = False, is_cut: bool = False) -> bytes:
+        """`applied_at` is the time of the last version that each trainer contributed to."""
+        by_time = sorted((at, self.names[id]) for id, at in applied_at.items() if id in self.names)
+        trained_at = {name: at for at, name in by_time}
+        any_failed = bool(self.ranks.failed)
+        final = FinalAttendance(self.running_ranks, self.ended_ranks, trained_at, any_failed, in_vain, is_cut)
+        return zlib.compress(msgpack.encode(final), 1)
+
+
+class FinalAttendance(Struct, array_like=True):
+    running_ranks: bytes
+    ended_ranks: bytes
+    trained_at: dict[str, float]  # by a trainer's name: the time of the last version with its gradient
+    any_failed: bool = False  # some rank's latest incarnation aborted or died
+    resumed_in_vain: bool = False  # see LogState.is_resumed_in_vain
+    is_training_on_cut: bool = False  # as in LogState
+
+    @staticmethod
+    def unpack(packed: bytes) -> "FinalAttendance":
+        return msgpack.decode(inflate(packed), type=FinalAttendance)
+
+    def unfinished_ranks(self, declared: int, started: Iterable[int] = ()) -> BitMap:
+        """Those that are still open, or that were declared or `started`, and never heard of."""
+        expected = BitMap(range(declared)) | BitMap(rank for rank in started if rank < 1 << 31)
+        never_ended = expected - BitMap.deserialize(self.ended_ranks)
+        return never_ended | BitMap.deserialize(self.running_ranks)
+
+
+# The log state.
+
+LAYOUT_KEY, IDS_KEY, FIGURES_KEY = "books/layout", "books/ids", "books/figures"
+ATTENDANCE_KEY = "books/attendance"
+FORGET_AFTER_SEGMENTS = 2000
+MAX_FEEDERS_AWAY = 1024  # the lost ones whose accounts are kept for longer, in case they return
+MAX_TRAINERS_REMEMBERED = 8192
+MAX_OUTAGES = 16
+# In place of the step that is due, and above any, once a stream has ended and once its bridge has too.
+STREAM_ENDED, BRIDGE_ENDED = 1 << 62, (1 << 62) + 1
+
+
+class Account(Struct, array_like=True, gc=False):
+    """One feeder's or stager's."""
+
+    is_stager: bool
+    last_batch: int = 0  # the last event batch that was filed
+    holding: int = 0
+    lost: bool = False
+    signed_off: bool = False
+    ended_at: int = 0  # the segment
+    used: list[int] = field(default_factory=list)  # its partial sums in the last version that had any
+    corrections: list[Correction] = field(default_factory=list)  # that wait for its event batches
+    # Samples that stagers have had from it, by its event batch that offers them, until that is filed.
+    ahead: dict[int, int] = field(default_factory=dict)
+    has_heir: bool = False  # which counts such puts in its place
+    strays: int = 0  # those that `_count_strays` has booked
+    term: int = 0  # in which it was first heard of
+    # As `ahead`, for samples that a stager has passed on, or used, before its own count of them was filed.
+    passed_on: list[PassedOn] = field(default_factory=list)
+
+    @property
+    def live(self) -> bool:
+        return not self.lost and not self.signed_off
+
+
+class Outage(Struct, array_like=True):
+    """A change of leader that no feeder or stager is known to have outlived: a crash of everything."""
+
+    term: int  # that followed it
+    version: int  # the latest before it
+    offered: bool = False  # whether samples have been, since
+
+
+class RankCounts(NamedTuple):
+    opened: int  # ever
+    finished: int  # of those
+
+
+class LogState(Struct):
+    segments: int = 0
+    layout: Layout = field(default_factory=Layout)
+    accounts: dict[int, Account] = field(default_factory=dict)
+    counts: dict[str, int] = field(default_factory=dict)  # as EventBatch.counts, with "used" and "used_bytes"
+    last_applied: dict[int, tuple[int, int]] = field(default_factory=dict)  # by trainer: (gradient, version)
+    uncommitted: list[tuple[int, int]] = field(default_factory=list)  # (version, fresh samples), coarsely
+    opened_ranks: bytes = BitMap().serialize()
+    finished_ranks: bytes = BitMap().serialize()
+    restore: tuple[int, int] = (0, 0)  # the latest version that is a restore, and its checkpoint's
+    phase: Phase = Phase.RUNNING  # as entered; the commit pointer has it once it is durable
+    keep_rate: float = 1.0
+    doubted_load: float = (
+        0.0  # in bytes a second, if its backlog may yet be thinned: see keeper/flow/horizon.py
+    )
+    stop_patience_s: float | None = None
+    stop_deadline: float | None = None  # a time of day
+    scores: dict[int, Evaluated] = field(default_factory=dict)  # of the last two versions evaluated
+    streams: dict[int, tuple[int, int]] = field(default_factory=dict)  # by bridge rank: (stream, step due)
+    attendance: Attendance = field(default_factory=Attendance)
+    applied_at: dict[int, float] = field(default_factory=dict)  # by trainer: the time of its last_applied
+    stop_train_on: TrainOn | None = None  # what a stop asked for, in place of the settings
+    training_on_from: tuple[float, int] | None = None  # when that began, and the version to count from
+    furthest_step: int = 0  # that any rank has put
+    metrics: dict[str, float] = field(default_factory=dict)  # the latest value of each of the user's
+    forgotten_through: int = 0  # the latest version with a trainer that `last_applied` has dropped since
+    balances: dict[LinkId, Balance] = field(default_factory=dict)  # of links whose ends do not agree
+    stop_undo_at: float | None = None  # the time of day from which a stop waits for no busy trainer
+    # Nodes whose stagers died, with the latest version that their trainers may hold, until that is saved.
+    lost_nodes: dict[str, int] = field(default_factory=dict)
+    resumes: int = 0  # how often the run has closed and been opened again
+    term: int = 0
+    outages: list[Outage] = field(default_factory=list)  # since the run was last opened, the oldest first
+    is_set_back: bool = False  # a restore undid samples or came in the drain, and none has been used since
+    is_training_on_cut: bool = False  # it ended early, as no reservoir had a sample left after that restore
+    last_sighting_at: LeaderTime = (0, 0.0)  # see rank_order.py
+    overruling: tuple[int, int] = (0, 0)  # the version and digest of the latest commit that overrules
+    doubled_ranks: bytes = BitMap().serialize()  # as in EventBatch, since the run was last opened
+    stop_drains: bool = True  # no stop has asked to do without
+    agreed: bytes = BitMap().serialize()  # the uncommitted versions that two replicas voted for
+    late_voters: list[LateVoter] = field(default_factory=list)  # on the other uncommitted versions
+    used_when_cut: int | None = None  # samples in surviving versions, when training on was last cut
+
+    @property
+    def closed(self) -> bool:
+        return self.phase is Phase.CLOSED
+
+    @property
+    def score(self) -> Evaluated | None:
+        """The latest that is about whole. Trainers' scores come in one by one, and each alone is noisy."""
+        enough = 0.8 * max((score.samples for score in self.scores.values()), default=0)
+        whole = [version for version, score in self.scores.items() if score.samples >= enough]
+        return self.scores[max(whole)] if whole else None
+
+    @property
+    def unaccounted(self) -> int:
+        """Samples that processes still held when they signed off."""
+        return sum(max(0, account.holding) for account in self.accounts.values() if account.signed_off)
+
+    @property
+    def bridges_awaiting_exit(self) -> int:
+        """They have seen their streams end, and stay for their writers' exit statuses."""
+        return sum(due == STREAM_ENDED for _, due in self.streams.values())
+
+    def figures(self) -> dict[str, Any]:
+        """The running totals, under the keys of `headrace.status`."""
+        counts, score = dict(self.counts), self.score
+        if strays := sum(map(self._passed_on_strays, self.accounts.values())):
+            counts |= {key: counts.get(key, 0) + strays for key in ("offered", LOST)}
+        dropped = {key.split("/")[1]: n for key, n in counts.items() if key.startswith("dropped/") and n > 0}
+        samples = {key: counts.get(key, 0) for key in ("offered", "staged", "used", "held_out")}
+        in_flight = samples["offered"] - samples["used"] - samples["held_out"] - sum(dropped.values())
+        return {
+            "exact": False,
+            "metrics": dict(self.metrics),
+            "held_out_loss": score.loss if score else None,
+            "held_out_version": score.version if score else -1,
+            "samples": samples | {"in_flight": max(0, in_flight), "dropped": dropped},
+            "skipped_steps": counts.get("skipped_steps", 0),
+        }
+
+    def verdict(self, trainer: int, gradient: int, base: int) -> int:
+        """The version that has this trainer's latest gradient, 0 if none has, or FORGOTTEN.
+
+        A gradient can only be in the version after its base. If every trainer of that version is still
+        remembered, one that is not had no part in it.
+        """
+        if trainer in self.last_applied:
+            last_gradient, version = self.last_applied[trainer]
+            return version if last_gradient == gradient else 0
+        if base < self.forgotten_through:  # I5: a trainer that was forgotten is not taken to have missed
+            return FORGOTTEN
+        return 0
+
+    def begin_term(self, term: int, version: int) -> None:
+        """A crash leaves no mark. So each term is taken to follow one, until an older process writes."""
+        self.term = term
+        if self.phase is Phase.RUNNING and self.accounts:
+            self.outages = [*self.outages, Outage(term, version)][-MAX_OUTAGES:]
+
+    def is_resumed_in_vain(self, committed: int) -> bool:
+        """Whether samples came after the last crash, and no gradient. Sure only once all have signed off."""
+        return any(outage.offered and committed <= outage.version for outage in self.outages[-1:])
+
+    def count_ranks(self) -> RankCounts:
+        opened, finished = BitMap.deserialize(self.opened_ranks), BitMap.deserialize(self.finished_ranks)
+        return RankCounts(len(opened), len(finished))
+
+    def pack(self) -> dict[str, bytes]:
+        trainers = sorted(self.last_applied)
+        rest = replace(self, layout=Layout(), accounts={}, last_applied={})
+        rest.attendance = Attendance()
+        # By place in the list of ids, since the ids themselves would not compress.
+        rest.applied_at = {n: self.applied_at[id] for n, id in enumerate(trainers) if id in self.applied_at}
+        figures = rest, list(self.accounts.values()), [self.last_applied[trainer] for trainer in trainers]
+        return {
+            LAYOUT_KEY: msgpack.encode(self.layout),
+            IDS_KEY: msgpack.encode((list(self.accounts), trainers)),
+            ATTENDANCE_KEY: msgpack.encode(self.attendance),
+            FIGURES_KEY: zlib.compress(msgpack.encode(figures), 1),
+        }
+
+    @staticmethod
+    def unpack(keys: Mapping[str, bytes]) -> "LogState":
+        if FIGURES_KEY not in keys:
+            return LogState()
+        writers, trainers = msgpack.decode(keys[IDS_KEY], type=tuple[list[int], list[int]])
+        log_state, accounts, applied = msgpack.decode(
+            zlib.decompress(keys[FIGURES_KEY]), type=tuple[LogState, list[Account], list[tuple[int, int]]]
+        )
+        log_state.layout = msgpack.decode(keys[LAYOUT_KEY], type=Layout)
+        log_state.accounts = dict(zip(writers, accounts, strict=True))
+        log_state.last_applied = dict(
+            sorted(zip(trainers, applied, strict=True), key=lambda item: item[1][1])
+        )
+        log_state.applied_at = {trainers[place]: at for place, at in log_state.applied_at.items()}
+        if ATTENDANCE_KEY in keys:
+            log_state.attendance = msgpack.decode(keys[ATTENDANCE_KEY], type=Attendance)
+        return log_state
+
+    def enter(self, entry: Entry) -> None:
+        match entry:
+            case EventBatch():
+                self._enter_batch(entry)
+            case Joined(process, role, _):
+                account = self.accounts.setdefault(process, Account(role == "stager", term=self.term))
+                account.is_stager = role == "stager"
+                self._set_lost(process, False)
+            case Lost(process):
+                self.accounts[process].ended_at = self.segments
+                self._set_lost(process, True)
+            case Version():
+                self._enter_version(entry)
+            case Commit(file, used_since=used_since):
+                self.uncommitted = [(version, n) for version, n in self.uncommitted if version > file.number]
+                if self.uncommitted and used_since is not None:  # the first may stand for committed ones too
+                    (first, _), *rest = self.uncommitted
+                    self.uncommitted = [(first, used_since - sum(n for _, n in rest)), *rest]
+                self.lost_nodes = {node: held for node, held in self.lost_nodes.items() if held > file.number}
+                self.agreed = _packed(BitMap.deserialize(self.agreed) - BitMap(range(file.number + 1)))
+                if entry.overrules:
+                    self.overruling = file.number, entry.state
+                    self.scores = {v: score for v, score in self.scores.items() if v < file.number}
+            case PhaseChange(phase):
+                self.resumes += self.closed and phase is Phase.RUNNING
+                self.phase = phase
+                if phase is Phase.RUNNING:
+                    self.opened_ranks = self.finished_ranks = self.doubled_ranks = BitMap().serialize()
+                    self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
+                    self.stop_train_on = self.training_on_from = self.stop_undo_at = None
+                    self.outages, self.doubted_load, self.stop_drains = [], 0.0, True
+                    self._carry_over_a_cut()
+
+    def _carry_over_a_cut(self) -> None:
+        """Training on that was cut is still owed at every resume, until the model has had a new sample."""
+        used = self.counts.get("used", 0)
+        if self.is_training_on_cut:
+            self.used_when_cut = used
+        self.is_set_back, self.is_training_on_cut = used == self.used_when_cut, False
+
+    def forget_the_long_gone(self) -> None:
+        horizon = self.segments - FORGET_AFTER_SEGMENTS
+        members, away = {member.id for member in self.layout.members()}, self._feeders_away()
+        self.balances = {
+            link: balance
+            for link, balance in self.balances.items()
+            if balance.changed_at >= horizon
+            or link[0] in away
+            or (not balance.doubted and all(self.accounts[end].live for end in link[:2]))
+        }
+        needed = members | away | {end for link in self.balances for end in link[:2]}
+        for account in self.accounts.values():
+            account.passed_on = [each for each in account.passed_on if not self._is_filed(each.counted_in)]
+        for process, account in list(self.accounts.items()):
+            if not account.live and account.ended_at < horizon and process not in needed:
+                self._add(dict.fromkeys(("offered", LOST), self._passed_on_strays(account)))
+                del self.accounts[process]
+        self.attendance.forget_names(keep=set(self.last_applied))
+
+    def _feeders_away(self) -> set[int]:
+        """Lost feeders that may only be paused or cut off, and whose losses a return would take back."""
+        senders = {link[0] for link in self.balances}
+        away = sorted(
+            (account.ended_at, feeder)
+            for feeder, account in self.accounts.items()
+            if account.lost and not (account.is_stager or account.has_heir or account.signed_off)
+            if account.holding or account.passed_on or feeder in senders
+        )
+        return {feeder for _, feeder in away[::-1][:MAX_FEEDERS_AWAY]}
+
+    def _enter_batch(self, batch: EventBatch) -> None:
+        account = self.accounts[batch.writer]
+        account.last_batch = batch.number
+        if batch.last:
+            account.signed_off, account.ended_at = True, self.segments
+        self.outages = [outage for outage in self.outages if outage.term <= account.term]
+        for outage in self.outages:
+            outage.offered |= batch.counts.get("offered", 0) > 0
+        self._book(account, batch.counts)
+        for handoff in batch.handoffs:
+            self._enter_handoff(handoff)
+        self._count_strays(account)
+        account.passed_on = [each for each in account.passed_on if not self._is_filed(each.counted_in)]
+        self._enter_ways(batch.passed_on)
+        for correction in [each for each in account.corrections if self._is_due(each)]:
+            for feeder in {feeder for feeder, _ in correction.once_filed}:
+                with suppress(ValueError):  # that account has been forgotten
+                    self._account(feeder).corrections.remove(correction)
+            self._book(self._account(correction.feeder), correction.counts)
+        for correction in batch.corrections:
+            self._enter_correction(correction)
+        self.attendance.enter(batch)
+        self.last_sighting_at = batch.settled_at or self.last_sighting_at
+        if batch.doubled_ranks:
+            doubled = BitMap.deserialize(self.doubled_ranks) | BitMap(batch.doubled_ranks)
+            self.doubled_ranks = doubled.serialize()
+        self.furthest_step = max([self.furthest_step, *(put[1] for put in batch.puts)])
+        for score in batch.scores:
+            self._enter_score(score)
+        for rank, stream, number, is_step in batch.relayed:
+            known, due = self.streams.get(rank, (stream, 0))
+            due = due if known == stream else 0
+            self._add({"skipped_steps": max(0, number - due)})
+            self.streams[rank] = stream, max(due, number + 1 if is_step else STREAM_ENDED)
+        for rank in self.streams.keys() & {*batch.finished_ranks, *batch.failed_ranks}:
+            if self.streams[rank][1] == STREAM_ENDED:
+                self.streams[rank] = self.streams[rank][0], BRIDGE_ENDED
+        if batch.opened_ranks or batch.finished_ranks:
+            opened, finished = BitMap(batch.opened_ranks), BitMap(batch.finished_ranks)
+            self.opened_ranks = (BitMap.deserialize(self.opened_ranks) | opened | finished).serialize()
+            self.finished_ranks = (BitMap.deserialize(self.finished_ranks) - opened | finished).serialize()
+
+    def _enter_ways(self, ways: Iterable[PassedOn]) -> None:
+        for way in ways:
+            if way.counted_in and not self._is_filed(way.counted_in):
+                self._account(way.counted_in[0][0]).passed_on.append(way)
+
+    def _account(self, process: int) -> Account:
+        """A feeder may send samples and die before any keeper hears of it. It is lost until it joins."""
+        unheard = Account(False, lost=True, ended_at=self.segments, term=self.term)
+        return self.accounts.setdefault(process, unheard)
+
+    def _book(self, account: Account, counts: dict[str, int]) -> None:
+        account.holding += (more := counts.get("holding", 0))
+        self._add(counts)
+        self._add({LOST: more * account.lost})
+
+    def _set_lost(self, process: int, lost: bool) -> None:
+        account = self.accounts[process]
+        if account.lost != lost:
+            links = [link for link in self.balances if process in link[:2]]
+            self._count_losses(links, -1)
+            account.lost = lost
+            self._count_losses(links, +1)
+            self._add({LOST: account.holding if lost else -account.holding})
+            self._count_strays(account)
+
+    def _count_strays(self, account: Account) -> None:
+        """Samples that outlived the record of their offer. Their links take them out of a holding that
+        never had them, so they are put in."""
+        account.ahead = {batch: n for batch, n in account.ahead.items() if batch > account.last_batch}
+        strays = sum(account.ahead.values()) if account.lost and not account.has_heir else 0
+        more, account.strays = strays - account.strays, strays
+        self._book(account, {"offered": more, "holding": more})
+
+    def _passed_on_strays(self, feeder: Account) -> int:
+        """As `_count_strays`, for those that outlived the record of their arrival too.
+
+        Any stager's event batch can change this, so it is worked out only when it is shown.
+        """
+        if not feeder.lost or feeder.has_heir:
+            return 0
+        return sum(each.samples for each in feeder.passed_on if not self._is_filed(each.counted_in))
+
+    def _is_filed(self, batches: Batches) -> bool:
+        """Whether any of them is."""
+        accounts = self.accounts
+        return any(writer in accounts and accounts[writer].last_batch >= number for writer, number in batches)
+
+    def _count_losses(self, links: list[LinkId], sign: int) -> None:
+        for link in links:
+            losses = self.balances[link].losses(self._account(link[0]).lost, self._account(link[1]).lost)
+            self._add({key: sign * samples for key, samples in losses.items()})
+
+    def _enter_handoff(self, handoff: Handoff) -> None:
+        link = handoff.sender, handoff.receiver, handoff.link
+        balance = self.balances.setdefault(link, Balance())
+        self._count_losses([link], -1)
+        balance.samples += handoff.sent - handoff.received
+        balance.doubted, balance.changed_at = balance.doubted + handoff.doubted, self.segments
+        self._count_losses([link], +1)
+        if not balance.samples:
+            del self.balances[link]
+        if handoff.offered_in > (sender := self._account(handoff.sender)).last_batch:
+            sender.ahead[handoff.offered_in] = sender.ahead.get(handoff.offered_in, 0) + handoff.received
+            self._count_strays(sender)
+
+    def _enter_correction(self, correction: Correction) -> None:
+        """A dead feeder's last event batch may come after its heir's first, or never."""
+        waits_for = {feeder for feeder, _ in correction.once_filed}
+        for dead in map(self._account, (correction.feeder, *waits_for)):
+            dead.has_heir = True
+            self._count_strays(dead)
+        if not waits_for or self._is_due(correction):
+            return self._book(self.accounts[correction.feeder], correction.counts)
+        for feeder in waits_for:
+            self.accounts[feeder].corrections.append(correction)
+
+    def _is_due(self, correction: Correction) -> bool:
+        return any(self._account(feeder).last_batch >= batch for feeder, batch in correction.once_filed)
+
+    def _enter_score(self, score: Evaluated) -> None:
+        restored_at, checkpoint = self.restore
+        if checkpoint < score.version < restored_at or not math.isfinite(score.loss):
+            return
+        earlier = self.scores.get(score.version)
+        self.scores[score.version] = earlier.pooled(score) if earlier else score
+        if len(self.scores) > 2:
+            del self.scores[min(self.scores)]
+
+    def _enter_version(self, version: Version) -> None:
+        number = version.decision.version
+        if version.decision.restores is not None:
+            undone = sum(samples for _, samples in self.uncommitted)
+            self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
+            self.is_set_back |= undone > 0 or self.phase is Phase.DRAINING
+            if self.training_on_from:  # version numbers go on through a restore, but undone ones do not count
+                since, start = self.training_on_from
+                # A checkpoint from before the last restore is the state that that one went back to.
+                kept = max(0, max(version.decision.restores, self.restore[0]) - start)
+                self.training_on_from = since, number - kept
+            self.uncommitted, self.restore = [], (number, version.decision.restores)
+            self.lost_nodes = {}
+            self.scores = {v: score for v, score in self.scores.items() if v <= version.decision.restores}
+            return
+        if version.is_base_agreed:
+            self.agreed = _packed(BitMap.deserialize(self.agreed) | BitMap([number - 1]))
+        keep_latest(self.metrics, version.decision.metrics)
+        counts: Counter[str] = Counter()
+        used: dict[int, list[int]] = {}
+        for partial in version.partials:
+            used.setdefault(partial.stager, []).append(partial.id)
+            counts["used"] += partial.fresh
+            counts["used_bytes"] += partial.fresh_bytes
+            self._book(self.accounts[partial.stager], {"holding": -partial.fresh})
+            self._enter_ways(partial.passed_on)
+            for contribution in partial.contributions:
+                self.last_applied.pop(contribution.trainer, None)  # so that the oldest come first
+                self.last_applied[contribution.trainer] = contribution.number, number
+                self.applied_at[contribution.trainer] = version.time
+        for stager, partials in used.items():
+            self.accounts[stager].used = partials
+        while len(self.last_applied) > MAX_TRAINERS_REMEMBERED:
+            oldest = next(iter(self.last_applied))
+            _, self.forgotten_through = self.last_applied.pop(oldest)
+            self.applied_at.pop(oldest, None)
+        self._add(counts)
+        self.is_set_back &= not counts["used"]
+        self.uncommitted.append((number, counts["used"]))
+        if len(self.uncommitted) > 256:  # the commit of an older version says what it leaves
+            (_, first), (later, second), *rest = self.uncommitted
+            self.uncommitted = [(later, first + second), *rest]
+
+    def _add(self, counts: dict[str, int]) -> None:
+        for key, count in counts.items():
+            if count and key != "holding":
+                self.counts[key] = self.counts.get(key, 0) + count
+
+
+def _packed(versions: BitMap) -> bytes:
+    versions.run_optimize()
+    return versions.serialize()

@@ -1,0 +1,144 @@
+"""The replicas that the leader cannot use just now, but that may be alive, and how long it waits for them.
+
+Samples are not on disk, so training that is undone cannot be done again. A trainer answers only between its
+own calls, and its silence says nothing: it may be validating. So the leader goes by what can be known.
+
+    a trainer is absent   its stager sees that the process lives (`Status.absent`), but it does not answer. It
+                          is awaited for `training.wait_for_trainer_s`, from when the run first needed it.
+    a node is unreached   it had trainers, and no stager answers for it. They may have died with it, so the
+                          wait is shorter: `training.wait_for_node_s`, from when it fell silent.
+
+A stop's deadline ends both waits, but only a patience of 0 gives up on a trainer that is writing a
+checkpoint, and none on a node before a keeper that reaches it has had the time to take over. The checkpoint
+schedule restores nothing while a later version may be held, and the shutdown's patience does not run while
+every trainer is absent.
+"""
+
+from typing import NamedTuple
+
+from headrace.core.config import Config
+from headrace.core.messages import Status
+from headrace.protocol.log.commit_log import CommitLog
+from headrace.protocol.run.membership import DEAF_S, Membership
+
+MOST_NAMED = 4
+TAKEOVER_S = 5.0  # twice what a standby takes to replace a leader that hears no trainers (election.py)
+ATTACH_S = 2.0  # for a trainer that is not busy to find its new stager
+
+
+class Awaited(NamedTuple):
+    who: str
+    version: int  # the latest that it may hold
+    left_s: float
+    is_node: bool
+
+
+class Absences:
+    def __init__(self, commit_log: CommitLog, membership: Membership, config: Config, now: float) -> None:
+        """The other two machines are only read. `now` is by the membership's clock."""
+        self._commit_log, self._membership, self._settings = commit_log, membership, config.training
+        self.awaited: list[Awaited] = []  # empty while some trainer holds the current version and answers
+        self.is_patient = True  # neither a deadline nor the wait for trainers has run out
+        self.has_given_up = False  # on the only trainers that there are
+        self._needed_at = self._surveyed_at = now
+        self._silent_from: dict[str, float] = {}  # by node
+        self._nodes: dict[str, int] = {}  # those that are unreached
+
+    def survey(
+        self, statuses: list[Status], has_replica: bool, is_needed: bool, past_deadline: bool, now: float
+    ) -> None:
+        """At each heartbeat. `is_needed` if a trainer, or the run's end, is waiting for the current state."""
+        if has_replica or not is_needed:
+            self._needed_at = now
+        left_s = self._needed_at + self._settings.wait_for_trainer_s - now
+        self.is_patient = left_s > 0 and not past_deadline
+        all_absent = any(s.absent for s in statuses) and not any(s.active for s in statuses)
+        self.has_given_up = left_s <= 0 and all_absent
+        nodes = self._nodes = self._unreached(statuses)
+        for node in self._membership.joining & self._silent_from.keys() if nodes else ():
+            self._silent_from[node] += now - self._surveyed_at  # the delay is the keepers', as by a full disk
+        self._surveyed_at = now
+        self._silent_from = {node: self._silent_from.get(node, now) for node in nodes}
+        self.awaited = []
+        if has_replica:
+            return
+        may_finish_saving = left_s > 0 and self._commit_log.log_state.stop_patience_s != 0
+        for status in statuses:
+            for absent in status.absent:
+                if self.is_patient or (absent.is_saving and may_finish_saving):
+                    name = self._name(status, absent.name)
+                    self.awaited.append(Awaited(name, absent.version, left_s, False))
+        for node, version in () if past_deadline else nodes.items():
+            if (node_s := self._silent_from[node] + self._settings.wait_for_node_s - now) > 0:
+                self.awaited.append(Awaited(f"node {node}", version, node_s, True))
+
+    def holding_more_than(self, version: int) -> list[Awaited]:
+        return [awaited for awaited in self.awaited if awaited.version > version]
+
+    def unreached(self, now: float) -> dict[str, int]:
+        """The nodes whose wait has not run out, with the latest version that each may hold."""
+        since = now - self._settings.wait_for_node_s
+        return {node: version for node, version in self._nodes.items() if self._silent_from[node] > since}
+
+    def is_out_of_reach(self, version: int, now: float) -> bool:
+        """Whether a node that may hold a later version has been silent long enough for a takeover."""
+        since = now - DEAF_S
+        return any(held > version and self._silent_from[node] < since for node, held in self._nodes.items())
+
+    def is_any_on_its_way(self, version: int, statuses: list[Status], now: float) -> bool:
+        """Whether a later version may be held by a trainer that is not busy, and has only to be reached.
+
+        Its node may be cut off from this keeper alone and calling the rest, or its stager has just restarted.
+        """
+        nodes = self.unreached(now)
+        held = [nodes[node] for node in nodes if now - self._silent_from[node] < TAKEOVER_S]
+        held += [a.version for s in statuses for a in s.absent if not a.name and a.for_s < ATTACH_S]
+        return max(held, default=-1) > version
+
+    def describe_vote(self) -> str:
+        """For `status`, while too few replicas have voted on the current version."""
+        statuses = [seen.status for seen in self._membership.seen.values() if seen.status]
+        names = [self._name(status, absent.name) for status in statuses for absent in status.absent]
+        return (
+            f"{_few(names) or 'more trainers'} to confirm version {self._commit_log.version}, which fewer "
+            "than half of the replicas have: end any that will not come back, or wait for up to "
+            f"{self._settings.wait_for_trainer_s:,.0f} s (training.wait_for_trainer_s)"
+        )
+
+    def _name(self, status: Status, trainer: str) -> str:
+        node = self._membership.seen[status.stager].member.name
+        return f"trainer {trainer} on {node}" if trainer else f"a trainer on {node}"
+
+    def _unreached(self, statuses: list[Status]) -> dict[str, int]:
+        """With the latest version that each may hold. A restarted stager speaks for its whole node."""
+        membership, nodes = self._membership, dict(self._commit_log.log_state.lost_nodes)
+        answering = {status.stager for status in statuses}
+        for stager, seen in membership.seen.items():
+            if stager not in answering and stager in membership.members and seen.may_have_trainers:
+                nodes[seen.member.node] = self._commit_log.version
+        for stager in answering if nodes else ():
+            nodes.pop(membership.seen[stager].member.node, None)
+        return nodes
+
+
+def is_any_holder_busy(statuses: list[Status]) -> bool:
+    """Whether a trainer that has had the run's state is absent. One that is about to attach may be new."""
+    return any(a.version >= 0 and (a.name or a.for_s >= ATTACH_S) for s in statuses for a in s.absent)
+
+
+def describe(awaited: list[Awaited]) -> str:
+    """For `status`: what is waited for, and what the user can do."""
+    longest = max(awaited, key=lambda each: each.left_s)
+    setting = "wait_for_node_s" if longest.is_node else "wait_for_trainer_s"
+    remedy = "start a stager there" if longest.is_node else "end a trainer that will not come back"
+    return (
+        f"{_few([each.who for each in awaited])}, which may hold version "
+        f"{max(each.version for each in awaited)} and is not answering: wait for up to "
+        f"{longest.left_s:,.0f} s more (training.{setting}), or {remedy}, or give up what is not saved "
+        "with `headrace stop --patience-s 0`"
+    )
+
+
+def _few(names: list[str]) -> str:
+    more = len(names) - MOST_NAMED
+    return ", ".join(names[:MOST_NAMED]) + (f" and {more} more" if more > 0 else "")

@@ -1,0 +1,441 @@
+"""A stager as a donor of snapshots: the state machine that serves keepers and joiners with a replica's state.
+
+A trainer saves a share of its state into the shared memory, and readers then ask for it chunk by chunk. A
+share is described only once its digest is the one on record for its version, so a replica that has gone wrong
+is never copied or committed (C1). Only the leader can have another, by naming its digest (late_votes.py).
+
+    UNCONFIRMED   saved here; the leader has not yet recorded a digest for its version
+    ARRIVING      coming in for a joiner on this node, and passed on to other joiners as it does
+    READY         whole, and known to be its version's state
+    OVERRULING    saved here for the leader, by one of a majority that the record is wrong about
+
+A stop's deadline saves no version that most replicas have yet to confirm (I3), and a trainer that has applied
+an update no longer has the version before, its *base*. So if fewer than half of the replicas had a gradient
+in that update, one of those saves the base first, and it is kept here until the vote is on record (I20).
+
+Whoever asks hangs up, served or not. stager/training/catch_up.py is the shell.
+"""
+
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from typing import Any
+
+from headrace.core.chunks import MOST_SHARES, WHOLE, Share, chunk_at
+from headrace.core.fetch import WINDOW
+from headrace.core.layout import ModelSpec
+from headrace.core.memory_budget import MOST_UPDATES
+from headrace.core.messages import Snapshot, Unavailable, WantChunk, WantSnapshot
+from headrace.core.records import FileRef
+from headrace.protocol.effects import Buffer
+from headrace.protocol.replica.session import TrainerSession, needing_snapshot
+from headrace.protocol.replica.session_events import RunFacts, ShareSaved, Ticked
+
+KEEP_S = 2.0  # after its last reader, since joiners come in crowds and can share a snapshot
+MOST_HELD = 3  # one for a checkpoint, one for joiners, and one that is being replaced
+LARGE_MODEL_BYTES = 4 << 20  # saving one takes long enough to be worth waiting for the best moment
+HEADER_BYTES = 64 << 10  # room for a file's header to grow
+
+Reader = Any  # the shell's name for whoever is asking, which is only compared here
+
+# Events.
+
+
+@dataclass(slots=True)
+class ReaderAsked:
+    reader: Reader
+    message: WantSnapshot | WantChunk
+
+
+@dataclass(slots=True)
+class ReaderGone:
+    reader: Reader
+
+
+@dataclass(slots=True)
+class DigestsRecorded:
+    """There is a new assignment, which may have the digest of a version."""
+
+
+@dataclass(slots=True)
+class TrainerMoved:
+    """A trainer has been sent another version. If it is asked at once, it saves exactly that one."""
+
+
+@dataclass(slots=True)
+class BaseWanted:
+    """This trainer is about to be sent the latest update, and the leader wants its base kept."""
+
+    session: TrainerSession
+
+
+@dataclass(slots=True)
+class NoRoomToSave:
+    """Answers `AskToSave`, if there was not that much memory."""
+
+
+@dataclass(slots=True)
+class ArrivalBegan:
+    """A snapshot is being fetched into this buffer. Whoever described it has held it against the record."""
+
+    snapshot: Snapshot
+    data: Buffer
+
+
+@dataclass(slots=True)
+class ArrivalGrew:
+    filled: int  # bytes
+
+
+@dataclass(slots=True)
+class ArrivalEnded:
+    whole: bool
+
+
+# Effects.
+
+
+@dataclass(slots=True)
+class AnswerReader:
+    reader: Reader
+    message: Snapshot | Unavailable
+
+
+@dataclass(slots=True)
+class SendChunk:
+    """The chunk at this offset of the file is at `start` in the buffer."""
+
+    reader: Reader
+    file: FileRef
+    offset: int
+    data: Buffer
+    start: int
+
+
+@dataclass(slots=True)
+class DropReader:
+    reader: Reader
+
+
+@dataclass(slots=True)
+class AskToSave:
+    """Set this much memory aside, and have the session send a Save. Its answer comes as `ShareSaved`."""
+
+    session: TrainerSession
+    untrained: bool
+    share: Share
+    room_bytes: int
+
+
+DonorEvent = (ReaderAsked | ReaderGone | DigestsRecorded | TrainerMoved | ShareSaved | NoRoomToSave) | (
+    ArrivalBegan | ArrivalGrew | ArrivalEnded | BaseWanted | Ticked
+)
+DonorEffect = AnswerReader | SendChunk | DropReader | AskToSave
+Effects = list[DonorEffect]
+
+
+class SharePhase(Enum):
+    UNCONFIRMED = auto()
+    ARRIVING = auto()
+    READY = auto()
+    OVERRULING = auto()
+
+
+@dataclass(eq=False)
+class _HeldShare:
+    snapshot: Snapshot
+    data: Buffer
+    phase: SharePhase
+    filled: int  # the chunks before this offset in the file are there
+    used_at: float
+    from_peer: bool = False
+    model: ModelSpec | None = None  # of the trainer that saved it, if that is on this node
+    readers: dict[Reader, list[int]] = field(default_factory=dict)  # and the offsets that each waits for
+
+    def answers(self, wanted: WantSnapshot) -> bool:
+        snapshot = self.snapshot
+        if wanted.overrules != (self.phase is SharePhase.OVERRULING):  # C1: a joiner gets what is on record
+            return False
+        if wanted.overrules and (wanted.version, wanted.state) != (snapshot.version, snapshot.state):
+            return False
+        recent = wanted.version <= snapshot.version and (wanted.version < 0) == (snapshot.version < 0)
+        return recent and snapshot.share == wanted.share
+
+
+class SnapshotDonor:
+    def __init__(self) -> None:
+        self._requests: dict[Reader, tuple[WantSnapshot, float]] = {}  # and when each came
+        self._held: list[_HeldShare] = []
+        self._arrival: _HeldShare | None = None  # the one that the joiner is fetching
+        self._states: dict[int, int] = {}  # recent versions' digests, as recorded by the leader
+        self._saved: deque[int] = deque(maxlen=MOST_SHARES)  # their digests are kept, however slow the saves
+        self._file_bytes = 0  # a snapshot's size is at most this, as far as is known
+        self._base: int | None = None  # the version that is kept
+
+    @property
+    def passes_on(self) -> bool:
+        return any(held.from_peer for held in self._held)
+
+    @property
+    def has_base(self) -> bool:
+        return any(self._is_base(held) and held.phase is SharePhase.READY for held in self._held)
+
+    def _is_base(self, held: _HeldShare) -> bool:
+        return (held.snapshot.version, held.snapshot.share) == (self._base, WHOLE)
+
+    def step(
+        self, event: DonorEvent, run: RunFacts, sessions: Iterable[TrainerSession], now: float
+    ) -> Effects:
+        """The node's sessions are only read."""
+        effects: Effects = []
+        self._base = run.version - 1 if run.assignment and run.assignment.keeps_base else None
+        match event:
+            case BaseWanted(session):
+                return self._keep_base(session, list(sessions), now)
+            case DigestsRecorded():
+                self._note_states(run)
+            case Ticked():
+                effects = self._drop_unused(now)
+            case ReaderAsked(reader, WantSnapshot() as wanted):
+                self._requests[reader] = wanted, now
+                if wanted.state and not wanted.overrules:
+                    self._states[wanted.version] = wanted.state
+            case ShareSaved():
+                effects = self._on_saved(event, run, now)
+                if self._base is not None:
+                    effects += self._check_records(run, now)
+            case ReaderAsked(reader, WantChunk() as wanted):
+                return self._on_want_chunk(reader, wanted, now)
+            case ReaderGone(reader):
+                self._forget(reader, now)
+                return []
+            case NoRoomToSave():
+                self._file_bytes = 0
+                return []
+            case ArrivalBegan(snapshot, data):
+                self._file_bytes = snapshot.file.nbytes + HEADER_BYTES  # a base has no second try
+                self._arrival = _HeldShare(snapshot, data, SharePhase.ARRIVING, 0, now, from_peer=True)
+                return self._hold(self._arrival, now)
+            case ArrivalGrew(filled):
+                return self._on_arrival_grew(filled, now)
+            case ArrivalEnded(whole):
+                arrival, self._arrival = self._arrival, None
+                return self._drop(arrival, now) if arrival and not whole else []
+        if self._requests:
+            effects += self._check_records(run, now)
+            effects += self._serve(run, list(sessions), now)
+        return effects
+
+    # Finding a share for each request.
+
+    def _serve(self, run: RunFacts, sessions: list[TrainerSession], now: float) -> Effects:
+        effects: Effects = []
+        active = [session for session in sessions if session.is_active(run, now)]
+        # Those whose first weights the leader may ask for. The stager's status names the first one's model.
+        newcomers = active if run.version < 0 else [s for s in sessions if s.offers_its_start(run, now)]
+        # A trainer is silent while it saves, for as long as that takes. It is for the reader to give up.
+        coming = [s.saving.request.share for s in sessions if s.saving and not s.dismissed]
+        saving = {session: session.saving.request.share for session in active + newcomers if session.saving}
+        for reader, (wanted, asked_at) in list(self._requests.items()):
+            able = _able_to_save(wanted, newcomers if wanted.version < 0 else active, run)
+            fits = [h for h in self._held if h.answers(wanted)]
+            if wanted.version < 0 <= run.version:  # those of an earlier model may still be here
+                offered = [(run.version + 1, each.model) for each in able]
+                fits = [h for h in fits if (h.snapshot.file.number, h.model) in offered]
+            # One that is still arriving may be slow, so it is the last resort.
+            fits = [h for h in fits if h.phase is not SharePhase.ARRIVING] if able else fits
+            if held := next((h for h in reversed(fits) if h.phase is not SharePhase.UNCONFIRMED), None):
+                self._requests.pop(reader, None)
+                held.readers.setdefault(reader, [])
+                effects.append(AnswerReader(reader, held.snapshot))
+            elif not fits and not able and wanted.share not in coming:
+                self._requests.pop(reader, None)
+                effects.append(AnswerReader(reader, Unavailable()))
+            elif not fits and wanted.share not in saving.values():
+                free = [session for session in able if session not in saving]
+                if session := self._choose_saver(wanted, now - asked_at, free, run):
+                    saving[session] = wanted.share
+                    effects += self._ask_to_save(session, wanted, now)
+        return effects
+
+    def _choose_saver(
+        self, wanted: WantSnapshot, waited_s: float, free: list[TrainerSession], run: RunFacts
+    ) -> TrainerSession | None:
+        if wanted.overrules:
+            return next(iter(free), None)
+        ready = [each for each in free if each.sent >= wanted.version and not self._is_off_record(each, run)]
+        if (session := max(ready, key=lambda each: each.heard_at, default=None)) is None:
+            return None
+        # A trainer that is in a round would save just before its update, which has to wait for that. Just
+        # after the update, it has a whole gradient's time. The shares of one version cannot wait, though.
+        in_round = not session.owed and (session.is_computing or session.submitted_on == session.sent >= 0)
+        is_worth_waiting = in_round and session.model.nbytes >= LARGE_MODEL_BYTES and wanted.share.parts == 1
+        return None if is_worth_waiting and waited_s < 2 * session.speed.turnaround_s else session
+
+    def _keep_base(self, session: TrainerSession, sessions: list[TrainerSession], now: float) -> Effects:
+        # One whose gradient counted answers at once. After a miss, it may have gone back to its loop.
+        is_waiting = session.submitted_on == session.sent and not (session.speed.misses or session.saving)
+        is_coming = any(
+            each.saving and each.saving.request.share == WHOLE and each.submitted_on == session.sent
+            for each in sessions
+        )
+        has_room = sum(bool(held.readers) or held is self._arrival for held in self._held) < MOST_HELD
+        if not (is_waiting and has_room) or is_coming or any(map(self._is_base, self._held)):
+            return []
+        return self._ask_to_save(session, WantSnapshot(session.sent), now)
+
+    def _ask_to_save(self, session: TrainerSession, wanted: WantSnapshot, now: float) -> Effects:
+        file_bytes = max(self._file_bytes, session.state_bytes + HEADER_BYTES)  # Saved says if it is too few
+        self._saved.append(session.sent)
+        untrained = wanted.version < 0 or wanted.overrules
+        ask = AskToSave(session, untrained, wanted.share, wanted.share.room(file_bytes))
+        return [*self._make_room(wanted.share, now), ask]
+
+    def _on_saved(self, event: ShareSaved, run: RunFacts, now: float) -> Effects:
+        saved = event.saved
+        if event.share.room(saved.nbytes) > event.room_bytes:
+            self._file_bytes = saved.nbytes + HEADER_BYTES
+            return []
+        if saved.checksum is None or not saved.nbytes:
+            return []
+        number = run.version + 1 if saved.version < 0 else saved.version  # first weights become the next
+        file = FileRef("checkpoint", number, saved.checksum, saved.nbytes)
+        snapshot = Snapshot(file, saved.version, saved.state, event.share)
+        phase = SharePhase.READY if saved.version < 0 else SharePhase.UNCONFIRMED
+        if any(each.overrules and each.state == saved.state for each, _ in self._requests.values()):
+            phase = SharePhase.OVERRULING
+        return self._hold(_HeldShare(snapshot, event.room, phase, file.nbytes, now, model=event.model), now)
+
+    # Holding shares against the record.
+
+    def _note_states(self, run: RunFacts) -> None:
+        if run.assignment and (decision := run.assignment.decision):
+            if decision.base_state:
+                self._states[decision.version - 1] = decision.base_state
+            if run.assignment.state:
+                self._states[decision.version] = run.assignment.state
+            while len(self._states) > MOST_UPDATES:
+                del self._states[next(version for version in self._states if version not in self._saved)]
+
+    def _check_records(self, run: RunFacts, now: float) -> Effects:
+        """A share waits while its version's digest may yet go on record, and goes if that is another."""
+        # I18: an update may reach a trainer before `DigestsRecorded` has noted the digest that came with it,
+        # and a share that is judged without that digest is thrown away.
+        self._note_states(run)
+        effects: Effects = []
+        for held in [held for held in self._held if held.phase is SharePhase.UNCONFIRMED]:
+            version, state = held.snapshot.version, held.snapshot.state
+            if self._is_refuted(version, state, run):  # C1: a share of other weights is never given out
+                effects += self._drop(held, now)
+            elif version in self._states:
+                held.phase = SharePhase.READY
+        return effects
+
+    def _is_refuted(self, version: int, state: int, run: RunFacts) -> bool:
+        """Another digest is on record for that version, or it is too late for any to be."""
+        recorded = self._states.get(version)
+        return version < run.version if recorded is None else recorded != state
+
+    def _is_off_record(self, session: TrainerSession, run: RunFacts) -> bool:
+        """Whatever it saved now would be thrown away."""
+        return session.sent == session.version >= 0 and self._is_refuted(session.version, session.state, run)
+
+    # Chunks.
+
+    def _on_want_chunk(self, reader: Reader, wanted: WantChunk, now: float) -> Effects:
+        file, offset = wanted.file, wanted.offset
+        alike = [
+            held
+            for held in self._held
+            if held.phase is not SharePhase.UNCONFIRMED
+            and held.snapshot.file == file
+            and held.snapshot.share.locate(file.nbytes, offset) is not None
+        ]
+        if not alike or not chunk_at(file.nbytes, offset):
+            return [AnswerReader(reader, Unavailable())]
+        held = max(alike, key=lambda held: held.filled)
+        waiting = held.readers.setdefault(reader, [])
+        if len(waiting) >= WINDOW:
+            self._forget(reader, now)
+            return [DropReader(reader)]
+        waiting.append(offset)
+        return self._send_chunks(held, reader, now)
+
+    def _on_arrival_grew(self, filled: int, now: float) -> Effects:
+        if (held := self._arrival) is None:
+            return []
+        held.filled, held.used_at = filled, now
+        if filled == held.snapshot.file.nbytes:
+            held.phase = SharePhase.READY
+        return [effect for reader in held.readers for effect in self._send_chunks(held, reader, now)]
+
+    def _send_chunks(self, held: _HeldShare, reader: Reader, now: float) -> Effects:
+        effects: Effects = []
+        file, waiting = held.snapshot.file, held.readers[reader]
+        while waiting and waiting[0] < held.filled:
+            offset, held.used_at = waiting.pop(0), now
+            start = held.snapshot.share.locate(file.nbytes, offset) or 0
+            effects.append(SendChunk(reader, file, offset, held.data, start))
+        return effects
+
+    # Memory.
+
+    def _hold(self, held: _HeldShare, now: float) -> Effects:
+        effects = self._make_room(held.snapshot.share, now)
+        self._held.append(held)
+        return effects
+
+    def _make_room(self, share: Share, now: float) -> Effects:
+        """For a newer snapshot, which will answer every request that an idle one of the same share could."""
+        self._held = [
+            held
+            for held in self._held
+            if held.phase is not SharePhase.READY
+            or held.readers
+            or held.snapshot.share != share
+            or self._is_base(held)
+        ]
+        if len(self._held) < MOST_HELD:
+            return []
+        spare = min(self._held, key=lambda old: (bool(old.readers), self._is_base(old), old.used_at))
+        return self._drop(spare, now)
+
+    def _drop_unused(self, now: float) -> Effects:
+        effects: Effects = []
+        for held in self._held.copy():
+            wanted = held.readers or any(held.answers(wanted) for wanted, _ in self._requests.values())
+            is_needed = wanted or held.phase is SharePhase.ARRIVING or self._is_base(held)
+            if not is_needed and now - held.used_at > KEEP_S:
+                effects += self._drop(held, now)
+        return effects
+
+    def _drop(self, held: _HeldShare, now: float) -> Effects:
+        if held in self._held:
+            self._held.remove(held)
+        readers = list(reversed(held.readers))
+        held.readers.clear()
+        for reader in readers:
+            self._forget(reader, now)
+        return [DropReader(reader) for reader in readers]
+
+    def _forget(self, reader: Reader, now: float) -> None:
+        self._requests.pop(reader, None)
+        for held in self._held:
+            if held.readers.pop(reader, None) is not None:
+                held.used_at = now
+
+
+def _able_to_save(wanted: WantSnapshot, active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:
+    """The trainers that hold this version, or will if it is decided. Its update may still be arriving."""
+    if wanted.overrules:
+        return [session for session in active if session.state == wanted.state]
+    if (version := wanted.version) < 0:
+        return [session for session in active[:1] if session.sent < 0]
+    due, stranded = min(version, run.version), needing_snapshot(active, run)
+    return [
+        session
+        for session in active
+        if session.sent >= max(0, due - 1)
+        if session.sent >= due or session not in stranded  # I18: nobody has the update that it would need
+    ]

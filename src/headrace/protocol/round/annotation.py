@@ -1,0 +1,56 @@
+"""What the leader adds to a decision besides the mean gradient, so that every replica learns the same.
+
+A replica may act on anything in a decision without breaking P3, since a decision is made once (I1).
+"""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from headrace.core.layout import ModelSpec
+from headrace.core.measures import Measures, pool
+from headrace.core.messages import Status
+from headrace.core.records import Decision, PartialSum
+from headrace.protocol.log.log_state import LogState
+
+
+def annotate(
+    decision: Decision,
+    partials: list[PartialSum],
+    previous: Decision,
+    model: ModelSpec,
+    log_state: LogState,
+    statuses: Iterable[Status],
+    ensemble_ranks: int = 0,
+) -> tuple[Decision, list[PartialSum]]:
+    """The decision, and its partial sums without their measures, which the ledger keeps only pooled.
+
+    `statuses` has the latest of every stager that is a member, suspected or not. `ensemble_ranks` are those
+    of all simulations together, if the run is an ensemble and their number is known.
+    """
+    step = log_state.furthest_step
+    if ensemble_ranks:  # the first simulation's last step is not the ensemble's
+        running, ended, _ = log_state.attendance.ranks
+        step = step * min(ensemble_ranks, len(running) + len(ended)) // ensemble_ranks
+    measures = pool(partial.measures for partial in partials) or Measures()
+    decision = replace(
+        decision,
+        metrics=tuple((name, mean) for name, mean, _ in measures.metrics),
+        maxima=measures.maxima,
+        main=_choose_main(previous.main, partials, statuses),
+        step=step,
+        offered=log_state.counts.get("offered", 0),
+        fingerprint=model.fingerprint,
+        hyperparameters="" if previous.fingerprint == model.fingerprint else model.hyperparameters,
+    )
+    return decision, [
+        replace(partial, measures=None) if partial.measures else partial for partial in partials
+    ]
+
+
+def _choose_main(main: int, partials: list[PartialSum], statuses: Iterable[Status]) -> int:
+    """It stays for as long as it is there. Logging is what makes it miss rounds, so a miss is no reason."""
+    contributors = [contribution.trainer for partial in partials for contribution in partial.contributions]
+    if main in contributors or (main and any(status.main == main for status in statuses)):
+        return main
+    return min(contributors)

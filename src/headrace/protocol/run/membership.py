@@ -1,0 +1,439 @@
+"""The leader's failure detector: which stagers are members, and which of them are answering.
+
+Each heartbeat goes out with the assignments and comes back in the statuses. A stager is in one of four
+states.
+
+    answering    it takes part in rounds
+    suspected    it has left a recent heartbeat unanswered. Rounds go on without it, and it loses nothing.
+    quarantined  it answers, but is left out of rounds because links between stagers are cut
+    dead         it was silent for `lost_after_s`. The ledger drops its samples as `lost`, and it can come
+                 back only under a new id.
+
+Joining and dying are entries in the commit log, and change the layout. The other two are recorded nowhere.
+
+A stager that can call out and cannot be called joins, is never heard, dies and joins again, without end. Its
+node is remembered as *uncallable* until a stager there answers. It may go on trying, but nothing waits.
+"""
+
+import heapq
+import logging
+from collections import deque
+from collections.abc import Collection, Container
+from dataclasses import dataclass
+from random import Random
+
+from headrace.core.config import Config
+from headrace.core.layout import Layout, Member, ModelSpec, arrange
+from headrace.core.messages import Dismiss, Expelled, Message, StagerJoin, Status
+from headrace.core.records import Joined, Lost, Phase
+from headrace.protocol.effects import Notice
+from headrace.protocol.log.commit_log import CommitLog
+from headrace.protocol.log.commit_log_events import Append, FileSegment, NoteLostNode, SetLayout
+from headrace.protocol.round.cuts import Gap, choose_culprits
+from headrace.protocol.round.round import Reported
+
+MIN_HEARTBEAT_S, MIN_PATIENCE_S, MAX_PATIENCE_S = 0.04, 0.08, 2.0
+EARLY_S = 0.005  # a heartbeat may go this early, or a tick that is just too soon would put it off by a tick
+STATUSES_PER_S = 3200  # heartbeats slow down so that the leader hears no more than this, counting each once
+BUSY_BYTES_PER_S = 1e9  # a healthy stager may not answer for as long as one pass over the model takes
+DEAF_S = 1.5
+MOST_LOST = 1024  # stagers whose last status is kept
+
+LARGE_GRID = 64  # stagers
+MANY_SLOW, SLOW_MARGIN, SLOW_HALF_LIFE_S = 0.02, 2.0, 20.0  # see `Membership._longest_usual_answer_s`
+LEAST_MANY = 8  # stagers, which is more than one machine or one group's relays would have
+FEWEST_SKIPPED, MOST_SKIPPED = 3, 6  # heartbeats in a row
+LATE = 1.25  # times the last gap between versions
+
+FIRST_QUARANTINE_S, LONGEST_QUARANTINE_S = 1.0, 4.0
+SAME_CUT_S = 3.0
+IN_STEP_VERSIONS = 4
+
+
+# Events. `needed` has the stagers that the round's plan depends on.
+
+
+@dataclass(slots=True)
+class LeaderTicked:
+    needed: Container[int]
+    decided_at: float  # the last version
+    all_take_part: bool  # the routes leave nobody out
+
+
+@dataclass(slots=True)
+class StatusesHeard:
+    statuses: list[Status]
+
+
+@dataclass(slots=True)
+class JoinAsked:
+    join: StagerJoin
+    needed: Container[int]
+
+
+@dataclass(slots=True)
+class AdoptLayout:
+    """Assignments go to this layout from now on. It has been published."""
+
+    layout: Layout
+
+
+@dataclass(slots=True)
+class SetModel:
+    """Version 0 has fixed the model, whose size the routes depend on; or its hyperparameters change."""
+
+    model: ModelSpec | None
+
+
+@dataclass(slots=True)
+class DismissAll:
+    """A closed run is being opened again, and its stagers have all exited."""
+
+
+MembershipEvent = LeaderTicked | StatusesHeard | JoinAsked | AdoptLayout | SetModel | DismissAll
+
+
+# Effects.
+
+
+@dataclass(slots=True)
+class HeartbeatBegan:
+    """Do what is done at each heartbeat, and then send the assignments."""
+
+
+@dataclass(slots=True)
+class RefuseJoin:
+    answer: Message
+
+
+@dataclass(slots=True)
+class Invite:
+    """This member can reach the leader but hears no assignments, so it may be cut off from its relays."""
+
+    stager: int
+
+
+MembershipEffect = (
+    HeartbeatBegan | RefuseJoin | Invite | Reported | Append | NoteLostNode | SetLayout | FileSegment | Notice
+)
+
+
+@dataclass(slots=True)
+class Seen:
+    member: Member
+    answered_at: float  # when the last heartbeat that it answered was sent
+    status: Status | None = None
+    slowest_s: float = 0.0  # of its recent answers; it fades
+
+    @property
+    def may_have_trainers(self) -> bool:
+        return self.status is None or bool(self.status.trainers or self.status.absent)
+
+
+class Membership:
+    def __init__(self, commit_log: CommitLog, config: Config, now: float) -> None:
+        """`commit_log` is only read. `now` counts only the time in which this process was running."""
+        self._commit_log, self._config = commit_log, config
+        self.seen: dict[int, Seen] = {}  # those in the layout that assignments go to
+        self.heartbeat = 0
+        self.heartbeat_s, self.patience_s, self.answer_s = MIN_HEARTBEAT_S, MIN_PATIENCE_S, 0.0
+        self._members = {member.id: member for member in commit_log.log_state.layout.members()}
+        self._succeeded: dict[int, float] = {}  # when a namesake joined, before they could be found silent
+        # By each restarted stager that has yet to answer, the last status from its node.
+        self.predecessors: dict[int, Status] = {}
+        self._last_of_lost: dict[str, Status] = {}  # by name, until a stager of that name joins
+        self._uncallable: set[str] = set()  # by name
+        self._heartbeat_times: dict[int, float] = {}
+        self._answers_s: deque[float] = deque(maxlen=256)
+        self._due_at = self._heard_trainer_at = 0.0
+        self._skipping = HeartbeatSkipping(now)
+
+    @property
+    def members(self) -> Collection[int]:
+        """By the commit log's entries, which may be ahead of the layout in `seen`.
+
+        One on an uncallable node counts only once it has answered. Until then it has no vote, as if dead.
+        """
+        if not self._uncallable:
+            return self._members
+        return {stager: None for stager, each in self._members.items() if not self._is_uncallable(each)}
+
+    @property
+    def joining(self) -> set[str]:
+        """The nodes whose new stager cannot answer yet, as the layout that has it is not published."""
+        return {member.node for stager, member in self._members.items() if stager not in self.seen}
+
+    @property
+    def awaited(self) -> dict[int, Seen]:
+        """All of `seen` but the uncallable, which have been suspected all their lives and so hold nothing."""
+        return {stager: seen for stager, seen in self.seen.items() if not self._is_uncallable(seen.member)}
+
+    def _is_uncallable(self, member: Member) -> bool:
+        seen = self.seen.get(member.id)
+        return member.name in self._uncallable and not (seen and seen.status)
+
+    def silent(self, now: float, at_least_s: float = 0.0) -> set[int]:
+        """The stagers that have left a heartbeat unanswered for too long."""
+        horizon = now - max(self.patience_s, at_least_s)
+        overdue = next((at for at in reversed(self._heartbeat_times.values()) if at < horizon), float("-inf"))
+        return {stager for stager, seen in self.seen.items() if seen.answered_at < overdue}
+
+    def suspected(self, now: float) -> set[int]:
+        """Those, and the ones that have not been heard from yet or have just been declared dead."""
+        unheard = {s for s, seen in self.seen.items() if seen.status is None or s not in self._members}
+        return self.silent(now) | unheard
+
+    def answering(self, now: float) -> list[Status]:
+        """The statuses that are up to date, those of quarantined stagers included."""
+        silent = self.silent(now)
+        return [
+            seen.status
+            for s, seen in self.seen.items()
+            if seen.status and s not in silent and s in self._members
+        ]
+
+    def lacks(self, stager: int) -> int:
+        """The update that this stager needs before any of its trainers can go on, or 0."""
+        status = self.seen[stager].status
+        return status.lacks if status and not status.replicas else 0
+
+    def is_deaf(self, now: float) -> bool:
+        """No stager with a trainer has answered for a while, so another keeper might do better."""
+        return now - self._heard_trainer_at > DEAF_S
+
+    def step(self, event: MembershipEvent, now: float) -> list[MembershipEffect]:
+        match event:
+            case StatusesHeard(statuses):
+                return [Reported([status for status in statuses if self._hear(status, now)])]
+            case LeaderTicked():
+                return self._on_tick(event, now)
+            case JoinAsked(join, needed):
+                return self._on_join(join, needed, now)
+            case AdoptLayout(layout):
+                self.seen = {m.id: self.seen.get(m.id) or Seen(m, now) for m in layout.members()}
+                self._answers_s = deque(self._answers_s, maxlen=max(256, 2 * len(self.seen)))
+                return []
+            case SetModel(model):
+                return self._rearrange(model)
+            case DismissAll():
+                self._members = {}
+                return self._rearrange()
+
+    # Heartbeats.
+
+    def _on_tick(self, tick: LeaderTicked, now: float) -> list[MembershipEffect]:
+        log_state = self._commit_log.log_state
+        if now < self._due_at - EARLY_S:
+            return []
+        if log_state.phase is Phase.RUNNING and self._skipping.can_skip(self, tick, self._due_at, now):
+            return []
+        self.heartbeat += 1
+        self._heartbeat_times[self.heartbeat] = now
+        self._heartbeat_times.pop(self.heartbeat - 256, None)
+        if self._answers_s:
+            self.answer_s = sorted(self._answers_s)[len(self._answers_s) * 9 // 10]
+        model = log_state.layout.model
+        self.patience_s = min(max(MIN_PATIENCE_S, 4 * self.answer_s), MAX_PATIENCE_S)
+        self.heartbeat_s = max(MIN_HEARTBEAT_S, len(self.seen) / STATUSES_PER_S, self.patience_s / 2)
+        self.patience_s = max(
+            self.patience_s, min(SLOW_MARGIN * self._longest_usual_answer_s(now), MAX_PATIENCE_S)
+        )
+        self.patience_s += model.nbytes / BUSY_BYTES_PER_S if model else 0.0
+        self._due_at = now + self.heartbeat_s
+        if any(status.active for status in self.answering(now)):
+            self._heard_trainer_at = now
+        effects = [] if log_state.closed else self._expel_the_dead(tick.needed, now)
+        return [*effects, HeartbeatBegan()]
+
+    def _longest_usual_answer_s(self, now: float) -> float:
+        """An answer's time that many stagers of a large grid have lately reached, and 0 in a small grid.
+
+        Answers are quick while the trainers compute, and stand behind slices during the exchange. The latest
+        ones say nothing of that, and among hundreds of stagers some would be suspected in every attempt.
+        One node's pause does not count, or it would make the next pause cost more.
+        """
+        if len(self.seen) <= LARGE_GRID:
+            return 0.0
+        fading = 0.5 ** ((now - self._heartbeat_times.get(self.heartbeat - 1, now)) / SLOW_HALF_LIFE_S)
+        for seen in self.seen.values():
+            seen.slowest_s *= fading
+        many = max(LEAST_MANY, round(MANY_SLOW * len(self.seen)))
+        return heapq.nlargest(many, (seen.slowest_s for seen in self.seen.values()))[-1]
+
+    def _hear(self, status: Status, now: float) -> bool:
+        """False if it is old news. Both of a group's relays pass on every status."""
+        seen = self.seen.get(status.stager)
+        if seen is None or status.stager not in self._members:
+            return False
+        if status.term != self._commit_log.pointer.term:  # I14: it answers another leader's assignment
+            return False
+        if seen.status and status.number <= seen.status.number:
+            return False
+        is_new_answer = seen.status is None or status.heartbeat > seen.status.heartbeat
+        if is_new_answer and (sent_at := self._heartbeat_times.get(status.heartbeat)) is not None:
+            seen.answered_at = max(seen.answered_at, sent_at)
+            self._answers_s.append(now - sent_at)
+            seen.slowest_s = max(seen.slowest_s, now - sent_at)
+        seen.status = status
+        self._uncallable.discard(seen.member.name)
+        self.predecessors.pop(status.stager, None)
+        return True
+
+    # Joining and dying.
+
+    def _on_join(self, join: StagerJoin, needed: Container[int], now: float) -> list[MembershipEffect]:
+        commit_log, published, stager = self._commit_log, self._commit_log.published, join.member.id
+        assert published is not None
+        if published.pointer.phase is Phase.CLOSED:
+            return [RefuseJoin(Dismiss())]
+        if commit_log.log_state.closed:
+            return []
+        if stager in self._members:
+            return [Invite(stager)]
+        if not join.term and stager not in commit_log.log_state.accounts:
+            # The close waits until every member has signed off or died.
+            is_in_vain = commit_log.log_state.phase is Phase.CLOSING and join.member.name in self._uncallable
+            return [] if is_in_vain else self._admit(join.member, needed, now)
+        # It is told that it is dead only once that is published, and only by a leader no older than its last.
+        if join.term <= commit_log.pointer.term and all(m.id != stager for m in published.layout.members()):
+            notices = [] if join.term else self._note_uncallable(join.member)
+            return [*notices, RefuseJoin(Expelled(stager))]
+        return []
+
+    def _note_uncallable(self, member: Member) -> list[MembershipEffect]:
+        """It lives and reaches us, and yet has had no assignment in all the time that it was a member."""
+        if member.name in self._uncallable:
+            return []
+        self._uncallable.add(member.name)
+        text = f"Stager {member.name} cannot be called at {member.address}: check its --host and firewall"
+        return [Notice(logging.WARNING, text)]
+
+    def _admit(self, member: Member, needed: Container[int], now: float) -> list[MembershipEffect]:
+        """A restarted stager takes the place of a silent one of the same name at once."""
+        effects: list[MembershipEffect] = []
+        namesakes = [old.id for old in self._members.values() if old.name == member.name]
+        for old in namesakes:
+            if last := (self.seen[old].status if old in self.seen else None) or self.predecessors.get(old):
+                self.predecessors[member.id] = last
+        for old in self.silent(now).intersection(namesakes) if namesakes else ():
+            # I4: a namesake does not replace a stager whose partial sum may be about to count.
+            if old in needed:
+                continue
+            effects += self._expel(old)
+        if last := self._last_of_lost.pop(member.name, None):  # its trainers may have outlived the cut (I3)
+            self.predecessors.setdefault(member.id, last)
+        self._succeeded |= dict.fromkeys(namesakes, now)
+        self._members[member.id] = member
+        effects.append(Notice(logging.INFO, f"Stager {member.name} joins"))
+        return [*effects, Append(Joined(member.id, "stager", member.name)), *self._rearrange()]
+
+    def _expel_the_dead(self, needed: Container[int], now: float) -> list[MembershipEffect]:
+        horizon = now - max(self._config.run.lost_after_s, 4 * self.patience_s)
+        # I17: silence counts from the first heartbeat left unanswered, which may be long after the last.
+        horizon = next((at for at in reversed(self._heartbeat_times.values()) if at < horizon), horizon)
+        self._succeeded = {old: at for old, at in self._succeeded.items() if self._is_unheard_since(old, at)}
+        replaced = self._succeeded.keys() & self.silent(now) if self._succeeded else ()
+        dead = [
+            s
+            for s, seen in self.seen.items()
+            if (seen.answered_at < horizon or s in replaced) and s in self._members
+            if s not in needed  # I4: a stager whose partial sum may be about to count is not declared dead
+        ]
+        effects = [effect for stager in dead for effect in self._expel(stager)]
+        return effects + self._rearrange() if dead else []
+
+    def _is_unheard_since(self, stager: int, at: float) -> bool:
+        seen = self.seen.get(stager)
+        return seen is not None and (seen.status is None or seen.answered_at <= at)
+
+    def _expel(self, stager: int) -> list[MembershipEffect]:
+        member = self._members.pop(stager)
+        self.predecessors.pop(stager, None)
+        if stager in self.seen and (last := self.seen[stager].status) and stager not in self._succeeded:
+            self._last_of_lost[member.name] = last
+            if len(self._last_of_lost) > MOST_LOST:
+                del self._last_of_lost[next(iter(self._last_of_lost))]
+        effects: list[MembershipEffect] = [Notice(logging.WARNING, f"Stager {member.name} is lost")]
+        if stager in self.seen and self.seen[stager].may_have_trainers:
+            effects.append(NoteLostNode(member.node))
+        return [*effects, Append(Lost(stager))]
+
+    def _rearrange(self, model: ModelSpec | None = None) -> list[MembershipEffect]:
+        """The new layout takes effect when the segment that explains it is published."""
+        before = self._commit_log.log_state.layout
+        groups = arrange(before.groups, self._members.values(), self._config.staging.group_size)
+        return [SetLayout(Layout(before.epoch + 1, groups, model or before.model)), FileSegment()]
+
+
+class HeartbeatSkipping:
+    """Says when a large grid can do without a heartbeat.
+
+    While versions come on time, every stager shows that it is alive by submitting gradients, and a heartbeat
+    only takes cores from the round. So most are left out, and the rest go out while the trainers compute. As
+    soon as a version is late, or any stager needs help, every heartbeat is sent again.
+    """
+
+    def __init__(self, now: float) -> None:
+        self._decided_at, self._gap_s = now, 0.0
+
+    def can_skip(self, membership: Membership, tick: LeaderTicked, due_at: float, now: float) -> bool:
+        """Whether the heartbeat that fell due then may wait longer."""
+        if len(membership.seen) <= LARGE_GRID:
+            return False
+        if tick.decided_at != self._decided_at:
+            self._decided_at, self._gap_s = tick.decided_at, tick.decided_at - self._decided_at
+        since_s, skipped = now - self._decided_at, (now - due_at) / membership.heartbeat_s
+        if skipped >= MOST_SKIPPED or since_s >= LATE * self._gap_s or not tick.all_take_part:
+            return False
+        if skipped >= FEWEST_SKIPPED and 0.3 < since_s / self._gap_s < 0.5:
+            return False
+        statuses = (seen.status for seen in membership.seen.values())
+        return not any(status and (status.blank or status.lacks or status.orphans) for status in statuses)
+
+
+class Quarantine:
+    """Chooses the stagers that are left out of rounds because links between stagers are cut.
+
+    When an attempt stands still, each stager says whose slices it lacks. One end of each such gap is
+    quarantined. If the next attempt stands still too, all but one side of the cut are added (cuts.py). They
+    come back together a few seconds later, and if the cut is still there they all go again.
+
+    That costs a stalled attempt, so a stager is *stranded*, and stays out, while it cannot fetch the updates
+    that it missed: it is still cut off, or its link is too slow. A few must keep pace to come back. Half or
+    more need only the first version that they missed, since the rest, with less to sum, might outrun even
+    sound links for good.
+    """
+
+    def __init__(self, random: Random) -> None:
+        self._random = random
+        self._stagers: set[int] = set()
+        self._until, self._for_s = float("-inf"), FIRST_QUARANTINE_S
+        self._stranded: set[int] = set()
+        self._missed = 0  # the first version that they had no part in
+        self._stalls = 0  # of the round that was to make it
+
+    def at(self, now: float, version: int, membership: Membership) -> set[int]:
+        quarantined = self._stagers if now < self._until else set()
+        out = (quarantined | self._stranded) & membership.seen.keys()
+        few = 2 * len(out) < len(membership.seen)
+        needed = max(self._missed, version - IN_STEP_VERSIONS if few else 0)
+        self._stranded = {stager for stager in out if 0 < membership.lacks(stager) <= needed}
+        return (out & quarantined) | self._stranded
+
+    def lately(self, now: float) -> bool:
+        """Whether the last cut may still be there."""
+        return now <= self._until + SAME_CUT_S
+
+    def blame(
+        self, stage: int, gaps: list[Gap], rows: list[list[int]], offering: set[int], version: int, now: float
+    ) -> set[int]:
+        """Returns who is newly quarantined. Some of `offering`, who have gradients, are always left."""
+        self._stalls = self._stalls + 1 if self._missed == version + 1 else 1
+        culprits = choose_culprits(self._stalls, stage, gaps, rows, offering, self._random)
+        is_same_cut = self._stalls > 1 or self.lately(now)
+        if not is_same_cut or offering <= self._stagers | culprits:
+            self._stagers, self._for_s = culprits, FIRST_QUARANTINE_S
+        else:
+            self._stagers, self._for_s = self._stagers | culprits, min(2 * self._for_s, LONGEST_QUARANTINE_S)
+        self._until, self._missed = now + self._for_s, version + 1
+        return culprits

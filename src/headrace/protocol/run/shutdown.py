@@ -1,0 +1,303 @@
+"""How a run ends, as the leader decides it.
+
+    RUNNING      until every rank has finished, or somebody asks for a stop
+    DRAINING     ranks keep nothing new, and training uses up what they have kept
+    TRAINING_ON  only if asked for: stagers serve batches from their reservoirs alone
+    SAVING       no more updates are made, and the last version is committed or else undone
+    CLOSING      feeders and stagers drop what is left, and sign off
+    CLOSED       the ledger is final
+
+The ledger and other processes know the middle three as one phase, `draining`. The terms of a stop and the
+start of training on are in the log state, so the next leader carries on from there.
+"""
+
+import logging
+import math
+from dataclasses import dataclass, replace
+from enum import Enum, auto
+
+from headrace.core.config import Config
+from headrace.core.messages import Stop
+from headrace.core.records import Phase, PhaseChange, TrainOn
+from headrace.protocol.effects import Instant, Notice
+from headrace.protocol.log.commit_log import CommitLog
+from headrace.protocol.log.commit_log_events import (
+    Append,
+    BeginTrainingOn,
+    CutTrainingOn,
+    FileSegment,
+    SetStop,
+)
+from headrace.protocol.recovery.absences import Absences
+from headrace.protocol.round.coordinator import Coordinator
+from headrace.protocol.run.membership import Membership
+
+FIND_KEEPER_S = 2.5  # for feeders and stagers that have just started, or lost their keeper, to be heard of
+TURNS_S = 15.0  # for leaders that hear no trainer to be replaced by one that does
+EMPTY_HEARTBEATS = 4  # a block between two stagers could slip through one round of statuses
+TRAIN_ON_PATIENCE_S = 30.0  # with no new version, beyond the time of a few batches, before training on ends
+
+
+# Events.
+
+
+@dataclass(slots=True)
+class StopAsked:
+    request: Stop
+
+
+@dataclass(slots=True)
+class ProgressChecked:
+    """Comes with each heartbeat."""
+
+    open_ranks: int  # by the feeders' reports
+    feeders_drained: bool
+    saved: bool  # the current version is a committed checkpoint's state
+    served_s: float  # for how much of its term the leader could be found
+
+
+@dataclass(slots=True)
+class HoldReleased:
+    """Answers `CheckHold`, unless the run is held open."""
+
+
+@dataclass(slots=True)
+class Announcing:
+    """Comes before each broadcast, so that a stated number of versions is not overshot."""
+
+
+@dataclass(slots=True)
+class Reopen:
+    """A closed run is being resumed."""
+
+
+ShutdownEvent = StopAsked | ProgressChecked | HoldReleased | Announcing | Reopen
+
+
+# Effects.
+
+
+@dataclass(slots=True)
+class CheckHold:
+    """Every rank has finished. Ask whether the launcher holds the run open, as a rank may yet open again."""
+
+
+ShutdownEffect = CheckHold | Append | FileSegment | SetStop | BeginTrainingOn | CutTrainingOn | Notice
+
+
+class ShutdownPhase(Enum):
+    RUNNING = auto()
+    DRAINING = auto()
+    TRAINING_ON = auto()
+    SAVING = auto()
+    CLOSING = auto()
+    CLOSED = auto()
+
+
+class Shutdown:
+    def __init__(
+        self,
+        commit_log: CommitLog,
+        membership: Membership,
+        rounds: Coordinator,
+        absences: Absences,
+        config: Config,
+        now: float,
+    ) -> None:
+        """The other four machines are only read. `now` is by the membership's clock."""
+        self._commit_log, self._log_state, self._config = commit_log, commit_log.log_state, config
+        self._membership, self._rounds, self._absences = membership, rounds, absences
+        self.phase = ShutdownPhase[self._log_state.phase.name]
+        if self.phase is ShutdownPhase.DRAINING and self._log_state.training_on_from:
+            self.phase = ShutdownPhase.TRAINING_ON
+        self.last_samples = False  # see Assignment
+        self._asked_at = now
+        self._findable_from: float | None = 0.0  # `served_s` at the stop, once a heartbeat has told it
+        self._awaited_at = now  # when the run last stood still only because its trainers were busy
+        self._empty_heartbeats = 0  # in a row, at which no stager had an unseen sample
+        self._enough_after: tuple[int, int] | None = None  # the latest restore, when training on was complete
+        self._given_up_after: tuple[int, int] | None = None  # likewise, when training on could not go on
+
+    @property
+    def frozen(self) -> bool:
+        """No further update may be made."""
+        return self.phase in (ShutdownPhase.SAVING, ShutdownPhase.CLOSING, ShutdownPhase.CLOSED)
+
+    @property
+    def needs_final_commit(self) -> bool:
+        return self.phase is ShutdownPhase.SAVING
+
+    @property
+    def train_on(self) -> TrainOn:
+        asked, training = self._log_state.stop_train_on, self._config.training
+        return TrainOn(training.train_on_s, training.train_on_versions) if asked is None else asked
+
+    def may_undo(self, now: Instant) -> bool:
+        """Whether the user's deadline for a busy trainer has passed."""
+        return self._log_state.stop_undo_at is not None and now.wall >= self._log_state.stop_undo_at
+
+    def trains_no_more(self, now: Instant) -> bool:
+        """A new leader knows that from the terms of the stop, before its first heartbeat freezes the run."""
+        return self.frozen or (self.phase is not ShutdownPhase.RUNNING and self._must_save(now))
+
+    def is_near(self, now: Instant) -> bool:
+        """Whether the end is too near to change leaders for a feeder's sake.
+
+        The next might not reach the trainers, and past a deadline it would undo what they have not saved.
+        """
+        undo_at = self._log_state.stop_undo_at
+        return self.frozen or (undo_at is not None and now.wall >= undo_at - TURNS_S)
+
+    def _must_save(self, now: Instant) -> bool:
+        return self._is_out_of_patience(now) or not self._log_state.stop_drains
+
+    def _is_out_of_patience(self, now: Instant) -> bool:
+        if self._absences.has_given_up:  # I18: a trainer that is frozen for good does not hold the drain
+            return True
+        if self._log_state.stop_train_on:  # that stop's patience and deadline were for the drain
+            return self._has_stalled(now)
+        patience_s = self._log_state.stop_patience_s
+        is_still = patience_s is not None and self._still_s(now) > patience_s + 3 * self._batch_s()
+        return is_still or self._is_past_deadline(now) or self.may_undo(now)
+
+    def step(self, event: ShutdownEvent, now: Instant) -> list[ShutdownEffect]:
+        match self.phase, event:
+            case _, StopAsked(request):
+                return self._on_stop(request, now)
+            case _, ProgressChecked():
+                return self._on_progress(event, now)
+            case ShutdownPhase.RUNNING, HoldReleased():
+                return self._enter(Phase.DRAINING, now)
+            case ShutdownPhase.TRAINING_ON, Announcing() if self._has_trained_enough(now):
+                self.phase, self._enough_after = ShutdownPhase.SAVING, self._log_state.restore
+            case ShutdownPhase.CLOSED, Reopen():
+                return self._enter(Phase.RUNNING, now)
+        return []
+
+    def _enter(self, phase: Phase, now: Instant) -> list[ShutdownEffect]:
+        self.phase = ShutdownPhase[phase.name]
+        notice = Notice(logging.INFO, f"The run is {phase}")
+        return [notice, Append(PhaseChange(phase, now.wall)), FileSegment()]
+
+    def _on_stop(self, request: Stop, now: Instant) -> list[ShutdownEffect]:
+        """Of several requests, the earliest deadline and the least patience hold."""
+        log_state = self._log_state
+        terms = SetStop(
+            log_state.stop_patience_s,
+            log_state.stop_deadline,
+            log_state.stop_train_on,
+            log_state.stop_undo_at,
+            log_state.stop_drains,
+        )
+        before = replace(terms)
+        undo_in_s = 0.0 if request.patience_s == 0 else request.deadline_s
+        if request.train_on:
+            terms.undo_at = None  # every deadline is now only for the drain
+        elif undo_in_s is not None and not request.keeps_training:
+            terms.undo_at = min(now.wall + undo_in_s, terms.undo_at or math.inf)
+        if request.deadline_s is not None:
+            terms.deadline = min(now.wall + request.deadline_s, terms.deadline or math.inf)
+        if request.train_on is not None or request.deadline_s is not None:
+            terms.train_on = request.train_on  # so a later, plain stop keeps its own deadline
+        if request.patience_s is not None and (
+            terms.patience_s is None or request.patience_s < terms.patience_s
+        ):
+            terms.patience_s, self._asked_at, self._findable_from = request.patience_s, now.awake, None
+        terms.drains &= request.drain
+        if self.phase is ShutdownPhase.RUNNING:
+            self._asked_at, self._findable_from = now.awake, None
+            return [terms, *self._enter(Phase.DRAINING, now)]
+        return [terms, FileSegment()] if terms != before and log_state.phase is Phase.DRAINING else []
+
+    def _on_progress(self, progress: ProgressChecked, now: Instant) -> list[ShutdownEffect]:
+        log_state, published = self._log_state, self._commit_log.published
+        if self._findable_from is None:
+            self._findable_from = progress.served_s
+        if published is None or published.pointer.phase is not log_state.phase:
+            return []  # each phase is published before the next begins
+        match self.phase:
+            case ShutdownPhase.RUNNING:
+                ranks = self._config.simulation.ranks
+                if ranks and log_state.count_ranks().finished >= ranks and not progress.open_ranks:
+                    return [CheckHold()]
+            case ShutdownPhase.DRAINING | ShutdownPhase.TRAINING_ON | ShutdownPhase.SAVING:
+                return self._on_draining(progress, now)
+            case ShutdownPhase.CLOSING if not any(account.live for account in log_state.accounts.values()):
+                return self._enter(Phase.CLOSED, now)
+        return []
+
+    def _on_draining(self, progress: ProgressChecked, now: Instant) -> list[ShutdownEffect]:
+        effects: list[ShutdownEffect] = []
+        drained = self._has_drained(progress, now) or self._is_past_deadline(now)
+        if self._rounds.unconfirmed_s(now.awake) or any(not each.is_node for each in self._absences.awaited):
+            self._awaited_at = now.awake
+        if self._enough_after not in (None, self._log_state.restore):  # undone before it could be committed
+            self.phase, self._enough_after = ShutdownPhase.TRAINING_ON, None
+        if self._given_up_after not in (None, self._log_state.restore):  # and what it had made is undone too
+            effects += self._give_up_training_on()
+        if self._must_save(now):
+            self.phase = ShutdownPhase.SAVING
+        elif self.phase is ShutdownPhase.TRAINING_ON:
+            if self._has_trained_enough(now):
+                self.phase, self._enough_after = ShutdownPhase.SAVING, self._log_state.restore
+            elif self._cannot_train_on(now):
+                effects += self._give_up_training_on()
+        elif self.phase is ShutdownPhase.DRAINING and drained:
+            self.phase = ShutdownPhase.TRAINING_ON if self.train_on else ShutdownPhase.SAVING
+            if self.train_on:
+                text = "The stream has ended, and training goes on from the reservoirs"
+                effects += [Notice(logging.INFO, text), BeginTrainingOn()]
+                effects += self._give_up_training_on() if self._cannot_train_on(now) else []
+        if (
+            self.phase is ShutdownPhase.SAVING
+            and progress.saved  # I16: a run closes only at a version that is committed
+        ):
+            effects += self._enter(Phase.CLOSING, now)
+        return effects
+
+    def _has_drained(self, progress: ProgressChecked, now: Instant) -> bool:
+        everybody_heard = self._log_state.count_ranks().opened >= self._config.simulation.ranks > 0
+        # After a stop, a rank that was declared may never come; one that is coming has had its time.
+        everybody_heard |= progress.served_s - (self._findable_from or 0.0) > FIND_KEEPER_S
+        self.last_samples = everybody_heard and progress.feeders_drained
+        awaited = self._membership.awaited
+        all_answer = self.last_samples and self._membership.silent(now.awake).isdisjoint(awaited)
+        empty = all_answer and all(seen.status and not seen.status.unseen for seen in awaited.values())
+        self._empty_heartbeats = self._empty_heartbeats + 1 if empty else 0
+        return self._empty_heartbeats >= EMPTY_HEARTBEATS
+
+    def _has_trained_enough(self, now: Instant) -> bool:
+        assert self._log_state.training_on_from is not None
+        (since, version), length = self._log_state.training_on_from, self.train_on
+        timed_out = 0 < length.seconds <= now.wall - since
+        return not length or timed_out or 0 < length.versions <= self._commit_log.version - version
+
+    def _cannot_train_on(self, now: Instant) -> bool:
+        return self._has_nothing_left() or self._has_stalled(now)
+
+    def _has_nothing_left(self) -> bool:
+        statuses = [seen.status for seen in self._membership.seen.values()]
+        return self._empty_heartbeats >= EMPTY_HEARTBEATS and not any(s and s.seen for s in statuses)
+
+    def _give_up_training_on(self) -> list[ShutdownEffect]:
+        """Samples that a restore has undone may not be replayed (I13), so all it can do is to say so."""
+        self.phase, self._given_up_after = ShutdownPhase.SAVING, self._log_state.restore
+        if not (self._log_state.is_set_back and self._has_nothing_left()):
+            return []
+        return [Notice(logging.ERROR, "A restore has left nothing to train on from"), CutTrainingOn()]
+
+    def _still_s(self, now: Instant) -> float:
+        """How long there has been no new version, since the stop was asked for and with trainers at hand."""
+        return now.awake - max(self._rounds.decided_at, self._asked_at, self._awaited_at)
+
+    def _batch_s(self) -> float:
+        return max((status.compute_s for status in self._rounds.statuses()), default=0.0)
+
+    def _has_stalled(self, now: Instant) -> bool:
+        patience_s = max(TRAIN_ON_PATIENCE_S + 3 * self._batch_s(), self._log_state.stop_patience_s or 0)
+        return self._still_s(now) > patience_s
+
+    def _is_past_deadline(self, now: Instant) -> bool:
+        """By the time of day, so that the next leader keeps to the same deadline."""
+        deadline = self._log_state.stop_deadline
+        return deadline is not None and now.wall >= deadline

@@ -1,0 +1,1 @@
+"""A stager's samples: shuffling them, keeping them for replay and evaluation, and making batches."""

@@ -1,0 +1,172 @@
+"""The held-out samples that a stager keeps, and its side of an evaluation: samples out, and a loss back.
+
+They never enter the replay buffer, which is all that batches are drawn from and blocks are handed on from.
+Their fate is final as they arrive. Those with the lowest random keys stay, which is a uniform draw from
+the whole run; letting one go is not a drop.
+
+One may kill whoever evaluates it (deaths.py). Those that two trainers have died with count in no score until
+each has had a *trial*: an evaluation of that sample alone, after the real one. One that a third trainer dies
+with is never lent again.
+
+A replica may have gone wrong without knowing it yet, so its score waits for the vote on its version.
+"""
+
+import logging
+import math
+from itertools import accumulate
+from weakref import WeakKeyDictionary
+
+from msgspec.structs import replace
+
+from headrace.core.columns import Columns
+from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, WantEvalBatch
+from headrace.core.messages.samples import Death
+from headrace.core.records import Evaluated, HeldOut
+from headrace.core.samples import MAX_COUNT, Holdout, Span
+from headrace.protocol.replica.session import TrainerSession
+from headrace.stager.samples import deaths
+from headrace.stager.samples.replay_buffer import BlockPool, Draw, StoredBlock, fits, lay_out
+from headrace.stager.view import View
+
+MOST_PARTS = 64  # of an evaluation; each costs a little Python at both ends
+DIGESTS_KEPT = 256  # versions; the leader and the ledger set aside a wrong score that comes later still
+NO_BATCH = 0  # batches count from 1, so no gradient can name an evaluation's
+
+log = logging.getLogger(__name__)
+
+
+class EvalBuffer:
+    def __init__(self, view: View) -> None:
+        self._view, self._holdout = view, Holdout(view.config)
+        self._pool = BlockPool(view.budget.held_out_bytes, lambda block: block.luck)
+        # The samples that each trainer may be reading, the version that they are for, and since when.
+        self._lent: WeakKeyDictionary[TrainerSession, tuple[int, list[Draw], float]] = WeakKeyDictionary()
+        self._has_suspects = False
+        self._scores: list[Evaluated] = []  # of the latest version, until its digest is on record
+        self._digests: dict[int, int] = {}  # on record, by version
+
+    def on_assignment(self) -> None:
+        assignment = self._view.assignment
+        if assignment and (decision := assignment.decision):
+            if decision.base_state:
+                self._digests[decision.version - 1] = decision.base_state
+            if assignment.state:
+                self._digests[decision.version] = assignment.state
+        while len(self._digests) > DIGESTS_KEPT:
+            del self._digests[next(iter(self._digests))]
+        self._write_scores()
+
+    def _write_scores(self) -> None:
+        view, scores, self._scores = self._view, self._scores, []
+        for score in scores:
+            digest = self._digests.get(score.version)
+            if digest is None and score.version == view.version and not view.closing:
+                self._scores.append(score)
+            elif digest in (None, score.state) and not view.event_buffer.signed_off:
+                view.event_buffer.write(replace(score, is_unchecked=digest is None))
+
+    def awaits_score(self, session: TrainerSession) -> bool:
+        """Whether it may still be evaluating. One that is silent for long is not waited for."""
+        if session not in self._lent:
+            return False
+        version, _, lent_at = self._lent[session]
+        patience_s = max(self._view.config.run.lost_after_s, 3 * session.speed.compute_s)
+        return session.version == version and self._view.clock() < lent_at + patience_s
+
+    def claim(self, span: Span, columns: Columns) -> bool:
+        """Take the block if it is held out, and say whether it was."""
+        if span.put not in self._holdout:
+            return False
+        view = self._view
+        view.event_buffer.write(HeldOut(span))
+        view.event_buffer.counts["held_out"] += len(span)
+        view.event_buffer.counts["holding"] -= len(span)
+        self._pool.add(StoredBlock(span, columns, 0, 0.0, 0.0, view.host.random.random(), []))
+        for block in self._pool.overflow():
+            self._pool.remove(block)
+        return True
+
+    def answer(
+        self, session: TrainerSession, message: WantEvalBatch | EvalLoss, schemas: dict[str, bytes]
+    ) -> EvalBatch | None:
+        """A trainer reads an evaluation only at its version, so either message frees the one that it had."""
+        view, events, version = self._view, self._view.event_buffer, message.version
+        lent_for, draws, _ = self._lent.pop(session, (-1, [], 0.0))
+        if events.signed_off or events.full or not 0 <= version <= view.version:
+            return None
+        if isinstance(message, EvalLoss):
+            if lent_for != version:
+                return None
+            if draws[0].is_apart:
+                draws[0].block.deaths = deaths.without(draws[0].block.deaths, draws[0].lo, draws[0].hi)
+            elif math.isfinite(message.loss):
+                samples = sum(len(draw.span) for draw in draws)
+                self._scores.append(Evaluated(version, samples, message.loss, session.state))
+                self._write_scores()
+        if view.closing:
+            return None
+        # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.
+        size = 0 if isinstance(message, EvalLoss) else math.ceil(session.scale * min(message.size, MAX_COUNT))
+        # A trial that follows a slow evaluation comes too late every time, so it goes first once it has.
+        overdue = self._next_trial() if draws and draws[0].is_apart else []
+        scored = overdue or (_unsuspected(self.draw(size)) if size else [])
+        if not (draws := scored or self._next_trial()):
+            return None
+        self._lent[session] = version, draws, view.clock()
+        return EvalBatch(version, BatchRef(NO_BATCH, *lay_out(draws, view.memory, schemas)))
+
+    def note_death(self, session: TrainerSession) -> None:
+        """Its link is down. Had it reached a later version, it would have been past its evaluation."""
+        version, draws, _ = self._lent.pop(session, (-1, [], 0.0))
+        if version != session.version or session.dismissed or session.leaving >= 0:
+            return
+        if session.is_computing:  # it evaluates only once it has offered its gradient
+            return
+        for draw in draws:
+            block, self._has_suspects = draw.block, True
+            for lo, hi, count in list(deaths.counts(block.deaths, draw.lo, draw.hi)):
+                if draw.is_apart or count < deaths.SERVED_APART:  # only a trial can be the third
+                    block.deaths = deaths.noted(block.deaths, Death(lo, hi, session.trainer))
+            if draw.is_apart and next(deaths.counts(block.deaths, draw.lo, draw.hi))[2] >= deaths.FATAL:
+                log.warning("Three trainers died evaluating %s, so it is left out from now on", draw.span)
+
+    def _next_trial(self) -> list[Draw]:
+        """A sample that awaits one, and that no other trainer is trying."""
+        if not self._has_suspects:
+            return []
+        lent = [draw.block for _, draws, _ in self._lent.values() for draw in draws if draw.is_apart]
+        for block in self._pool.blocks:
+            if block.deaths and not any(block is each for each in lent):
+                for lo, _, count in deaths.counts(block.deaths, 0, len(block.span)):
+                    if deaths.SERVED_APART <= count < deaths.FATAL:
+                        return [Draw(block, lo, lo + 1, False, is_apart=True)]
+        self._has_suspects = bool(lent)
+        return []
+
+    def draw(self, size: int) -> list[Draw]:
+        """Up to this many samples, each with about the same chance, and none of them twice."""
+        blocks, random = self._pool.blocks, self._view.host.random
+        schemas: dict[str, bytes] = {}
+        chosen = [s for s in random.sample(blocks, min(len(blocks), MOST_PARTS)) if fits(s, schemas)]
+        ends = list(accumulate(len(block.span) for block in chosen))
+        if not ends:
+            return []
+        # Each block gives in proportion to its size, rounded up or down at the right odds.
+        size, dither, drawn, draws = min(size, ends[-1]), random.randrange(ends[-1]), 0, []
+        for block, end in zip(chosen, ends, strict=True):
+            if count := (end * size + dither) // ends[-1] - drawn:
+                drawn, whole = drawn + count, len(block.span)
+                start = random.randrange(whole) if count < whole else 0
+                draws.append(Draw(block, start, min(whole, start + count), False))
+                if start + count > whole:
+                    draws.append(Draw(block, 0, start + count - whole, False))
+        return draws
+
+
+def _unsuspected(draws: list[Draw]) -> list[Draw]:
+    return [
+        Draw(draw.block, lo, hi, False)
+        for draw in draws
+        for lo, hi, count in deaths.counts(draw.block.deaths, draw.lo, draw.hi)
+        if count < deaths.SERVED_APART
+    ]

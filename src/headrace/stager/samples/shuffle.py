@@ -1,0 +1,421 @@
+"""The second hop of the shuffle: blocks from feeders are shuffled along the row, by demand weight.
+
+A direct block is mixed already, and stays here unless this stager has much less demand weight than its row.
+A block is passed on whole, with the checksum that its feeder gave it, and is never sent twice: if the
+link breaks before the answer, the event buffer says that it is in doubt.
+
+A stager with no use for its samples, or with more than its share, hands them over to the stagers that the
+leader names. Every answer on a link carries a window, as in TCP, so that a handover waits for room and never
+overflows a buffer.
+"""
+
+import logging
+import math
+from bisect import bisect_left
+from collections import defaultdict, deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from headrace.core.bounds import LEAST_CHANCE
+from headrace.core.columns import Bytes, Columns, checksum
+from headrace.core.config import MB
+from headrace.core.host import Link, Receiver
+from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Hello, Message, Stocking, Taken
+from headrace.core.records import Batches, Doubted, Held, Reason
+from headrace.core.samples import MAX_COUNT, Span
+from headrace.stager.samples import deaths
+from headrace.stager.samples.eval_buffer import EvalBuffer
+from headrace.stager.samples.gate import Gate
+from headrace.stager.samples.replay_buffer import BLOCK_OVERHEAD_BYTES, Draw, ReplayBuffer
+from headrace.stager.samples.transit import Transit
+from headrace.stager.view import View
+
+log = logging.getLogger(__name__)
+
+MAX_FEEDER_LINKS = 20  # further feeders wait in the kernel's queue
+WINDOW_BYTES, WINDOW_BLOCKS = 4 * MB, 64
+TRUSTED_BYTES = 16 * MB
+MOST_OWED_BLOCKS = 8  # how much a member that could not be sent to is owed afterwards
+RANK_BALANCES = 64  # further ranks share them. So many mix well by chance.
+REDIAL_S = 0.2
+LONGEST_WAY = 4  # of Block.counted_in
+ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
+BACKLOG_LEFT = 0.5  # of a thinned reserve
+GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock one that is empty
+
+
+class Inlet(Receiver):
+    """A link on which blocks arrive. Each is answered once it is shuffled, which paces the sender."""
+
+    def __init__(self, shuffler: "Shuffler", view: View, link: Link, hello: Hello) -> None:
+        self._shuffler, self._view, self.link, self._sender = shuffler, view, link, hello.sender
+        self._number, self._transit = hello.number, Transit()
+        self._transit.delay_s(hello.sent_at, view.host.now())
+        self._taken = self._answered = self._window = 0
+        link.receiver = self
+        self._answer()
+
+    def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
+        # Shared memory is finite, so much of it is given only for bytes that have really come.
+        return (
+            self._view.memory.take(nbytes)
+            if nbytes <= TRUSTED_BYTES
+            else super().place(link, message, nbytes)
+        )
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if not isinstance(message, Block) or self._view.closing:
+            return self._close()
+        if len(payload) > TRUSTED_BYTES:
+            private, payload = payload, self._view.memory.take(len(payload))
+            payload[:] = private
+        try:
+            if not 0 <= message.span.lo < message.span.hi <= message.span.put.count <= MAX_COUNT:
+                raise ValueError("its priorities are out of range")
+            columns = Columns(message.schema, len(message.span), payload)
+        except ValueError as error:
+            log.warning("Refused a block: %s", error)
+            return self._close()
+        now = self._view.host.now()
+        age_s = message.age_s + self._transit.delay_s(message.sent_at, now)
+        self._shuffler.receive(Arrival(message, columns, now - age_s, self))
+
+    def on_down(self, link: Link) -> None:
+        self._shuffler.forget(link)
+
+    def reopen_window(self) -> None:
+        """Tell a stager that there is room again. It sends nothing meanwhile, so no answer would."""
+        if not self._window and self._sender in self._view.members and self._shuffler.window:
+            self._answer()
+
+    def reassure(self) -> None:
+        """Tell a feeder that its blocks only wait, or it would take us for paused and dial another."""
+        if self._sender not in self._view.members:
+            self._answer()
+
+    def _close(self) -> None:
+        self.link.close()
+        self.on_down(self.link)
+
+    def take(self, block: Block) -> None:
+        self._view.event_buffer.note_received(self._sender, self._number, len(block.span), block.offered_in)
+        self._view.event_buffer.note_passed_on(block.counted_in, len(block.span))
+        if self._taken == self._answered:
+            self._view.host.after(0, self._answer)
+        self._taken += 1
+
+    def counted_in(self, block: Block) -> Batches:
+        """As Block.counted_in, for a block that is taken now and may go further."""
+        earlier = ((self._sender, block.offered_in),) if block.offered_in else block.counted_in
+        own = self._view.event_buffer.writer, self._view.event_buffer.open_batch
+        return (*earlier, own) if 0 < len(earlier) < LONGEST_WAY else ()
+
+    def _answer(self) -> None:
+        self._answered, self._window = self._taken, self._shuffler.window
+        self.link.send(Taken(self._taken, self._window, self._shuffler.gate.credit, self._shuffler.crowded))
+
+
+@dataclass(slots=True)
+class Arrival:
+    block: Block
+    columns: Columns
+    born: float
+    inlet: Inlet
+    stays: bool = False  # it is kept here, but queues all the same, since an answer is only a count
+
+
+class Outlet(Receiver):
+    """A link on which we send blocks to another stager."""
+
+    def __init__(self, view: View, peer: int, number: int, on_room: Callable[[], None]) -> None:
+        self._view, self._peer, self._number, self._on_room = view, peer, number, on_room
+        self._link: Link | None = view.dial(peer, "samples", self, number)
+        self._answered = -1
+        self._unanswered_bytes = self._window = self._credit = 0
+        self.unanswered: deque[tuple[Span, int, int]] = deque()  # with the hop and the bytes
+        self.waiting_since = view.clock()
+
+    @property
+    def down(self) -> bool:
+        return self._link is None
+
+    @property
+    def has_room(self) -> bool:
+        within = (
+            self._unanswered_bytes < min(WINDOW_BYTES, self._credit) and len(self.unanswered) < WINDOW_BLOCKS
+        )
+        return within and self._answered >= 0 and not self.down
+
+    @property
+    def takes_handover(self) -> bool:
+        sent = self._unanswered_bytes + BLOCK_OVERHEAD_BYTES * len(self.unanswered)
+        return self.has_room and sent < self._window
+
+    def send(self, block: Block, *payload: Bytes) -> None:
+        assert self._link is not None
+        if not self.unanswered:
+            self.waiting_since = self._view.clock()
+        nbytes = sum(map(len, payload))
+        self.unanswered.append((block.span, block.hop, nbytes))
+        self._unanswered_bytes += nbytes
+        self._link.send(replace(block, sent_at=self._view.host.now()), *payload)
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if not isinstance(message, Taken):
+            return self.close()
+        for _ in range(min(message.blocks - max(self._answered, 0), len(self.unanswered))):
+            span, hop, nbytes = self.unanswered.popleft()
+            self._unanswered_bytes -= nbytes
+            self._view.event_buffer.note_passed(Held(span, hop, self._peer))
+            self._view.event_buffer.note_sent(self._peer, self._number, len(span), taken=True)
+        self._answered, self.waiting_since = message.blocks, self._view.clock()
+        self._window, self._credit = message.window, message.credit
+        self._on_room()
+
+    def on_down(self, link: Link) -> None:
+        self.close()
+
+    def close(self) -> None:
+        if self._link is not None:
+            self._link.close()
+            self._link, self.waiting_since = None, self._view.clock()
+        while self.unanswered:
+            span, hop, _ = self.unanswered.popleft()
+            self._view.event_buffer.note_passed(Doubted(span, hop, self._peer))
+            self._view.event_buffer.note_sent(self._peer, self._number, len(span), taken=False)
+
+
+class Shuffler:
+    def __init__(self, view: View, on_samples: Callable[[], None]) -> None:
+        self._view, self._on_samples = view, on_samples
+        self.buffer = ReplayBuffer(view.config, view.host.random, self._drop)
+        self.eval_buffer = EvalBuffer(view)
+        self.gate = Gate(view, self._on_gate_open, self._reassure_feeders)
+        self._queue: deque[Arrival] = deque()  # bounded by the feeders' windows
+        self._unrecorded: deque[Arrival] = deque()  # from stagers, while the event buffer is full; likewise
+        self._inlets: dict[Link, Inlet] = {}
+        self._feeder_links: set[Link] = set()
+        self._outlets: dict[int, Outlet] = {}
+        self._dials = 0
+        self._balances: dict[int, float] = {}  # bytes that each member is owed
+        self._rank_balances: defaultdict[int, dict[int, float]] = defaultdict(dict)  # the same, of some ranks
+        self._retry_due = False
+        self._stocked_at = 0.0  # when a block was last added to the buffer
+
+    @property
+    def held_samples(self) -> int:
+        passing = sum(len(span) for outlet in self._outlets.values() for span, _, _ in outlet.unanswered)
+        queued = sum(arrival.columns.count for arrival in (*self._queue, *self._unrecorded))
+        return self.buffer.ready + self.buffer.served + passing + queued
+
+    @property
+    def window(self) -> int:
+        """The bytes of our buffer that each of the stagers that hand samples to us may fill."""
+        free = max(0.0, HUNGRY_FILL - self.buffer.fill) * self.buffer.capacity
+        if level_bytes := self._bytes_for(self._stocking.level_s):
+            lacking = max(0.0, level_bytes - self.buffer.ready_bytes)
+            free = min(free, lacking / max(self.buffer.payload, 1e-3))  # a window counts overhead too
+        return math.ceil(free / PARTNERS)
+
+    @property
+    def crowded(self) -> bool:
+        return len(self._feeder_links) >= MAX_FEEDER_LINKS
+
+    @property
+    def _stocking(self) -> Stocking:
+        return self._view.assignment.stocking if self._view.assignment else Stocking()
+
+    def _bytes_for(self, seconds: float) -> float:
+        """What our trainers use in this time; 0 if that is not known."""
+        return seconds * self._stocking.intakes.get(self._view.me, 0.0)
+
+    def accept(self, link: Link, hello: Hello) -> None:
+        if self._view.closing:
+            link.close()
+        else:
+            self.gate.watch(link)
+            if hello.sender not in self._view.members:
+                self._feeder_links.add(link)
+            self._inlets[link] = Inlet(self, self._view, link, hello)
+
+    def forget(self, link: Link) -> None:
+        self._inlets.pop(link, None)
+        self._feeder_links.discard(link)
+        self.gate.forget(link)
+
+    def receive(self, arrival: Arrival) -> None:
+        self.gate.note_arrival(arrival.block.age_s, len(arrival.columns.data))
+        if arrival.block.hop > 1:
+            self._unrecorded.append(arrival)
+            self._keep_unrecorded()
+        else:
+            arrival.stays = arrival.block.direct and self._wants_more()
+            self._queue.append(arrival)
+            self._shuffle()
+
+    def tick(self, idle: bool) -> None:
+        """`idle` says that no trainer here is taking samples."""
+        view = self._view
+        demand_weights = view.assignment.demand_weights if view.assignment else {}
+        consumers = view.assignment.handovers.get(view.me, []) if view.assignment else []
+        for inlet in list(self._inlets.values()):
+            inlet.reopen_window()
+        for peer, outlet in list(self._outlets.items()):
+            rested = outlet.down and view.clock() - outlet.waiting_since > REDIAL_S
+            needed = peer in demand_weights or peer in consumers or outlet.unanswered
+            if rested or peer not in view.members or not needed:
+                self._outlets.pop(peer).close()
+                for balances in self._balances, *self._rank_balances.values():
+                    balances.pop(peer, None)
+        self._keep_unrecorded()
+        self.buffer.expire(view.host.now())
+        self._shuffle()
+        if after_s := self._stocking.backlog_after_s:
+            self.buffer.postpone(view.host.now(), after_s)
+        elif overdue_s := self._stocking.overdue_s:
+            self.buffer.hurry(view.host.now() - overdue_s)
+        if view.assignment is None or view.event_buffer.full:
+            return
+        if idle or view.me in view.assignment.laggards:
+            self._hand_over(consumers, keep_bytes=-1)
+        else:
+            self._thin()
+            if level_bytes := self._bytes_for(self._stocking.level_s):
+                self._hand_over(consumers, GIVE_DOWN_TO * level_bytes)
+
+    def close(self) -> None:
+        """The run is over: drop everything."""
+        for queue in self._queue, self._unrecorded:
+            while queue:
+                self._keep(queue.popleft())
+        self.buffer.drop_born_before(float("inf"), Reason.RUN_ENDED)
+        while self._outlets:
+            self._outlets.popitem()[1].close()
+
+    def _keep_unrecorded(self) -> None:
+        while self._unrecorded and not self._view.event_buffer.full:
+            self._keep(self._unrecorded.popleft())
+
+    def _shuffle(self) -> None:
+        view = self._view
+        while self._queue and not view.event_buffer.full and not self.gate.shut:
+            arrival = self._queue[0]
+            rank = arrival.block.span.put.rank
+            peer = view.me if arrival.stays else self._choose(len(arrival.columns.data) + 1, rank)
+            if peer is None:
+                if not self._retry_due:
+                    self._retry_due = True
+                    view.host.after(view.patience_s / 4, self._retry)
+                return
+            self._queue.popleft()
+            if peer == view.me:
+                self._keep(arrival)
+                continue
+            block = arrival.block
+            onward = replace(block, hop=2, age_s=view.host.now() - arrival.born, direct=False, offered_in=0)
+            onward.counted_in = arrival.inlet.counted_in(block)
+            view.event_buffer.note_passing(block.span, block.hop)
+            self._outlets[peer].send(onward, arrival.columns.data)
+            arrival.inlet.take(block)
+
+    def _wants_more(self) -> bool:
+        """Whether to keep a direct block. It is a random choice, so what is kept is as mixed as the rest."""
+        view = self._view
+        if view.assignment is None:
+            return False
+        demand_weights = view.assignment.demand_weights
+        bar = ENOUGH_DEMAND * sum(demand_weights.values()) * view.host.random.random()
+        return demand_weights.get(view.me, 0.0) * len(demand_weights) > bar
+
+    def _on_gate_open(self) -> None:
+        for outlet in self._outlets.values():
+            if not outlet.down:  # its gate was shut too: it has not stalled
+                outlet.waiting_since = self._view.clock()
+        self._shuffle()
+
+    def _reassure_feeders(self) -> None:
+        for inlet in list(self._inlets.values()):
+            inlet.reassure()
+
+    def _retry(self) -> None:
+        self._retry_due = False
+        self._shuffle()
+
+    def _choose(self, nbytes: int, rank: int) -> int | None:
+        """The member that is owed most bytes and has not stalled. None if its link is full just now.
+
+        What it is owed of this rank counts too. Otherwise chance could give it most of one rank's blocks.
+        """
+        view, of_all, of_rank = self._view, self._balances, self._rank_balances[rank % RANK_BALANCES]
+        if view.assignment is None or not view.assignment.demand_weights:
+            return view.me
+        demand_weights, random = view.assignment.demand_weights, view.host.random.random
+        stalled_before = view.clock() - view.patience_s / 2
+        chosen, most = view.me, float("-inf")
+        for peer in demand_weights:
+            if peer != view.me:
+                outlet = self._outlet(peer)
+                if outlet.down or (not outlet.has_room and outlet.waiting_since < stalled_before):
+                    continue
+            # The jitter keeps a regular pattern of blocks from always falling to the same members.
+            if (owed := of_all.get(peer, 0.0) + of_rank.get(peer, 0.0) + nbytes * random()) > most:
+                chosen, most = peer, owed
+        if chosen != view.me and not self._outlets[chosen].has_room:
+            return None
+        share, limit = nbytes / sum(demand_weights.values()), MOST_OWED_BLOCKS * max(nbytes, MB)
+        for balances in of_all, of_rank:
+            for peer, demand_weight in demand_weights.items():
+                balances[peer] = min(limit, balances.get(peer, 0.0) + share * demand_weight)
+            balances[chosen] = max(-limit, balances.get(chosen, 0.0) - nbytes)
+        return chosen
+
+    def _outlet(self, peer: int) -> Outlet:
+        if peer not in self._outlets:
+            self._dials += 1
+            self._outlets[peer] = Outlet(self._view, peer, self._dials, self._shuffle)
+        return self._outlets[peer]
+
+    def _keep(self, arrival: Arrival) -> None:
+        block, event_buffer = arrival.block, self._view.event_buffer
+        event_buffer.write(Held(block.span, block.hop, self._view.me))
+        if not self.eval_buffer.claim(block.span, arrival.columns):
+            counted_in = arrival.inlet.counted_in(block)
+            self.buffer.add(
+                block.span, arrival.columns, block.hop, arrival.born, block.chance, counted_in, block.deaths
+            )
+            self._stocked_at = self._view.clock()
+        arrival.inlet.take(block)
+        self._on_samples()
+
+    def _thin(self) -> None:
+        stocking = self._stocking
+        if self.buffer.ready_bytes > self._bytes_for(stocking.limit_s) > 0:
+            if stocking.backlog_after_s:  # the backlog's steps have had their share
+                stagers = sorted(self._view.members)
+                left_bytes = self._bytes_for(BACKLOG_LEFT * stocking.reserve_s)
+                self.buffer.thin_backlog_to(left_bytes, bisect_left(stagers, self._view.me), len(stagers))
+            next_step_in_s = max(0.0, self._stocked_at + stocking.step_s - self._view.clock())
+            self.buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
+
+    def _hand_over(self, consumers: list[int], keep_bytes: float) -> None:
+        """Pass unseen samples to stagers whose trainers want them, as far as their windows allow."""
+        view = self._view
+        while self.buffer.ready and self.buffer.ready_bytes > keep_bytes:
+            if not (outlets := [outlet for outlet in map(self._outlet, consumers) if outlet.takes_handover]):
+                return
+            outlet = view.host.random.choice(outlets)
+            for draw in self.buffer.surrender():
+                stored = draw.block
+                parts = stored.columns.cut(draw.lo, draw.hi)
+                age_s = view.host.now() - stored.born
+                block = Block(checksum(*parts), draw.span, stored.columns.schema, stored.hop + 1, age_s)
+                block.deaths = deaths.within(stored.deaths, draw.lo, draw.hi)
+                if stored.counted_in and stored.counted_in[-1][1] > view.event_buffer.durable:
+                    block.counted_in = stored.counted_in
+                outlet.send(replace(block, chance=max(LEAST_CHANCE, draw.chance)), *parts)
+
+    def _drop(self, draw: Draw, reason: Reason) -> None:
+        self._view.event_buffer.drop(draw.span, draw.nbytes, reason)
+        self._view.event_buffer.counts["holding"] -= draw.hi - draw.lo

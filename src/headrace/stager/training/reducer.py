@@ -1,0 +1,251 @@
+"""Carries out a stager's all-reduce: the shell around `protocol.allreduce.AllReduce`, which decides.
+
+Here buffers are set aside, sums are handed to worker threads, and slices to links. For a large model the
+thread that runs the protocol touches no payload. A small one is summed on the spot, which takes less time
+than waking a thread would.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+import numpy as np
+
+from headrace.core.columns import Bytes, checksum
+from headrace.core.host import NOTHING, Link, new_id
+from headrace.core.layout import ModelSpec
+from headrace.core.messages import ATTEMPT_BITS, Message, Slice
+from headrace.core.records import Decision
+from headrace.core.sums import Vector, add
+from headrace.protocol.effects import (
+    AllReduceEffect,
+    CancelStale,
+    Deliver,
+    DropResult,
+    MeanStored,
+    OpenResult,
+    Report,
+    Send,
+    Store,
+    Sum,
+)
+from headrace.protocol.round.allreduce import AllReduce, Assigned, Event, LinkRestored, Received, Summed
+from headrace.protocol.round.attempt import MEAN
+from headrace.stager.training.peers import GradientLinks
+from headrace.stager.view import View
+
+RESEND_S = 0.05
+FAR_AHEAD = 1024  # versions, or terms
+STAGES = ("stage 0 (to owners)", "stage 1 (to roots)", "stage 2 (the mean)")  # for the trace
+
+
+@dataclass
+class Result:
+    """The vector in which one attempt's mean collects. Trainers read it where it is."""
+
+    token: int  # names this use of the memory, which the attempt's number alone would not
+    base: int
+    vector: Vector
+    stored: list[tuple[int, int]] = field(default_factory=list)  # the elements that are there, as they came
+    # Who has begun to write each slice: a link, or with None a sum or a copy. Nobody else may then (I2).
+    placed: dict[int, tuple[Link | None, Bytes]] = field(default_factory=dict)
+
+
+class Reducer:
+    def __init__(
+        self,
+        view: View,
+        on_update: Callable[[Decision, Vector, int], None],
+        on_mean: Callable[[], None],
+        report: Callable[[], None],
+    ) -> None:
+        """`on_mean` hears that more of the newest result is in place. `report` sends a status at once."""
+        self._view, self._on_update, self._on_mean, self._report = view, on_update, on_mean, report
+        self.machine = AllReduce(view.me)
+        self.links = GradientLinks(view, self._place, self._on_message, self._on_broken)
+        self._results: dict[int, Result] = {}  # by attempt
+        self._tokens = new_id(view.host.random)  # a trainer may outlive this stager, and meet another
+        self._events: deque[Event] = deque()
+        self._broken: set[int] = set()
+        self._unhurried: list[Send] = []
+        self._traced: dict[str, int] = {}  # the last attempt for which each mark was made
+
+    @property
+    def newest(self) -> Result | None:
+        """The latest attempt's, decided or not."""
+        return self._results[max(self._results)] if self._results else None
+
+    def expects_update(self) -> bool:
+        """Whether the decided mean is still arriving, if only within a slice, and need not be fetched."""
+        view = self._view
+        if self.machine.expects_update(view.clock()):
+            return True
+        decision = view.assignment.decision if view.assignment else None
+        if (result := self._results.get(decision.attempt) if decision else None) is None:
+            return False
+        stored = {lo for lo, _ in result.stored}
+        begun = [link for lo, (link, _) in list(result.placed.items()) if link and lo not in stored]
+        return any(self.links.peer_of(link) in view.slices_from.recent() for link in begun)
+
+    def on_assignment(self) -> None:
+        view = self._view
+        assert view.assignment is not None
+        self.step(Assigned(view.assignment, view.routes, view.group, view.assignment.returning))
+
+    def step(self, event: Event) -> None:
+        """An event that arises while effects are being carried out waits until they all are."""
+        events = self._events
+        events.append(event)
+        if len(events) == 1:
+            while events:
+                for effect in self.machine.step(events[0], self._view.clock()):
+                    self._carry_out(effect)
+                events.popleft()
+
+    def _carry_out(self, effect: AllReduceEffect) -> None:
+        match effect:
+            case Send(after_others=False):
+                self._send(effect)
+            case Send():
+                if not self._unhurried:
+                    self._view.host.after(0, self._send_unhurried)
+                self._unhurried.append(effect)
+            case Sum():
+                self._start(effect, _sum)
+            case Store(job):
+                self._start(job, _store)
+            case MeanStored(attempt, lo, hi):
+                self._results[attempt].stored.append((lo, hi))
+                self._on_mean()
+            case OpenResult(attempt, base):
+                self._tokens += 1
+                vector = self._view.memory.slot(self._model.nbytes).view(self._model.dtype)
+                self._results[attempt] = Result(self._tokens, base, vector)
+            case DropResult(attempt):
+                del self._results[attempt]
+            case CancelStale():
+                self._unhurried = [send for send in self._unhurried if self.machine.is_current(send.message)]
+                self.links.cancel(self.machine.is_current)
+            case Report():
+                self._trace_holding()
+                self._report()
+            case Deliver(decision):
+                result = self._results[decision.attempt]
+                self._view.recorder.mark("update delivered", base=decision.version - 1)
+                self._on_update(decision, result.vector, result.token)
+
+    def _trace_holding(self) -> None:
+        recorder, result = self._view.recorder, self.newest
+        if recorder.on and result:
+            attempt, update, share = self.machine.holding()
+            for name in [name for name, held in (("share", share), ("whole result", update)) if held]:
+                if self._traced.get(name) != attempt:
+                    self._traced[name] = attempt
+                    recorder.mark(f"holds its {name}", base=result.base)
+
+    def _trace_slice(self, message: Message, how: str) -> None:
+        if self._view.recorder.on and isinstance(message, Slice) and 0 <= message.stage <= MEAN:
+            self._view.recorder.stretch(f"{STAGES[message.stage]} {how}", message.base)
+
+    def _timed(
+        self, work: Callable[[Sum, Vector, ModelSpec], Summed], job: Sum, out: Vector, model: ModelSpec
+    ) -> Summed:
+        with self._view.recorder.span(f"sum for stage {job.stage}" if work is _sum else "copy of the mean"):
+            return work(job, out, model)
+
+    @property
+    def _model(self) -> ModelSpec:
+        assert self._view.layout.model is not None
+        return self._view.layout.model
+
+    def _start(self, job: Sum, work: Callable[[Sum, Vector, ModelSpec], Summed]) -> None:
+        view, model, out = self._view, self._model, job.terms[0]
+        result = self._results[job.tag] if job.stage == MEAN else None
+        if result:
+            out = result.vector[job.lo : job.hi]
+            stalled, _ = result.placed.setdefault(job.lo, (None, NOTHING))
+            if stalled:  # I10: the rest of a half-received frame must not land on the slice that we write
+                self.links.fence(stalled)
+        elif len(job.terms) > 1:
+            out = view.memory.scratch(out.nbytes).view(model.dtype)
+        if view.recorder.on:
+            work = partial(self._timed, work)
+        if view.uses_threads:
+            view.host.in_thread(partial(work, job, out, model), partial(self._on_summed, result))
+        else:
+            self.step(work(job, out, model))
+
+    def _on_summed(self, result: Result | None, summed: Summed) -> None:
+        """An attempt that was dropped and opened again has another vector, which this sum did not fill."""
+        if result is None or result is self._results.get(summed.job.tag):
+            self.step(summed)
+
+    # Links.
+
+    def _send(self, send: Send) -> None:
+        if send.peer not in self._broken:
+            self._trace_slice(send.message, "queued")
+            self.links.send(send.peer, send.message, send.payload)
+
+    def _send_unhurried(self) -> None:
+        unhurried, self._unhurried = self._unhurried, []
+        for send in unhurried:
+            self._send(send)
+
+    def _on_broken(self, peer: int) -> None:
+        if peer not in self._broken:
+            self._broken.add(peer)
+            self._view.host.after(RESEND_S, partial(self._resend, peer))
+
+    def _resend(self, peer: int) -> None:
+        assignment = self._view.assignment
+        is_away = assignment and peer in assignment.suspected and peer not in assignment.returning
+        if is_away and peer in self._view.members:
+            return self._view.host.after(RESEND_S, partial(self._resend, peer))
+        self._broken.remove(peer)
+        self.step(LinkRestored(peer))
+
+    def _fits(self, message: Slice, nbytes: int) -> bool:
+        model, assignment = self._view.layout.model, self._view.assignment
+        if model is None or not 0 <= message.lo < message.hi <= model.elements:
+            return False
+        term = assignment.term if assignment else 0
+        if message.base > self.machine.base + FAR_AHEAD or message.attempt >> ATTEMPT_BITS > term + FAR_AHEAD:
+            return False  # it would displace the slices of real rounds, and never be out of date itself
+        return nbytes * model.elements == (message.hi - message.lo) * model.nbytes
+
+    def _place(self, link: Link, message: Slice, nbytes: int) -> Bytes:
+        """Runs on the link's own thread. A slice of the mean goes straight into the result, if it can.
+
+        A frame that a paused peer leaves half sent keeps hold of that vector, so the vector is not used for
+        anything else until the frame ends or its link does (I10).
+        """
+        if not self._fits(message, nbytes):
+            return np.empty(nbytes, np.uint8)  # it will be ignored, and its pages may never be touched
+        if message.stage == MEAN and (result := self._results.get(message.attempt)):
+            place = result.vector[message.lo : message.hi].view(np.uint8)
+            _, claimed = result.placed.setdefault(message.lo, (link, place))
+            if claimed is place:  # otherwise another copy is going there
+                return place
+        return self._view.memory.scratch(nbytes)
+
+    def _on_message(self, peer: int, message: Message, payload: Bytes) -> None:
+        if not isinstance(message, Slice):
+            self.step(Received(peer, message))
+        elif self._fits(message, len(payload)):
+            self._trace_slice(message, "received")
+            result = self._results.get(message.attempt)
+            in_place = result is not None and result.placed.get(message.lo, (None, None))[1] is payload
+            self.step(Received(peer, message, payload.view(self._model.dtype), in_place))
+
+
+def _sum(job: Sum, out: Vector, model: ModelSpec) -> Summed:
+    if out is not job.terms[0]:
+        add(job.terms, out, model, job.lo, job.divisor)
+    return Summed(job, out, checksum(out))
+
+
+def _store(job: Sum, out: Vector, model: ModelSpec) -> Summed:
+    out[:] = job.terms[0]
+    return Summed(job, out, checksum(out))

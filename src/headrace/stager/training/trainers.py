@@ -1,0 +1,310 @@
+"""A stager's trainer links: the shell around protocol/replica/session.py and protocol/round/submissions.py.
+
+Those machines decide. Here their effects are carried out on the links, the shared memory, the replay buffer
+and the all-reduce, and passed from one machine to the other.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+
+from headrace.core.columns import Bytes
+from headrace.core.host import Link, Receiver, new_id
+from headrace.core.memory_budget import Models
+from headrace.core.messages import (
+    Absent,
+    Attach,
+    Begin,
+    EvalLoss,
+    Message,
+    Snapshot,
+    Trace,
+    Tracing,
+    WantEvalBatch,
+)
+from headrace.core.records import Phase, TrainerEvent
+from headrace.protocol.effects import Stream, Wake, Withdraw
+from headrace.protocol.recovery.catch_up import UpdateLog
+from headrace.protocol.replica import session_events as ev
+from headrace.protocol.replica.session import TrainerSession, lacking_update, wanting_snapshot
+from headrace.protocol.round.partial_sums import Woken
+from headrace.protocol.round.submissions import (
+    FactsChanged,
+    FromSession,
+    ReportSealed,
+    SessionOpened,
+    SubmissionEvent,
+    Submissions,
+    ToSession,
+)
+from headrace.stager.samples.batching import BatchServer
+from headrace.stager.samples.shuffle import Shuffler
+from headrace.stager.training.marks import CopyMarks
+from headrace.stager.training.reducer import Result
+from headrace.stager.view import View
+
+RETAIN_S, MOST_RETAINED = 2.0, 16  # of dead trainers' slots
+MOST_LINKS_RECALLED = 256
+COUNT_EVERY_S = 0.1
+MOST_IDS = 1 << 40  # of partial sums, in one stager's life
+
+
+class Trainers(Receiver):
+    def __init__(
+        self,
+        view: View,
+        shuffler: Shuffler,
+        log: UpdateLog,
+        *,
+        to_allreduce: Callable[[Stream | Withdraw], None],
+        report: Callable[[], None],
+        on_saved: Callable[[ev.ShareSaved], None],
+        keep_base: Callable[[TrainerSession], None],
+        on_update_sent: Callable[[], None],
+        on_trace: Callable[[Trace], None],
+        count_alive: Callable[[], int],
+    ) -> None:
+        """`report` sends a status at once. `count_alive` counts this node's trainers, attached or not."""
+        self._view, self._log = view, log
+        self._buffer, self._eval_buffer, self._gate = shuffler.buffer, shuffler.eval_buffer, shuffler.gate
+        self._to_allreduce, self._report, self._keep_base = to_allreduce, report, keep_base
+        self._on_saved, self._on_update_sent, self._on_trace = on_saved, on_update_sent, on_trace
+        self.sessions: dict[Link, TrainerSession] = {}
+        self._links: dict[TrainerSession, Link] = {}
+        self.submissions = Submissions(max(0, new_id(view.host.random) - MOST_IDS))
+        self.server = BatchServer(view, self._buffer)
+        self._marks = CopyMarks(view.memory)
+        self._retained: deque[tuple[float, Bytes]] = deque(maxlen=MOST_RETAINED)  # and until when
+        self._last_gradients: deque[tuple[int, int]] = deque(maxlen=MOST_LINKS_RECALLED)  # of lost links
+        self._wake_at = 0.0
+        self._has_served_model = False
+        self._count_alive = count_alive
+        self._unattached: list[tuple[int, float]] = []  # the run's version and the time when each was missed
+        self._count_at = 0.0  # it takes some time, so it is done only while one may be unattached
+
+    def active(self) -> list[TrainerSession]:
+        run, now = self._view.facts, self._view.clock()
+        return [session for session in self.sessions.values() if session.is_active(run, now)]
+
+    def absent(self) -> tuple[Absent, ...]:
+        """The trainers on this node that are alive and not active."""
+        run, now = self._view.facts, self._view.clock()
+        if now >= self._count_at:
+            count = max(0, self._count_alive() - sum(not each.dismissed for each in self.sessions.values()))
+            earlier = self._unattached[-count:] if count else []  # the latest, as it is not known which came
+            self._unattached = earlier + [(run.version, now)] * (count - len(earlier))
+            self._count_at = now + COUNT_EVERY_S if count else math.inf
+        silent = (
+            Absent(each.name, each.sent, now - each.heard_at, each.has_begun_save)
+            for each in self.sessions.values()
+            if not (each.is_active(run, now) or each.dismissed or each.is_candidate(run))
+        )
+        return (*silent, *(Absent("", version, now - at) for version, at in self._unattached))
+
+    def candidates(self) -> list[TrainerSession]:
+        return [session for session in self.sessions.values() if session.is_candidate(self._view.facts)]
+
+    def has_served_model(self) -> bool:
+        """Whether a trainer with the run's model has been here. If so, no other may take its place."""
+        self._has_served_model |= any(s.model == self._view.layout.model for s in self.sessions.values())
+        return self._has_served_model
+
+    def working(self, active: list[TrainerSession]) -> list[TrainerSession]:
+        version, node_time = self._view.version, self._view.host.now()
+        return [session for session in active if session.is_awaited(version, node_time)]
+
+    def extension_s(self, active: list[TrainerSession]) -> float:
+        run, now, node_time = self._view.facts, self._view.clock(), self._view.host.now()
+        needs_s = [session.extension_s(run, node_time) for session in active]
+        return max([0.0, *needs_s, *(session.joining_s(run, now) for session in self.sessions.values())])
+
+    def lacks(self) -> int:
+        run = self._view.facts
+        if all(session.sent >= run.version for session in self.sessions.values()):
+            return 0  # the usual answer, which every assignment and status asks for
+        return lacking_update(self.active(), run)
+
+    def wanting_snapshot(self) -> list[TrainerSession]:
+        return wanting_snapshot(self.active(), self._view.facts)
+
+    # Links.
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if (session := self.sessions.get(link)) is None:
+            return self._attach(link, message) if isinstance(message, Attach) else link.close()
+        self.step(session, message)
+        if isinstance(message, WantEvalBatch | EvalLoss):
+            if answer := self._eval_buffer.answer(session, message, self._buffer.schemas):
+                link.send(answer)
+        elif isinstance(message, Trace):
+            message.role, message.name, message.stager = "trainer", session.name, self._view.me
+            self._on_trace(message)
+
+    def on_down(self, link: Link) -> None:
+        if session := self.sessions.pop(link, None):
+            del self._links[session]
+            self._count_at = 0.0
+            self._last_gradients.append((session.trainer, session.last_gradient))
+            self._eval_buffer.note_death(session)
+            self.step(session, ev.LinkLost(self._marks.take_back(session.mark)))
+
+    def _attach(self, link: Link, attach: Attach) -> None:
+        view = self._view
+        if attach.pins:  # for good: neither a closed link nor a death shows that its GPU has let go
+            view.memory.keep_pages()
+        for old in [old for old, session in self.sessions.items() if session.trainer == attach.trainer]:
+            old.close()  # it hung up before it dialled again, so what is unread there must stay so
+            self.on_down(old)
+        session = TrainerSession(attach, view.host.random, view.clock(), self._marks.lend())
+        session.last_gradient = min(
+            session.last_gradient, dict(self._last_gradients).get(attach.trainer, attach.orphaned_gradient)
+        )
+        self.sessions[link], self._links[session] = session, link
+        if self._unattached:
+            self._count_at = 0.0
+        # I5: while a gradient is still here only this stager answers for it, as a new leader might count it.
+        self._step_submissions(SessionOpened(session))
+        self.step(session, ev.Welcomed(self._make_room_for(session)))
+        if view.assignment:
+            if view.assignment.trace:
+                link.send(Tracing(view.assignment.trace))
+            self.on_assignment()
+        view.changed()
+
+    def _make_room_for(self, session: TrainerSession) -> str:
+        """Returns why there is none. One that will be refused for its model leaves the budget as it was."""
+        if self._view.layout.model not in (None, session.model) and session not in self.candidates():
+            return ""
+        sessions = [other for other in self.sessions.values() if not other.dismissed]
+        stepping_ahead = sum(other.steps_ahead for other in sessions)
+        return self._view.make_room_for(
+            Models(session.model.nbytes, session.state_bytes, len(sessions), stepping_ahead)
+        )
+
+    # Events from the rest of the stager.
+
+    def judge_gradients(self) -> None:
+        """The first thing to do with a new assignment, since a verdict must come before its update."""
+        self._step_submissions(FactsChanged())
+
+    def on_assignment(self) -> None:
+        view = self._view
+        self._step_all(ev.Reassigned(view.host.now()))
+        self.send_updates()
+        self.serve_batches()
+        if view.closing:
+            self._step_all(ev.RunClosing())
+        if view.assignment and view.assignment.phase is Phase.CLOSED:
+            self.dismiss_all()
+
+    def tick(self) -> None:
+        while self._retained and self._retained[0][0] < self._view.clock():
+            self._retained.popleft()
+        self.serve_batches()
+        for session in self.server.exhausted(self.sessions.values()):
+            self.step(session, ev.NoBatchLeft())
+        self._step_all(ev.Ticked())
+
+    def serve_batches(self) -> None:
+        for session, served in self.server.serve(self.sessions.values()):
+            self.step(session, served)
+
+    def send_updates(self) -> None:
+        view, entries = self._view, self._log.entries
+        for session in self.sessions.values():
+            while (version := session.next_update(view.facts)) and version in entries:
+                decision, vector, token = entries[version]
+                if version == view.version and view.assignment and view.assignment.keeps_base:
+                    self._keep_base(session)
+                self.step(session, ev.UpdateAtHand(decision, vector, view.memory.locate(vector), token))
+                self._on_update_sent()
+
+    def tell_of_mean(self, result: Result) -> None:
+        offset = self._view.memory.locate(result.vector)
+        self._step_all(ev.MeanGrew(result.base, result.token, offset, result.stored))
+
+    def load(self, snapshot: Snapshot, data: Bytes) -> None:
+        for session in self.wanting_snapshot():
+            self.step(session, ev.SnapshotAtHand(snapshot, data, self._view.memory.locate(data), len(data)))
+        self.send_updates()
+
+    def revoke_replays(self) -> None:
+        self._step_all(ev.RolledBack())
+
+    def dismiss_all(self) -> None:
+        for session in self.sessions.values():
+            self.step(session, ev.RunClosed(in_doubt=self.submissions.has_sealed(session)))
+
+    # Effects.
+
+    def _step_all(self, event: ev.SessionEvent) -> None:
+        for session in self.sessions.values():
+            self.step(session, event)
+
+    def step(self, session: TrainerSession, event: ev.SessionEvent) -> None:
+        view = self._view
+        for effect in session.step(event, view.facts, view.clock()):
+            match effect:
+                case Message():
+                    if link := self._links.get(session):
+                        link.send(effect)
+                case ev.DraftGrew() | ev.DraftBegun() | ev.GradientIn() | ev.DraftEnded():
+                    self._step_submissions(FromSession(session, effect))
+                case ev.StatusChanged():
+                    view.changed()
+                case ev.LendSlot(begin):
+                    self._lend_slot(session, begin)
+                case ev.ServeBatches(after_s):
+                    if after_s is None:
+                        self.serve_batches()
+                    else:
+                        view.host.after(after_s, self.serve_batches)
+                case ev.SendUpdates():
+                    self.send_updates()
+                case ev.PauseSamples(batch_samples, compute_s):
+                    # The next two batches must not run short of fresh samples.
+                    if self._buffer.ready >= 2 * self._buffer.fresh_in(batch_samples):
+                        self._gate.shut_for(compute_s)
+                case ev.ResumeSamples():
+                    self._gate.open()
+                case ev.MarkUsed(draws, version):
+                    self._buffer.mark_used(draws, version)
+                case ev.ReturnSamples(draws):
+                    self._buffer.give_back(draws)
+                case ev.DiscardSamples(draws, reason):
+                    self._buffer.discard(draws, reason)
+                case ev.NoteDeath(draws):
+                    self._buffer.note_death(draws, session.trainer)
+                case ev.ShareSaved():
+                    self._on_saved(effect)
+                case ev.RetainSlot(slot):
+                    self._retained.append((view.clock() + RETAIN_S, slot))
+                case TrainerEvent() if not view.event_buffer.signed_off:
+                    view.event_buffer.write(effect)
+
+    def _lend_slot(self, session: TrainerSession, begin: Begin) -> None:
+        memory, model = self._view.memory, session.model
+        others_expected = any(not other.is_computing for other in self.working(self.active()))
+        slot = memory.slot(model.nbytes).view(model.dtype)
+        self.step(session, ev.SlotLent(begin, slot, memory.locate(slot), others_expected))
+
+    def _step_submissions(self, event: SubmissionEvent) -> None:
+        view = self._view
+        for effect in self.submissions.step(event, view.facts, view.clock()):
+            match effect:
+                case Stream() | Withdraw():
+                    self._to_allreduce(effect)
+                case ToSession(session, judged):
+                    self.step(session, judged)
+                case ReportSealed():
+                    view.recorder.mark("partial sum sealed")
+                    self._report()
+                case ev.StatusChanged():
+                    view.changed()
+                case Wake(at) if at != self._wake_at:
+                    self._wake_at = at
+                    view.host.after(at - view.clock(), self._on_wake)
+
+    def _on_wake(self) -> None:
+        self._wake_at = 0.0
+        self._step_submissions(Woken())

@@ -1,0 +1,1 @@
+"""What the user's loop calls: `Trainer`, `Loader`, and what happens between one batch and the next."""

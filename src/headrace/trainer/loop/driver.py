@@ -1,0 +1,293 @@
+"""The shell around a replica's state machine, which carries its effects out on a model.
+
+It decides nothing. It holds what the machine only names: the copies of batches, the slot that a gradient is
+written to, and a save that is under way. It knows no PyTorch and no socket, so the simulator runs it too.
+"""
+
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Generic, Literal, TypeVar
+
+from numpy.typing import NDArray
+
+from headrace.core.columns import Bytes
+from headrace.core.errors import HeadraceError
+from headrace.core.host import NOTHING
+from headrace.core.measures import Measures
+from headrace.core.messages import Abandon, BatchRef, Message, Written
+from headrace.protocol.replica import Outcome
+from headrace.protocol.replica import replica_events as ev
+from headrace.protocol.replica.replica import ReplicaMachine
+from headrace.trainer.interfaces import Replica, Saving, StateChanged
+
+log = logging.getLogger(__name__)
+
+BatchT = TypeVar("BatchT")
+
+
+@dataclass(frozen=True)
+class Evaluator(Generic[BatchT]):
+    every: int  # versions
+    score: Callable[[BatchT], float]
+
+
+class Draft:
+    """The `GradientSink` of one gradient, which the backward pass writes into the stager's memory."""
+
+    def __init__(
+        self, number: int, samples: int, send: Callable[[Message], None], poll: Callable[[], None]
+    ) -> None:
+        """`poll` handles whatever the stager has said about gradients, without waiting."""
+        self.number, self.samples, self._send, self._poll = number, samples, send, poll
+        self.vector: NDArray[Any] | None = None  # the slot, once the stager has lent one
+
+    def slot(self) -> tuple[NDArray[Any], int] | None:
+        self._poll()
+        return None if self.vector is None else (self.vector, self.samples)
+
+    def written(self, ranges: list[tuple[int, int]]) -> None:
+        if self.vector is not None:
+            self._send(Written(self.number, self.samples, ranges))
+
+
+class ReplicaDriver(Generic[BatchT]):
+    """Each public method is one of the machine's events: replica/replica_events.py says what they mean."""
+
+    def __init__(
+        self,
+        trainer: int,
+        name: str,
+        replica: Replica,
+        now: Callable[[], float],
+        copy_batch: Callable[[BatchRef, Bytes], BatchT],
+        on_version: Callable[[int, str], None] | None,
+        evaluator: Evaluator[BatchT] | None = None,
+        poll: Callable[[], None] = lambda: None,
+    ) -> None:
+        """`poll` is called from the backward pass. It passes on any Slot or MeanArrived that has come."""
+        self._replica, self._now, self._copy_batch = replica, now, copy_batch
+        self._on_version, self._evaluator, self._poll = on_version, evaluator, poll
+        self.machine = ReplicaMachine(
+            trainer,
+            name,
+            replica.digest(),
+            steps_ahead=replica.steps_ahead,
+            has_on_version=on_version is not None,
+            evaluate_every=evaluator.every if evaluator else 0,
+        )
+        self._send: Callable[..., None] = lambda *_: None
+        self._memory = NOTHING
+        self._private: Callable[[int, int], Bytes] | None = None
+        self.hands_off = False  # another thread may be computing on the model, so it is only read
+        self._copies: dict[int, BatchT] = {}  # by the batch's number
+        self._draft: Draft | None = None
+        self._saving: Saving | None = None
+
+    @property
+    def version(self) -> int:
+        return self.machine.version
+
+    @property
+    def committed(self) -> int:
+        return self.machine.committed
+
+    @property
+    def dismissed(self) -> bool:
+        return self.machine.dismissed
+
+    @property
+    def exhausted(self) -> bool:
+        return self.machine.exhausted
+
+    @property
+    def holds_batches(self) -> bool:
+        return self.machine.holds_batches
+
+    @property
+    def outcome(self) -> Outcome | None:
+        return self.machine.outcome
+
+    def could_count(self, batch: BatchT) -> bool:
+        return self.machine.could_count(self.number_of(batch))
+
+    def connected(
+        self,
+        send: Callable[..., None],
+        memory: Bytes,
+        pins: bool,
+        private: Callable[[int, int], Bytes] | None = None,
+    ) -> None:
+        """`private(offset, nbytes)` gives that part of the memory such that no write to it is shared."""
+        self._send, self._memory = send, memory
+        # A GPU, and a replica that steps ahead, never make the mean a `.grad` that the user's code can reach.
+        self._private = None if pins or self._replica.steps_ahead else private
+        self._step(ev.Attached(self._replica.spec, pins, self._replica.state_bytes))
+
+    def disconnected(self) -> None:
+        """Call it before hanging up: the stager may live on, and then reuses the memory that it had lent.
+
+        It may come between any two effects, so all that is held is let go, whatever the machine believes.
+        """
+        self._send, self._memory, self._copies = lambda *_: None, NOTHING, {}
+        if self._saving:
+            self._saving.cancel()
+            self._saving = None
+        self._close_sink()
+        self._step(ev.Detached())
+
+    def on_message(self, message: Message, payload: Bytes) -> None:
+        self._step(message)
+
+    def want(self, size: int, max_bytes: int = 0) -> None:
+        self._step(ev.BatchesWanted(size, max_bytes))
+
+    def begin(self) -> BatchT | None:
+        """The next batch, if it is time to start on one."""
+        proceed = self._ask_to_compute(takes_next=True)
+        return None if proceed is None or proceed.batch is None else self._copies[proceed.batch]
+
+    def filler(self) -> BatchT | None:
+        """For a loop that holds batches when no other is left. None if it should be told that."""
+        last = self._step(ev.FillerWanted())
+        return self._copy_batch(last.ref, self._memory) if isinstance(last, ev.GiveFiller) else None
+
+    def resume(self) -> bool:
+        """Tell the stager that the loop is computing on this version. False if it is not time for that."""
+        return self._ask_to_compute(takes_next=False) is not None
+
+    def suspend(self, mid_gradient: bool) -> None:
+        self._step(ev.LoopSuspended(mid_gradient))
+
+    def submit(self, batch: BatchT, loss: float, measures: Measures | None = None) -> None:
+        self._step(ev.Stepped(self.number_of(batch), loss, measures))
+
+    def forgo(self, batch: BatchT) -> None:
+        self._step(ev.Overflowed(self.number_of(batch)))
+
+    def abandon(self, batch: BatchT, why: Literal["skipped", "unused", "crashed"]) -> None:
+        self._step(ev.BatchReturned(self.number_of(batch), why))
+
+    def user_code_ran(self) -> None:
+        self._step(ev.UserCodeRan())
+
+    def leave(self) -> None:
+        self._step(ev.Leaving())
+
+    def number_of(self, batch: BatchT) -> int | None:
+        return next((number for number, copy in [*self._copies.items()] if copy is batch), None)
+
+    def _ask_to_compute(self, takes_next: bool) -> ev.Proceed | None:
+        if self._saving and self._saving.done():
+            self._step(self._end_save())
+        last = self._step(ev.LoopReady(takes_next))
+        return last if isinstance(last, ev.Proceed) else None
+
+    def _step(self, event: ev.ReplicaEvent | None) -> ev.ReplicaEffect | None:
+        """Run the machine until no job is left unanswered, and return its last effect."""
+        effect = None
+        while event is not None:
+            effects, event = self.machine.step(event, self._now()), None
+            for effect in effects:
+                event = self._carry_out(effect)
+        return effect
+
+    def _carry_out(self, effect: ev.ReplicaEffect) -> ev.ReplicaEvent | None:
+        """Returns the answer, if the effect is a job."""
+        replica = self._replica
+        match effect:
+            case Message():
+                self._send(effect)
+            case ev.StepAhead(arrived):
+                replica.mean_ready(arrived.token, self._vector(arrived.offset), arrived.ranges)
+            case ev.CopyBatch(ref):
+                self._mark(ref, ref.batch)
+                try:
+                    self._copies[ref.batch] = self._copy_batch(ref, self._memory)
+                except Exception:  # hanging up, as it does next, says nothing of a batch not yet taken
+                    self._send(Abandon(ref.batch, "crashed"))
+                    raise
+                finally:
+                    self._mark(ref, 0)
+            case ev.FreeBatch(number):
+                self._copies.pop(number, None)
+            case ev.OpenSink(number, samples):
+                self._draft = Draft(number, samples, self._send, self._poll)
+                replica.begin_gradient(self._draft)
+            case ev.UseSlot(offset) if self._draft:
+                self._draft.vector = self._vector(offset)
+            case ev.CloseSink():
+                self._close_sink()
+            case ev.WriteGradient():
+                return self._write_gradient()
+            case ev.DiscardGradient() if not self.hands_off:
+                replica.discard()
+            case ev.CheckReplica(event, whole):
+                return ev.ReplicaChecked(event, replica.digest() if whole else replica.check_digest())
+            case ev.ApplyUpdate(update):
+                mean, decision = self._mean(update.offset), update.decision
+                try:
+                    replica.apply(mean, decision.loss, update.token, decision)
+                except StateChanged:
+                    return ev.UpdateApplied(update, replica.digest(), refused=True)
+                return ev.UpdateApplied(update, replica.digest(), refused=False)
+            case ev.CallOnVersion(version, how) if self._on_version:
+                self._on_version(version, how)
+                return ev.OnVersionReturned()
+            case ev.LoadSnapshot(load):
+                replica.load(self._memory[load.offset : load.offset + load.nbytes])
+            case ev.ReadDigest(message):
+                return ev.DigestRead(message, replica.digest())
+            case ev.StartSave(request, wait):
+                room = self._memory[request.offset : request.offset + request.room]
+                self._saving = replica.begin_save(request.share, room)
+                self._saving.start()
+                return self._end_save() if wait or self._saving.done() else None
+            case ev.AwaitSave(postponed):
+                return self._end_save(postponed)
+            case ev.RunEvaluation(request) if self._evaluator:
+                loss = self._evaluator.score(self._copy_batch(request.ref, self._memory))
+                return ev.EvaluationRan(request.version, loss)
+            case ev.WarnUser(text):
+                log.warning("%s", text)
+            case ev.RefuseScriptsChange():
+                replica.refuse_scripts_change()
+            case ev.RaiseError(text):
+                raise HeadraceError(text)
+        return None
+
+    def _mark(self, ref: BatchRef, batch: int) -> None:
+        """The stager reads it if this process dies: see stager/training/marks.py."""
+        if ref.mark is not None:
+            self._memory[ref.mark : ref.mark + 8].view("i8")[:] = batch
+
+    def _write_gradient(self) -> ev.GradientWritten | None:
+        draft = self._draft
+        if draft is None or draft.vector is None:
+            return None
+        vector = draft.vector
+        if finite := self._replica.write_gradient(vector, draft.samples):
+            draft.written([(0, len(vector))])
+        if self._draft is not draft:  # the link went down meanwhile
+            return None
+        return ev.GradientWritten(finite, self._replica.gradient_stands())
+
+    def _close_sink(self) -> None:
+        if draft := self._draft:
+            self._draft = draft.vector = None
+            self._replica.begin_gradient(None)
+
+    def _end_save(self, postponed: Message | ev.Leaving | None = None) -> ev.SaveEnded:
+        saving = self._saving
+        assert saving is not None
+        checksum, self._saving = saving.wait(), None
+        return ev.SaveEnded(saving.nbytes, checksum, postponed)
+
+    def _mean(self, offset: int) -> NDArray[Any]:
+        """It becomes `.grad`, to which any thread may write, while other trainers apply it too (I2)."""
+        spec = self._replica.spec
+        return self._private(offset, spec.nbytes).view(spec.dtype) if self._private else self._vector(offset)
+
+    def _vector(self, offset: int) -> NDArray[Any]:
+        spec = self._replica.spec
+        return self._memory[offset : offset + spec.nbytes].view(spec.dtype)

@@ -1,0 +1,64 @@
+"""The user's `evaluate`, run as PyTorch expects: in eval mode, and with no gradients recorded.
+
+Whether a trainer gets an evaluation depends on timing, so it must leave no trace, not even in random numbers.
+"""
+
+import logging
+import random
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from typing import Any
+
+import numpy as np
+import torch
+
+from headrace.core.config import TrainingSettings
+from headrace.trainer.batch import Batch
+from headrace.trainer.loop.driver import Evaluator
+from headrace.trainer.state import unsaved_buffers
+
+log = logging.getLogger(__name__)
+
+Evaluate = Callable[[Batch], Any]
+
+
+def evaluator_for(
+    model: torch.nn.Module, evaluate: Evaluate | None, settings: TrainingSettings
+) -> Evaluator[Batch] | None:
+    if evaluate is None:
+        return None
+    if not callable(evaluate):
+        raise TypeError("Pass as `evaluate` a function that takes a batch and returns its mean loss.")
+    if not settings.holds_out:
+        log.warning("Nothing is held out, so `evaluate` is not called: set held_out_share in run.toml.")
+        return None
+    return Evaluator(settings.evaluate_every, partial(score, model, evaluate))
+
+
+def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> float:
+    modes = [(module, module.training) for module in model.modules()]
+    try:
+        model.eval()
+        with torch.no_grad(), _random_state_put_back(model), unsaved_buffers.put_back(model):
+            loss = evaluate(batch)
+    finally:
+        for module, training in modes:  # parents first, so a layer that was left in eval mode stays so
+            if module.training != training:
+                module.train(training)
+    try:
+        return float(loss.detach() if isinstance(loss, torch.Tensor) else loss)
+    except (TypeError, ValueError, RuntimeError):
+        raise TypeError("Have `evaluate` return one number: the mean loss over its batch.") from None
+
+
+@contextmanager
+def _random_state_put_back(model: torch.nn.Module) -> Iterator[None]:
+    gpus = {parameter.device for parameter in model.parameters() if parameter.is_cuda}
+    python_state, numpy_state = random.getstate(), np.random.get_state(legacy=False)
+    try:
+        with torch.random.fork_rng(devices=list(gpus)):
+            yield
+    finally:
+        random.setstate(python_state)
+        np.random.set_state(numpy_state)

@@ -1,0 +1,1 @@
+"""The user's optimizer and scheduler: stepping them alike on every replica, and resuming them."""
