@@ -4,8 +4,8 @@
 
    Round.tla has the inside of a round. Here it is one step, which needs one replica with the agreed digest.
    A state is the set of the updates that made it, with a mark if it went wrong, and a digest is the state
-   itself. The vote may go to any state that half of the replicas hold, or to any at all if the rest are cut
-   off. A restore may begin at any time. That covers every timer.
+   itself. The vote, which Agreement.tla has, goes to a wrong state only if that is computed twice, which is
+   a second fault. A restore may begin at any time. That covers every timer.
 
    Each guard of the protocol is written Guard("name", condition). Planting the bug of that name removes it. *)
 EXTENDS Integers, Sequences, FiniteSets
@@ -106,8 +106,7 @@ Agreed(k) == IF keepers[k].recorded # None /\ Bug # "votes_over_the_record" THEN
 Vote(k) ==
     \E r \in Replicas :
         /\ replica[r].version = keepers[k].version /\ (Agreed(k) = None \/ Bug = "votes_twice")
-        /\ LET alike == {o \in Replicas : replica[o].version = replica[r].version /\ replica[o].digest = replica[r].digest}
-           IN  FaultIf(~Guard("takes_a_minority", 2 * Cardinality(alike) >= Cardinality(Replicas)), "cut")
+        /\ FaultIf(-1 \in replica[r].digest, "twice")
         /\ keepers' = [keepers EXCEPT ![k].voted = replica[r].digest]
         /\ UNCHANGED <<etcd, replica, named, moves>>
 
@@ -215,9 +214,6 @@ Next ==
 (* The invariants, numbered as in docs/protocol.md, or after the promise that they are part of. *)
 
 I3_OneStateAVersion == \A a, b \in named : a[1] = b[1] => a[2] = b[2]
-
-\* One wrong step among three replicas or more, with no other fault, is always outvoted.
-I3_NoMinorityResult == Cardinality(Replicas) >= 3 /\ faults <= 1 => \A n \in named : -1 \notin n[2]
 
 P3_Gapless == moves \subseteq {"step"}
 

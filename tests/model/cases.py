@@ -9,12 +9,12 @@ ROUND_INVARIANTS = (
     "I6_OneVectorAnId I7_OnlySubmitted I8_ExactMean I9_TwoCopies"
 )
 RECOVERY_INVARIANTS = (
-    "I3_OneStateAVersion I3_NoMinorityResult P3_Gapless P4_CommitsLast C4_OnlyUntrainedStartsAfresh"
+    "I3_OneStateAVersion P3_Gapless P4_CommitsLast C4_OnlyUntrainedStartsAfresh"
 )
-SALVAGE_INVARIANTS = "I20_WhatIsHeldIsKept I20_DeadlineUndoesOneStep"
-LATE_VOTE_INVARIANTS = "I3_CheckedCommitsAreRight I20_MajorityIsKept P4_NoNeedlessRestore"
+SALVAGE_INVARIANTS = "I20_WhatIsHeldIsKept"
+AGREEMENT_INVARIANTS = "I3_NoWrongStateOnRecord I20_ACopyLosesOneStep"
 ROUND_FAULTS = "diverge grad weights abandon reconnect cutoff replan restore takeover expel crash"
-RECOVERY_FAULTS = "misstep corrupt restore takeover cut"
+RECOVERY_FAULTS = "misstep corrupt restore takeover twice"
 
 
 def a_round(
@@ -50,9 +50,9 @@ def a_salvage(replicas: int, versions: int) -> Case:
     return Case("Salvage", constants, SALVAGE_INVARIANTS.split())
 
 
-def late_votes(replicas: int, versions: int) -> Case:
+def an_agreement(replicas: int, versions: int) -> Case:
     constants = {"Replicas": frozenset(range(1, replicas + 1)), "MaxVersion": versions, "Bug": "none"}
-    return Case("LateVotes", constants, LATE_VOTE_INVARIANTS.split())
+    return Case("Agreement", constants, AGREEMENT_INVARIANTS.split())
 
 
 # The tests check these, and every instance in BUGS with its guard in place.
@@ -62,7 +62,7 @@ SMALL = {
     "corrected_model": a_recovery(1, 2, "correct takeover", 2, commits=1),
     "salvage": a_salvage(3, 2),
     "recovery": a_recovery(2, 2, RECOVERY_FAULTS),
-    "late_votes": late_votes(3, 3),
+    "agreement": an_agreement(3, 2),
 }
 
 # These take up to several minutes each. journal/model-checking.md has their sizes.
@@ -73,6 +73,7 @@ LARGE = {
     "two_versions": a_round("a|c", ROUND_FAULTS, versions=2),
     "grid": a_round("a|c", "replan", pieces=2, stagers=4),
     "long_correction": a_recovery(1, 3, f"{RECOVERY_FAULTS} correct", 2),
+    "long_agreement": an_agreement(4, 3),
     "long_salvage": a_salvage(4, 3),
     "long_recovery": a_recovery(2, 4, RECOVERY_FAULTS, 2, commits=3),
 }
@@ -114,16 +115,12 @@ BUGS = {
     "applies_unchecked": (a_recovery(1, 1, "corrupt"), "I3_OneStateAVersion"),
     "donates_unchecked": (a_recovery(1, 1, "corrupt"), "I3_OneStateAVersion"),
     "donates_off_the_record": (a_recovery(2, 1, "misstep"), "I3_OneStateAVersion"),
-    "takes_a_minority": (a_recovery(3, 1, "misstep", commits=1), "I3_NoMinorityResult"),
-    "votes_twice": (a_recovery(2, 2, "misstep"), "I3_OneStateAVersion"),
-    "votes_over_the_record": (a_recovery(2, 2, "misstep takeover", 2), "I3_OneStateAVersion"),
+    "votes_twice": (a_recovery(2, 2, "misstep twice", 2), "I3_OneStateAVersion"),
+    "votes_over_the_record": (a_recovery(2, 2, "misstep twice takeover", 3, commits=0), "I3_OneStateAVersion"),
     "starts_a_trained_run_afresh": (a_recovery(1, 2, "correct"), "C4_OnlyUntrainedStartsAfresh"),
     "starts_afresh_while_deciding": (a_recovery(1, 2, "correct"), "C4_OnlyUntrainedStartsAfresh"),
     "plans_while_starting_afresh": (a_recovery(1, 2, "correct"), "C4_OnlyUntrainedStartsAfresh"),
     "starts_afresh_under_an_old_number": (a_recovery(1, 2, "correct", 2, commits=0), "P4_CommitsLast"),
-    "keeps_no_base": (a_salvage(3, 2), "I20_DeadlineUndoesOneStep"),
-    "forgets_the_base_in_a_new_term": (a_salvage(3, 2), "I20_DeadlineUndoesOneStep"),
-    "restores_past_the_base": (a_salvage(3, 2), "I20_DeadlineUndoesOneStep"),
     "restores_before_the_lookup": (a_salvage(2, 2), "I20_WhatIsHeldIsKept"),
     "restores_past_a_laggard": (a_salvage(2, 2), "I20_WhatIsHeldIsKept"),
     "restores_past_a_busy_trainer": (a_salvage(2, 2), "I20_WhatIsHeldIsKept"),
@@ -134,17 +131,12 @@ BUGS = {
     "judges_a_snapshot_once": (a_recovery(1, 2, "restore"), "P4_CommitsLast"),
     "restores_past_a_commit": (a_recovery(1, 2, "restore"), "P4_CommitsLast"),
     "commits_unfenced": (a_recovery(1, 2, "takeover"), "P4_CommitsLast"),
-    "closes_a_lone_vote": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
-    "commits_a_lone_step": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
-    "counts_a_copy_as_a_vote": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
-    "counts_a_dissenter": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
-    "checks_only_the_last": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
-    "trusts_an_earlier_term": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
-    "overrules_in_a_tie": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
-    "goes_on_after_an_overruling": (late_votes(3, 2), "I3_CheckedCommitsAreRight"),
-    "takes_a_majority_for_a_tie": (late_votes(3, 2), "I20_MajorityIsKept"),
-    "forgets_a_late_vote": (late_votes(3, 2), "I20_MajorityIsKept"),
-    "disputes_an_unknown_digest": (late_votes(2, 2), "P4_NoNeedlessRestore"),
+    "trusts_one_computation": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
+    "trusts_one_node": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
+    "ignores_a_second_result": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
+    "counts_a_snapshot_as_a_vote": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
+    "steps_from_an_outvoted_state": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
+    "restores_past_a_copy": (an_agreement(3, 2), "I20_ACopyLosesOneStep"),
 }
 
 
