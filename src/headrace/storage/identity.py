@@ -22,7 +22,7 @@ from headrace.core.run import Run
 from headrace.storage.disk import read_pointer, replace_durably
 from headrace.storage.etcd.recovery import startup_state_on_disk
 
-FORMAT = 5  # of a keeper's directory. The first had only FIRST_FORMATS_FILE, with the list of keepers.
+FORMAT = 6  # of a keeper's directory. The first had only FIRST_FORMATS_FILE, with the list of keepers.
 IDENTITY_FILE, FIRST_FORMATS_FILE = "identity.json", "keepers.json"
 BEGUN_FILE = "begun"  # left by `headrace move`, and by a Slurm job
 MOST_KEEPERS = 5
