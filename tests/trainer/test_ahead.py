@@ -85,7 +85,7 @@ class Rig:
 
     def rest(self):
         """Returns once the background threads have done all that they were given."""
-        ahead = self.replica._ahead
+        ahead = self.replica.ahead
         for threads in (ahead._steppers, ahead._copier) if ahead else ():
             together = threading.Barrier(threads._max_workers)
             for call in [threads.submit(together.wait, 30) for _ in range(together.parties)]:
@@ -469,7 +469,7 @@ def test_the_threads_leave_pytorchs_count_alone_and_end_with_the_replica():
     plain, ahead = pair()
     (later := threading.Thread(target=lambda: counts.append(torch.get_num_threads()))).start()
     later.join()
-    stepping = ahead.replica._ahead._steppers.submit(torch.get_num_threads).result()
+    stepping = ahead.replica.ahead._steppers.submit(torch.get_num_threads).result()
     assert (counts, torch.get_num_threads(), stepping) == ([2], 2, 1)
     ahead.replica.close()
     assert set(threading.enumerate()) <= before and ahead.step(1) == plain.step(1)

@@ -1,22 +1,17 @@
 """A PyTorch model, optimizer and scheduler as one replica of a version (see `interfaces.Replica`).
 
 The vector is the gradients (`gradients.py`), then each buffer's change (`buffers.py`). Replicas run
-the optimizer themselves, so the constructor first proves that it is a function of the saved state and
-the gradient alone: a few known steps must give the same bits twice, once through a save and a load.
-A replica that steps ahead (`ahead.py`) must get those bits a third time, tensor by tensor.
-That says nothing of later steps, so only PyTorch's own optimizers are then stepped that way.
+the optimizer themselves, so the constructor first puts it to a trial (`optimizer/trial.py`).
 """
 
 import copy
 import ctypes
 import logging
 import threading
-import warnings
-import weakref
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import torch
@@ -36,15 +31,13 @@ from headrace.core.trace import Recorder
 from headrace.protocol.replica.replica import KEEPS_CHANGING, MAX_CHANGES_IN_A_ROW
 from headrace.storage import snapshot
 from headrace.trainer.cuda.gpu import device_of
-from headrace.trainer.gradients.gradients import as_real
 from headrace.trainer.gradients.streaming import GradientStream
 from headrace.trainer.interfaces import GradientSink
-from headrace.trainer.optimizer import optimizing, schedulers
+from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.ahead import AheadStepper, check_fitness
-from headrace.trainer.optimizer.hyperparameters import Hyperparameters
-from headrace.trainer.optimizer.loads import Loads
 from headrace.trainer.optimizer.progress import applying
-from headrace.trainer.optimizer.shadow import unfit
+from headrace.trainer.optimizer.settings import ScriptSettings
+from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.state import hook_check, takeover
 from headrace.trainer.state.average import WeightAverage
 from headrace.trainer.state.buffers import Buffer, Extreme, persistent_buffers, reserve_changes, set_by_hand
@@ -54,38 +47,13 @@ from headrace.trainer.state.writes import Writes
 
 log = logging.getLogger(__name__)
 
-TRIAL_STEPS, SEED_ELEMENTS = 3, 256
+SEED_ELEMENTS = 256
 MOST_READS = 16
-LOUD = 1 << 16  # times a known value, this still fits in half precision
-# Exact in any dtype down to bfloat16, never 0, and of a length that no tensor's shape lines up with.
-_PATTERN = ((np.arange(1021) * 89 % 251 - 125.5) / 512).astype(np.float32)
-SETTINGS_CHANGED = (
-    "The learning rate, another of the optimizer's settings or the scheduler changed outside trainer.step, "
-    "which cannot take effect: give the scheduler to the Trainer and do not step it yourself (with "
-    "Accelerate, pass it to prepare and step the one that is returned), or set the rate in a step hook."
-)
-SETTINGS_OVERWRITTEN = (
-    "The learning rate or another setting was changed after making the Trainer, and the optimizer's state "
-    "was then loaded over it, so it is not known where the schedule begins: change it before making the "
-    "Trainer, or load no optimizer state on a resume, since the run has its own."
-)
 WEIGHTS_CHANGED = (
     "The weights or the optimizer's state were changed outside trainer.step, which cannot take effect: make "
     "that change in an optimizer's step hook, or before the loop. To use other weights for a while, as for "
     "a validation, load them into a copy of the model."
 )
-
-
-class _Earlier(NamedTuple):
-    """What a Trainer found in an optimizer."""
-
-    setting: int
-    scheduler: Callable[[], Any]  # a weak reference, since a scheduler would keep its optimizer alive
-    fingerprint: int
-    hyperparameters: Hyperparameters
-
-
-_earlier: weakref.WeakKeyDictionary[Optimizer, list[_Earlier]] = weakref.WeakKeyDictionary()
 
 
 class TorchReplica:
@@ -112,7 +80,6 @@ class TorchReplica:
         layouts = [[[*p.shape], [*torch.empty_like(p, device="meta").stride()]] for p in optimized]
         self._saved_layouts = {} if all(p.is_contiguous() for p in optimized) else {"layouts": layouts}
         self._frozen = [p for p in optimized if not p.requires_grad]
-        self._thread_proof = optimizing.is_thread_proof(optimizer)
         trained = list(dict.fromkeys(p for p in optimized if p.requires_grad))
         inside: dict[Tensor, None] = dict.fromkeys(model.parameters())
         self._outside = [p for p in optimized if p not in inside]
@@ -153,53 +120,37 @@ class TorchReplica:
             ]
         )
         self.state_bytes = self._changes = 0
-        self._ahead = AheadStepper(optimizer, self._gradients) if step_ahead else None
+        self.ahead = AheadStepper(optimizer, self._gradients) if step_ahead else None
         double = self._gradients.dtype == np.float64
-        self._loads = Loads(optimizer, lambda: False)  # until there are settings to compare with
-        fingerprint = self._take_settings()
-        if self._ahead and not optimizing.steps_each_alone(optimizer):
+        self._stepping = Stepping(
+            model, optimizer, scheduler, self._parameters, self._gradients, clip_norm, ema_decay
+        )
+        self._settings = ScriptSettings(self, self._stepping)
+        self._settings.take()
+        if self.ahead and not optimizing.steps_each_alone(optimizer):
             log.warning(
                 "%s is not PyTorch's own, so it is stepped whole, not ahead", type(optimizer).__name__
             )
-            self._ahead.close()
-            self._ahead = None
-        self.steps_ahead = self._ahead is not None
+            self.ahead.close()
+            self.ahead = None
+        self.steps_ahead = self.ahead is not None
         self.spec = ModelSpec(
             elements,
             "float64" if double else "float32",
-            fingerprint,
+            self._settings.fingerprint,
             self._gradients.pairs,
             self._structure,
-            self._hyperparameters.description,
+            self._settings.description,
         )
-        self._strides, self._loads = self._present_strides(), self._watch_loads()
+        self._strides = self._present_strides()
         self._gradients.release_copy()
         _return_freed_memory()
 
-    def _take_settings(self) -> int:
-        """The optimizer's and the scheduler's present ones become the script's. Returns the fingerprint."""
-        model, optimizer, scheduler, outside = self._model, self._optimizer, self._scheduler, self._outside
-        self._links = schedulers.Links(
-            scheduler,
-            optimizer.param_groups,
-            lambda: [*model.parameters(), *model.buffers(), *outside, *optimizer.param_groups],
-        )
-        self._hyperparameters = Hyperparameters(
-            optimizer, scheduler, clip_norm=self._clip_norm, ema_decay=self._ema_decay
-        )
-        fingerprint = snapshot.digest([self._fingerprint(), self._hyperparameters.own])
-        fingerprint, self._hyperparameters = self._as_at_first(fingerprint, self._hyperparameters)
-        return fingerprint
-
-    def _watch_loads(self) -> Loads:
-        parts = self._optimizer, self._scheduler
-        return Loads(self._optimizer, partial(self._hyperparameters.are_outdated, *parts, False))
-
     def digest(self) -> int:
         """The first one after `apply` may use hashes from the step, so take it before the loop runs again."""
-        if self._ahead:
-            return self._ahead.digest(self._digested, trusting=False) or 1
-        return self.device.digest(self._digested()) or 1
+        if self.ahead:
+            return self.ahead.digest(self.digested, trusting=False) or 1
+        return self.device.digest(self.digested()) or 1
 
     def check_digest(self) -> int:
         """Good enough to submit a gradient or to `apply`, but not to save.
@@ -207,24 +158,23 @@ class TorchReplica:
         It reads every weight. A replica that steps ahead may miss a change to the optimizer's state here,
         but that change is then either undone by `apply`, or makes it raise `StateChanged`.
         """
-        if self._ahead:
-            return self._ahead.digest(self._digested, trusting=True) or 1
+        if self.ahead:
+            return self.ahead.digest(self.digested, trusting=True) or 1
         return self.digest()
 
     def refuse_scripts_change(self) -> None:
         """A reload mends a flipped bit. It would only undo a script's change, and training with it."""
-        if self._hyperparameters.have_changed(self._optimizer, self._scheduler):
-            raise HeadraceError(SETTINGS_CHANGED)
+        self._settings.refuse_change()
         if self._writes.are_the_scripts():
             raise HeadraceError(WEIGHTS_CHANGED)
         self._changes += 1
         if self._changes >= MAX_CHANGES_IN_A_ROW:  # however much training got done between them
             raise HeadraceError(KEEPS_CHANGING)
 
-    def _digested(self) -> list[Any]:
+    def digested(self) -> list[Any]:
         settled = [buffer.settled for buffer, _ in self._buffers]
         model = [*self._parameters, *settled, *self._constants, *self._extras.values()]
-        return [self._structure, model, self._optimizing_state(), self._average and self._average.state()]
+        return [self._structure, model, self._stepping.state(), self._average and self._average.state()]
 
     def new_records(self) -> Maxima:
         """Of the model's running extremes, those that are no longer the version's."""
@@ -349,10 +299,10 @@ class TorchReplica:
 
     def close(self) -> None:
         self._stream.close()
-        self._loads.close()
+        self._settings.close()
         self.passes.switch(False)
-        if self._ahead:
-            self._ahead.close()
+        if self.ahead:
+            self.ahead.close()
 
     @contextmanager
     def sparing_graphs(self) -> Iterator[None]:
@@ -401,15 +351,15 @@ class TorchReplica:
 
     def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
         """These ranges of the mean's elements are in place. A new token voids all work under the last."""
-        if self._ahead:
-            self._ahead.mean_ready(token, vector, ranges)
+        if self.ahead:
+            self.ahead.mean_ready(token, vector, ranges)
 
     def apply(
         self, vector: NDArray[Any], loss: float, token: int = 0, decision: Decision | None = None
     ) -> None:
         """What was stepped ahead is used only if `token` is the last that `mean_ready` got, and not 0."""
         apply = partial(self._apply, vector, loss, token, decision)
-        checks = self._checks_hooks and not self._ahead and any(optimizing.step_hook_tables(self._optimizer))
+        checks = self._checks_hooks and not self.ahead and any(optimizing.step_hook_tables(self._optimizer))
         if checks and not self._is_taken_over:
             self._apply_checking_hooks(apply)
         else:
@@ -419,7 +369,7 @@ class TorchReplica:
     def _apply_checking_hooks(self, apply: Callable[[], None]) -> None:
         def digest() -> int:
             gradients, buffers = [p.grad for p in self._parameters], [b.current for b, _ in self._buffers]
-            return self.device.digest([self._digested(), gradients, buffers])
+            return self.device.digest([self.digested(), gradients, buffers])
 
         before = self.save()
         with hook_check.noting_readers(self._optimizer, digest) as only_read:
@@ -441,11 +391,11 @@ class TorchReplica:
     def _apply(self, vector: NDArray[Any], loss: float, token: int, decision: Decision | None) -> None:
         self._check_strides()
         with applying(decision):
-            has_grown = self._adopt()
-        if self._ahead:
+            has_grown = self._stepping.adopt()
+        if self.ahead:
             if has_grown:
-                self._ahead.void()
-            self._ahead.finish(vector, token)
+                self.ahead.void()
+            self.ahead.finish(vector, token)
         for buffer, place in self._buffers:
             buffer.advance(vector[place])
         for extreme in self._extremes:
@@ -453,61 +403,32 @@ class TorchReplica:
         self._go_back_to_version()
         # The trial sees neither hooks nor later steps, so what they draw must be alike on every replica.
         seed = checksum(vector[:: len(vector) // SEED_ELEMENTS + 1].tobytes(), float(loss).hex().encode())
-        with optimizing.random_numbers_from(seed), applying(decision), self._noting_exchanges():
-            if self._ahead:
-                self._ahead.flip(user_code_follows=self._scheduler is not None or bool(self._extras))
+        with optimizing.random_numbers_from(seed), applying(decision), self._stepping.noting_exchanges():
+            if self.ahead:
+                self.ahead.flip(user_code_follows=self._scheduler is not None or bool(self._extras))
             else:
-                self._step_optimizer(vector)
-            with self._ahead.watching() if self._ahead else nullcontext():
-                optimizing.step_scheduler(self._scheduler, loss)
-                self._hyperparameters.note(self._optimizer, self._scheduler)
+                self._stepping.step_optimizer(vector)
+                self._clear_gradients()
+            with self.ahead.watching() if self.ahead else nullcontext():
+                self._stepping.step_scheduler(loss)
         self._strides = self._present_strides()  # a step hook may assign to a weight's `.data`
-        self._check_code()
-        self._hyperparameters.scheduler_steps += 1
+        self.check_code()
         if self._average:
             self._average.update()
-        self._settle()  # a step hook may have written to a buffer, to keep an average of the weights
+        self.settle()  # a step hook may have written to a buffer, to keep an average of the weights
         self._show_set_buffers()
-
-    def _adopt(self) -> bool:
-        """See `Hyperparameters.adopt`."""
-        if self._hyperparameters.are_in_force:
-            return False
-        with self._links.kept():
-            has_grown = self._hyperparameters.adopt(self._optimizer, self._scheduler)
-        self._links.give_back(self._hyperparameters.unexchanged)
-        return has_grown
-
-    def _noting_exchanges(self) -> AbstractContextManager[None]:
-        return self._hyperparameters.noting_exchanges(self._optimizer, self._scheduler)
 
     def start(self) -> None:
         """Before any version: keep what was set, loaded or fitted, but not a warm-up's gradient."""
         self._check_entries()
         self._check_strides()
-        if self._ahead:
-            self._ahead.void()
-        self._settle()
+        if self.ahead:
+            self.ahead.void()
+        self.settle()
         self.discard()
-        is_scheduled = self._scheduler is not None or any(optimizing.step_hook_tables(self._optimizer))
-        if is_scheduled and self._loads.have_overwritten:  # what was loaded is where the schedule had come to
-            raise HeadraceError(SETTINGS_OVERWRITTEN)
-        is_only_loaded = self._loads.are_the_only_change(self._optimizer)
-        if self._hyperparameters.are_outdated(self._optimizer, self._scheduler, is_only_loaded):
-            before = self._hyperparameters
-            try:
-                with self._loads.set_aside():
-                    fingerprint = self._take_settings()
-            except BaseException:
-                self._hyperparameters = before  # or another loop would begin with the old `spec`
-                raise
-            finally:
-                self._settle()  # the moments are other tensors than the trial's
-            description = self._hyperparameters.description
-            self.spec = replace(self.spec, fingerprint=fingerprint, hyperparameters=description)
-            self._loads = self._watch_loads()
-            self._gradients.release_copy()
-        self._loads.forget_state()
+        self._settings.start()
+        fingerprint, description = self._settings.fingerprint, self._settings.description
+        self.spec = replace(self.spec, fingerprint=fingerprint, hyperparameters=description)
 
     def save(self) -> bytes:
         self._check_entries()
@@ -518,25 +439,14 @@ class TorchReplica:
         return ShareCopy(snapshot.image(self._state(reads=MOST_READS)), share, room)
 
     def load(self, data: Bytes | bytes) -> None:
-        self._loads.close()  # the script's are over: this is a trial's, or the run's
+        self._settings.close()  # the script's loads are over: this is a trial's, or the run's
         self._move(partial(self._load, data))
-        if not (self._hyperparameters.are_in_force or self._is_taken_over):
-            self._try_adopting(data)
+        if not (self._stepping.hyperparameters.are_in_force or self._is_taken_over):
+            try:
+                self._settings.try_adopting()
+            finally:
+                self._load(data)
         _return_freed_memory()
-
-    def _try_adopting(self, data: Bytes | bytes) -> None:
-        """The constructor's trial began afresh. This state is another script's, and may not suit this one."""
-        try:
-            with self._leaving_no_trace():
-                self._adopt()
-                self._step_optimizer(self._known_values())
-        except Exception as error:
-            raise HeadraceError(
-                f"This script's optimizer or scheduler cannot go on from the run's state ({error!r}): resume "
-                "with the earlier settings, or start a new run from the weights that `headrace export` gives."
-            ) from error
-        finally:
-            self._load(data)
 
     def _load(self, data: Bytes | bytes) -> None:
         self._check_trained()
@@ -549,20 +459,18 @@ class TorchReplica:
         is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= {"layouts", "modules"}
         if not is_alike or state["structure"] != self._structure:
             raise ValueError("the saved state is of another model or optimizer")
-        if self._ahead:
-            self._ahead.void()
+        if self.ahead:
+            self.ahead.void()
         self._go_back_to_version()
         entries = self._model.state_dict()  # carries the modules' versions, which loading looks at
         entries.update(state["model"])
         self._model.load_state_dict(entries)
         for parameter, value in zip(self._outside, state["outside"], strict=True):
             parameter.detach().copy_(value)
-        with self._links.kept():
-            self._hyperparameters.load(state, self._optimizer, self._scheduler)
-        self._links.give_back(self._hyperparameters.unexchanged)
+        self._stepping.load(state)
         if self._average:
             self._average.load(state["average"])
-        self._settle()
+        self.settle()
         self._show_set_buffers()
 
     def _check_trained(self) -> None:
@@ -602,7 +510,7 @@ class TorchReplica:
         schedule = None if self._scheduler is None else self._scheduler.state_dict()
         return snapshot.local_values([groups, schedule, extras], saved)
 
-    def _check_code(self) -> None:
+    def check_code(self) -> None:
         """A reader takes functions from its own script, which has them as they were at the start."""
         if self._unsaved_code() != self._code:
             raise HeadraceError(
@@ -630,7 +538,7 @@ class TorchReplica:
             "modules": self._modules,
             "outside": self._outside,
             "average": self._average and self._average.state(),
-            **self._optimizing_state(),
+            **self._stepping.state(),
             **self._saved_layouts,
         }
 
@@ -651,13 +559,7 @@ class TorchReplica:
 
         return model, is_undisturbed
 
-    def _optimizing_state(self) -> dict[str, Any]:
-        optimizer = dict(self._optimizer.state_dict())
-        if isinstance(state := optimizer.get("state"), dict):  # merely looking one up makes an empty entry
-            optimizer["state"] = {k: v for k, v in state.items() if not isinstance(v, dict) or v}
-        return {"optimizer": optimizer, **self._hyperparameters.state(self._scheduler)}
-
-    def _settle(self) -> None:
+    def settle(self) -> None:
         torch.clear_autocast_cache()  # inside autocast, the next pass would use casts of the old weights
         for buffer, _ in self._buffers:
             buffer.settle()
@@ -665,82 +567,10 @@ class TorchReplica:
         self._writes = Writes(self._parameters, self._optimizer)
 
     def _clear_gradients(self) -> None:
-        for parameter in self._parameters:
-            parameter.grad = None
+        self._stepping.clear_gradients()
         self._cleared_at = _autograd_position()
 
-    def _step_optimizer(self, vector: NDArray[Any]) -> None:
-        try:
-            self._gradients.install(vector, self._clip_norm, optimizing.only_reads_gradients(self._optimizer))
-            with optimizing.as_written(), nullcontext() if self._thread_proof else optimizing.on_one_thread():
-                self._optimizer.step()
-        finally:
-            self._clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
-
-    @contextmanager
-    def _leaving_no_trace(self) -> Iterator[None]:
-        """For trial steps: in hooks, random numbers or warnings. The caller puts the state back."""
-        gpus = sorted({p.device.index for p in self._parameters if p.is_cuda})
-        with (
-            optimizing.hooks_suspended(self._optimizer),
-            torch.random.fork_rng(gpus),
-            warnings.catch_warnings(),
-        ):
-            warnings.simplefilter("ignore")
-            yield
-
-    def _fingerprint(self) -> int:
-        """Run the trial, and leave everything as it was found."""
-        optimizing.wake_vector_math()
-        grads = [parameter.grad for parameter in self._parameters]
-        original = self.save()
-        name = type(self._optimizer).__name__
-        with self._leaving_no_trace():
-            try:
-                direct = self._trial(reload=False)
-                self.load(original)
-                reloaded = self._trial(reload=True)
-                if self._ahead and direct == reloaded:
-                    self.load(original)
-                    self._try_ahead(self._ahead, direct)
-            except HeadraceError:
-                raise
-            except Exception as error:
-                raise HeadraceError(
-                    f"A trial step of {name} failed ({error}): use an optimizer and a scheduler whose step() "
-                    "needs no closure, since a version has only one averaged gradient."
-                ) from error
-            finally:
-                self.load(original)
-                for parameter, grad in zip(self._parameters, grads, strict=True):
-                    parameter.grad = grad
-        if direct != reloaded:
-            raise HeadraceError(
-                f"{name} or its scheduler is not reproducible, so replicas would drift apart: it must draw "
-                "no random numbers and keep all of its state in its state_dict."
-            )
-        return direct
-
-    def _as_at_first(self, fingerprint: int, settings: Hyperparameters) -> tuple[int, Hyperparameters]:
-        """An optimizer that has trained would give others, so a second Trainer takes the first one's.
-
-        It does not if the script has changed a setting since, which the run then adopts or refuses.
-        """
-        try:
-            earlier = _earlier.setdefault(self._optimizer, [])
-            scheduler = (lambda: None) if self._scheduler is None else weakref.ref(self._scheduler)
-        except TypeError:  # a wrapper that cannot be a key
-            return fingerprint, settings
-        setting = snapshot.digest(self._setting())
-        for each in reversed(earlier):
-            if each.scheduler() is self._scheduler:
-                if (each.setting, each.hyperparameters.last_seen) == (setting, settings.last_seen):
-                    return each.fingerprint, each.hyperparameters
-                settings.steps_at_start = max(settings.steps_at_start, each.hyperparameters.scheduler_steps)
-        earlier.append(_Earlier(setting, scheduler, fingerprint, settings))
-        return fingerprint, settings
-
-    def _setting(self) -> list[Any]:
+    def setting(self) -> list[Any]:
         # A CPU and a GPU round differently, even if the trial's few steps do not show it.
         places = [parameter.device.type for parameter in self._parameters]
         return [
@@ -751,67 +581,11 @@ class TorchReplica:
             self._modules,  # replicas write shares of one file
         ]
 
-    def _trial(self, reload: bool, ahead: AheadStepper | None = None) -> int:
-        """The digest after known steps from known weights."""
-        trained, known = self._gradients.parameters, self._known_values()
-        for parameter in trained:
-            _fill(parameter, known)
-        for value in optimizing.shaped_like_weights(self._optimizer):  # it may have started as a copy of them
-            _fill(value, np.abs(np.resize(_PATTERN, as_real(value).numel())))
-        self._clear_gradients()
-        for step in range(1, TRIAL_STEPS + 1):
-            if reload and step == TRIAL_STEPS:
-                self.state_bytes = len(saved := self.save())
-                self.load(saved)
-                del saved
-            if ahead:
-                ahead.finish(known[step:], token=0)
-                ahead.flip(user_code_follows=True)
-            else:
-                self._step_optimizer(known[step:])
-            # A schedule may be shorter than the trial.
-            with self._noting_exchanges(), suppress(ValueError, LookupError, ArithmeticError):
-                optimizing.step_scheduler(self._scheduler, 1.0)
-            self._check_code()
-            self._settle()  # the scheduler may have written to a buffer
-        return self.device.digest([*self._setting(), trained, self._optimizing_state()])
-
-    def _try_ahead(self, ahead: AheadStepper, expected: int) -> None:
-        """Raises unless stepping tensor by tensor gives the bits of the whole step."""
-        refusal = unfit(f"{type(self._optimizer).__name__} does not step each parameter on its own")
-        try:
-            if self._trial(reload=False, ahead=ahead) != expected:
-                raise refusal
-            # The known gradients are small, so they may not have set off a clipping of all together.
-            mean = self._known_values()
-            mean[: self._gradients.elements_of(0).stop] *= LOUD
-            ahead.finish(mean, token=0)
-        except HeadraceError:
-            raise
-        except Exception as error:
-            raise refusal from error
-        self._step_optimizer(mean)
-        whole = self.device.digest(self._digested())
-        ahead.flip(user_code_follows=True)  # writes over that result with its own
-        self._gradients.flags_in(mean)[:] = 0
-        self._step_optimizer(mean)  # with no gradients, which must change nothing
-        if self.device.digest(self._digested()) != whole:
-            raise refusal
-
-    def _known_values(self) -> NDArray[Any]:
-        length = self._gradients.elements + self._gradients.pairs + TRIAL_STEPS
-        return np.resize(_PATTERN, length).astype(self._gradients.dtype)
-
 
 def _return_freed_memory() -> None:
     """A load frees tensors of several times the model's size, whose pages glibc's malloc would keep."""
     if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
         trim(0)
-
-
-def _fill(tensor: Tensor, values: NDArray[Any]) -> None:
-    real = as_real(tensor.detach())
-    real.copy_(torch.from_numpy(values[: real.numel()]).view(real.shape))
 
 
 def _autograd_position() -> tuple[int, int]:

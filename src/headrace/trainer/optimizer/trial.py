@@ -1,0 +1,173 @@
+"""The trial of an optimizer: a few known steps, which are undone afterwards.
+
+Replicas run the optimizer themselves, so it must be a function of the saved state and the gradient alone:
+the steps must give the same bits twice, once through a save and a load.
+A replica that steps ahead (`ahead.py`) must get those bits a third time, tensor by tensor.
+That says nothing of later steps, so only PyTorch's own optimizers are then stepped that way.
+"""
+
+import warnings
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import Any, Protocol
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from headrace.core.columns import Bytes
+from headrace.core.errors import HeadraceError
+from headrace.trainer.device import Device
+from headrace.trainer.gradients.gradients import as_real
+from headrace.trainer.optimizer import optimizing
+from headrace.trainer.optimizer.ahead import AheadStepper
+from headrace.trainer.optimizer.shadow import unfit
+from headrace.trainer.optimizer.stepping import Stepping
+
+TRIAL_STEPS = 3
+LOUD = 1 << 16  # times a known value, this still fits in half precision
+# Exact in any dtype down to bfloat16, never 0, and of a length that no tensor's shape lines up with.
+_PATTERN = ((np.arange(1021) * 89 % 251 - 125.5) / 512).astype(np.float32)
+
+
+class Tried(Protocol):
+    """What a trial needs of the replica."""
+
+    device: Device
+    state_bytes: int
+    ahead: AheadStepper | None
+
+    def save(self) -> bytes: ...
+
+    def load(self, data: Bytes | bytes) -> None: ...
+
+    def settle(self) -> None:
+        """The buffers and the extra state become the version's, as they are now."""
+
+    def check_code(self) -> None:
+        """Raises if a function in the state was replaced."""
+
+    def digested(self) -> list[Any]:
+        """All that a digest covers."""
+
+    def setting(self) -> list[Any]:
+        """What replicas must have in common, besides the optimizer's settings."""
+
+
+class Trial:
+    def __init__(self, replica: Tried, stepping: Stepping) -> None:
+        self._replica, self._stepping, self._gradients = replica, stepping, stepping.gradients
+        self._optimizer, self._parameters = stepping.optimizer, stepping.parameters
+
+    def fingerprint(self) -> int:
+        """Run the trial, and leave everything as it was found."""
+        optimizing.wake_vector_math()
+        grads = [parameter.grad for parameter in self._parameters]
+        original = self._replica.save()
+        name = type(self._optimizer).__name__
+        with self._leaving_no_trace():
+            try:
+                direct = self._trial(reload=False)
+                self._replica.load(original)
+                reloaded = self._trial(reload=True)
+                if self._replica.ahead and direct == reloaded:
+                    self._replica.load(original)
+                    self._try_ahead(self._replica.ahead, direct)
+            except HeadraceError:
+                raise
+            except Exception as error:
+                raise HeadraceError(
+                    f"A trial step of {name} failed ({error}): use an optimizer and a scheduler whose step() "
+                    "needs no closure, since a version has only one averaged gradient."
+                ) from error
+            finally:
+                self._replica.load(original)
+                for parameter, grad in zip(self._parameters, grads, strict=True):
+                    parameter.grad = grad
+        if direct != reloaded:
+            raise HeadraceError(
+                f"{name} or its scheduler is not reproducible, so replicas would drift apart: it must draw "
+                "no random numbers and keep all of its state in its state_dict."
+            )
+        return direct
+
+    def try_adopting(self) -> None:
+        """The constructor's trial began afresh. This state is another script's, and may not suit this one."""
+        try:
+            with self._leaving_no_trace():
+                self._stepping.adopt()
+                self._stepping.step_optimizer(self._known_values())
+        except Exception as error:
+            raise HeadraceError(
+                f"This script's optimizer or scheduler cannot go on from the run's state ({error!r}): resume "
+                "with the earlier settings, or start a new run from the weights that `headrace export` gives."
+            ) from error
+
+    @contextmanager
+    def _leaving_no_trace(self) -> Iterator[None]:
+        """For trial steps: in hooks, random numbers or warnings. The caller puts the state back."""
+        gpus = sorted({p.device.index for p in self._parameters if p.is_cuda})
+        with (
+            optimizing.hooks_suspended(self._optimizer),
+            torch.random.fork_rng(gpus),
+            warnings.catch_warnings(),
+        ):
+            warnings.simplefilter("ignore")
+            yield
+
+    def _trial(self, reload: bool, ahead: AheadStepper | None = None) -> int:
+        """The digest after known steps from known weights."""
+        trained, known = self._gradients.parameters, self._known_values()
+        for parameter in trained:
+            _fill(parameter, known)
+        for value in optimizing.shaped_like_weights(self._optimizer):  # it may have started as a copy of them
+            _fill(value, np.abs(np.resize(_PATTERN, as_real(value).numel())))
+        self._stepping.clear_gradients()
+        for step in range(1, TRIAL_STEPS + 1):
+            if reload and step == TRIAL_STEPS:
+                self._replica.state_bytes = len(saved := self._replica.save())
+                self._replica.load(saved)
+                del saved
+            if ahead:
+                ahead.finish(known[step:], token=0)
+                ahead.flip(user_code_follows=True)
+            else:
+                self._stepping.step_optimizer(known[step:])
+            # A schedule may be shorter than the trial.
+            with self._stepping.noting_exchanges(), suppress(ValueError, LookupError, ArithmeticError):
+                optimizing.step_scheduler(self._stepping.scheduler, 1.0)
+            self._replica.check_code()
+            self._replica.settle()  # the scheduler may have written to a buffer
+        return self._replica.device.digest([*self._replica.setting(), trained, self._stepping.state()])
+
+    def _try_ahead(self, ahead: AheadStepper, expected: int) -> None:
+        """Raises unless stepping tensor by tensor gives the bits of the whole step."""
+        refusal = unfit(f"{type(self._optimizer).__name__} does not step each parameter on its own")
+        try:
+            if self._trial(reload=False, ahead=ahead) != expected:
+                raise refusal
+            # The known gradients are small, so they may not have set off a clipping of all together.
+            mean = self._known_values()
+            mean[: self._gradients.elements_of(0).stop] *= LOUD
+            ahead.finish(mean, token=0)
+        except HeadraceError:
+            raise
+        except Exception as error:
+            raise refusal from error
+        self._stepping.step_optimizer(mean)
+        whole = self._replica.device.digest(self._replica.digested())
+        ahead.flip(user_code_follows=True)  # writes over that result with its own
+        self._gradients.flags_in(mean)[:] = 0
+        self._stepping.step_optimizer(mean)  # with no gradients, which must change nothing
+        if self._replica.device.digest(self._replica.digested()) != whole:
+            raise refusal
+
+    def _known_values(self) -> NDArray[Any]:
+        length = self._gradients.elements + self._gradients.pairs + TRIAL_STEPS
+        return np.resize(_PATTERN, length).astype(self._gradients.dtype)
+
+
+def _fill(tensor: Tensor, values: NDArray[Any]) -> None:
+    real = as_real(tensor.detach())
+    real.copy_(torch.from_numpy(values[: real.numel()]).view(real.shape))
