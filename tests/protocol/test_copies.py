@@ -1,7 +1,7 @@
 import pytest
 
 from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
-from headrace.protocol.round.quorums import Copies
+from headrace.protocol.round.copies import Copies
 
 
 @pytest.mark.parametrize(

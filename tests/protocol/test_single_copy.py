@@ -5,7 +5,7 @@ import pytest
 from headrace.core.messages import GroupReport, Slice
 from headrace.protocol.invariants import InvariantViolation
 from headrace.protocol.round.attempt import MEAN
-from headrace.protocol.round.quorums import Copies
+from headrace.protocol.round.copies import Copies
 from tests.protocol.machines import OneRound
 from tests.protocol.rig import sealed
 from tests.protocol.script import KEEPERS, story

@@ -255,15 +255,12 @@ class Checks:
                 yield f"version {number} was built on other weights than version {number - 1}"
         for number, states in truth.computed.items():
             # If an optimizer goes wrong, nobody can know at once. Even then only one of the results may be
-            # built on, loaded or saved, and replicas.py has seen to it that it is not a minority's.
+            # built on, loaded or saved, and replicas.py has seen to it that it is the right one.
             glitch, named = truth.updates[number].before in truth.glitched, truth.states.get(number)
             if (len(states) > 1 and not glitch) or (named and named not in states):
                 yield f"trainers held different weights at version {number}"
             elif len(states) == 1:
                 (truth.states[number],) = states
-        for commit in (pointer.commit for pointer in truth.pointers):
-            if commit and commit.overrules:  # replicas.py has seen to it that this is a majority's
-                truth.states[commit.file.number] = commit.state
         for version in versions:
             if version.state and truth.states.get(version.version, version.state) != version.state:
                 yield f"the ledger has other weights for version {version.version} than its trainers had"

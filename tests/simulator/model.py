@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from headrace.core.chunks import Share, ShareWriter
 from headrace.core.columns import Bytes, checksum
+from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
 from headrace.trainer.interfaces import GradientSink
@@ -22,6 +23,7 @@ if TYPE_CHECKING:
     from tests.simulator.truth import Truth
 
 Vector = NDArray[Any]
+CHANGED, NOT_REPRODUCIBLE = "The state changed outside a step.", "A step gave two results."
 
 
 @dataclass(eq=False)
@@ -78,6 +80,8 @@ class Replica:
         self.state = np.random.default_rng(seed).random((2, self.spec.elements))
         self.batch: tuple[int, list[Part]] = (0, [])  # the number of the next offer, and its samples
         self.non_finite = self.glitch = False  # each spoils the next gradient, or step
+        self.bias = 0.0  # spoils every step alike, so that a repeat does not show it
+        self.copy: Vector | None = None
         self.steps_ahead, self.state_bytes = trainer % 2 == 0, 0
         self._sink: GradientSink | None = None
         self._pattern: Vector | None = None  # the gradient, once any of it has been written
@@ -92,7 +96,26 @@ class Replica:
     check_digest = digest
 
     def refuse_scripts_change(self) -> None:
-        """It has no settings, and any change may be a fault."""
+        raise HeadraceError(CHANGED)
+
+    def why_not_reproducible(self) -> str:
+        if digest_of(self.copy) not in self._truth.glitched:
+            raise Broken("P3", "two sound computations of a step differed")
+        return NOT_REPRODUCIBLE
+
+    def keep_copy(self) -> None:
+        self.copy = self.state.copy()
+
+    def drop_copy(self) -> None:
+        self.copy = None
+
+    def put_back(self) -> None:
+        self.state = self.copy.copy()
+
+    def repeat(self, vector: Vector, loss: float, decision: object) -> None:
+        self._truth.counts["repeated steps"] += 1
+        self.put_back()
+        self.apply(vector, loss, -1)
 
     def begin_gradient(self, sink: GradientSink | None) -> None:
         self._sink, self._pattern, self._written_from, self._changed = sink, None, self.spec.elements, False
@@ -150,8 +173,8 @@ class Replica:
         momentum += vector
         weights -= 0.01 * momentum
         glitch, self.glitch = self.glitch, False
-        weights[0] += glitch
-        self._truth.stepped(before, vector, self.digest(), glitch)
+        weights[0] += glitch * (1 + self._trainer % 1009) + self.bias  # no two trainers err alike by chance
+        self._truth.stepped(before, vector, self.digest(), glitch or bool(self.bias))
 
     def begin_save(self, share: Share, room: Bytes) -> "Saving":
         return Saving(self, share, room)

@@ -10,12 +10,12 @@ from functools import partial
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Link, Receiver, new_id
-from headrace.core.messages import BatchRef, Load, MeanArrived, Message, Part, Slot, Update
+from headrace.core.messages import BatchRef, Load, MeanArrived, Message, Part, Repeat, Slot, Update
 from headrace.core.records import Phase
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica.session import NO_VERDICT
 from headrace.trainer.loop.driver import Evaluator, ReplicaDriver
-from tests.simulator.model import Replica
+from tests.simulator.model import CHANGED, NOT_REPRODUCIBLE, Replica
 from tests.simulator.scenario import Scenario
 from tests.simulator.truth import Evaluation, Truth
 from tests.simulator.world import Broken, Process
@@ -33,7 +33,7 @@ class TrainingLoop(Receiver):
         stager: Callable[[], tuple[str, Bytes] | None],
     ) -> None:
         self._process, self._scenario, self._truth, self._find_stager = process, scenario, truth, stager
-        self.id = new_id(process.random)
+        self.id, self.machine = new_id(process.random), process.machine
         self.replica = Replica(truth, self.id, 0 if scenario.same_start else self.id)
         training = scenario.config.training
         evaluator = Evaluator(training.evaluate_every, self._evaluate) if training.held_out_share else None
@@ -46,6 +46,7 @@ class TrainingLoop(Receiver):
         self._waiting: Callable[[], bool] | None = None  # tried after each message, until it gets on
         self._read_up = False  # whether all that has come is read before each try
         self.outcomes: list[Outcome] = []
+        self.failures: list[str] = []
         self._version, self._submissions, self._wake_at = -1, 0, 0.0
         self._began_on = -1  # the version that the present gradient is computed on
         self._meddled = False
@@ -87,16 +88,16 @@ class TrainingLoop(Receiver):
             if self._is_applying():
                 return
             if (arrived := self._inbox.popleft()) is None:
-                self.driver.disconnected()
-                self._link.close()
-                self._link = None
+                self._hang_up()
             else:
                 self._handle(*arrived)
 
     def _is_applying(self) -> bool:
         """Lets `update_s` pass before an update takes effect, and `load_s` before a snapshot does."""
         message = self._inbox[0][0] if self._inbox[0] else None
-        takes_s = self.update_s * isinstance(message, Update) + self.load_s * isinstance(message, Load)
+        takes_s = self.update_s * isinstance(message, Update | Repeat) + self.load_s * isinstance(
+            message, Load
+        )
         if takes_s and self._applied_at is None:
             self._applied_at = self._process.now() + takes_s
             self._process.after(takes_s + 1e-6, self._read)
@@ -108,13 +109,29 @@ class TrainingLoop(Receiver):
         try:
             self.driver.on_message(message, payload)
         except HeadraceError as error:
-            self._give_up(error)
+            self._on_error(error)
         self._truth.saw_commit(self.driver.committed)
 
+    def _on_error(self, error: HeadraceError) -> None:
+        """A replica that has gone wrong ends the loop, whose process then leaves the run as it exits."""
+        if str(error) != NOT_REPRODUCIBLE and not (str(error) == CHANGED and self._meddled):
+            return self._give_up(error)
+        self._process.world.say(f"fails: {error}")
+        self.failures.append(str(error))
+        self._hang_up()
+        self._inbox.clear()
+        self._waiting = None
+        self._process.after(0.01, self._leave)
+
+    def _hang_up(self) -> None:
+        self.driver.disconnected()
+        if self._link:
+            self._link.close()
+        self._link = None
+
     def _give_up(self, error: HeadraceError) -> None:
-        """It may refuse a loop that meddles or that missed the end, and must if no checkpoint is left."""
+        """It may refuse a loop that missed the end, and must if no checkpoint is left."""
         excuses = {
-            "keeps changing": self._meddled,
             NO_VERDICT: self._scenario.ending == "amid_faults" and self._truth.pointer.phase is Phase.CLOSED,
             "damaged or missing": self._process.now() <= self._truth.ruined_until,
         }
@@ -218,7 +235,7 @@ class TrainingLoop(Receiver):
         try:
             self.driver.submit(parts, 1.0)
         except HeadraceError as error:
-            return self._give_up(error)
+            return self._on_error(error)
         self._wait(self._try_to_finish_step)
 
     def _try_to_finish_step(self) -> bool:

@@ -70,7 +70,6 @@ class Truth:
         self.steps: dict[int, Step] = {}  # by the state that resulted
         self.states: dict[int, int] = {}  # by version, as loaded
         self.computed: defaultdict[int, set[int]] = defaultdict(set)  # by version, as reached by an update
-        self.backers: Counter[tuple[int, int]] = Counter()  # of each such version and state
         self.updates: dict[int, Step] = {}  # by version, if any trainer applied it
         self.glitched: set[int] = set()  # states from which some optimizer took a wrong step
         self.wrong: Counter[int] = Counter()  # the states that such steps gave, and how often
@@ -158,7 +157,6 @@ class Truth:
             raise Broken("P3", f"{trainer} went back from version {was} to {version}")
         if how == "update":
             self.computed[version].add(state)
-            self.backers[version, state] += 1
         elif self.states.setdefault(version, state) != state:
             raise Broken("P3", f"{trainer} loaded other weights at version {version} than another did")
 

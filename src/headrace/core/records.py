@@ -397,7 +397,6 @@ class Version(Record):
     decision: Decision
     partials: list[PartialSum]
     time: float
-    is_base_agreed: bool = False  # two replicas or more voted for its `base_state`
 
 
 class FileRef(Struct, frozen=True, array_like=True):
@@ -420,8 +419,7 @@ class Commit(Record):
     state: int
     time: float
     used_since: int | None = None  # fresh samples in the later versions so far, if its leader saw them all
-    # Most replicas got this state, where the vote had ended otherwise. A restore of it follows: see
-    # protocol/log/late_votes.py.
+    # Only in older runs: this state replaced another on record, and a restore of it followed.
     overrules: bool = False
     untrained: bool | None = None  # it holds a model's first weights. Older runs do not say.
 
@@ -496,7 +494,6 @@ class CommitPointer(Struct, frozen=True):
     attendance: bytes = b""  # while the run is closed: see protocol/log/log_state.py
     others: int = 0  # the checksum of etcd's other keys: see protocol/log/swap.py
     run: int = 0  # its id, if it has one
-    is_agreed: bool = False  # two replicas or more voted for `state`, which is not committed yet
 
     def is_of(self, run_id: int) -> bool:
         """False for one from a file that was copied from another run, whose checksum is sound."""

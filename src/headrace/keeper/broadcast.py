@@ -14,6 +14,7 @@ from headrace.core.messages import (
     EventBatches,
     GroupReport,
     Hello,
+    LeaveAnswer,
     Message,
     NewLayout,
     Status,
@@ -92,7 +93,7 @@ class Broadcaster(Receiver):
         model_may_change: bool,
         weights_may_change: bool,
         admission: Admission,
-        checked: dict[int, bool],
+        leave_answers: dict[int, LeaveAnswer],
     ) -> None:
         commit_log, membership, rounds = self._commit_log, self._membership, self._rounds
         published = commit_log.published
@@ -108,7 +109,8 @@ class Broadcaster(Receiver):
         donors = Donors(answering, commit_log.pointer)
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
-        overruling = commit_log.log_state.overruling  # as entered, so perhaps not published yet
+        terms = rounds.vote.terms
+        has_replica = not rounds.vote.is_stuck and any(status.replicas for status in answering.values())
         laggards = find_laggards(statuses) if last_samples else set()
         handovers = self._handovers.update(statuses, admission.stocks, laggards, now)
         wanted = admission.demand_weights(statuses)
@@ -119,6 +121,7 @@ class Broadcaster(Receiver):
             own = [statuses[member] for member in members if member in statuses]
             # One that is left out of rounds must still catch up, or it could never take part again.
             heard = [answering[member] for member in members if member in answering]
+            leavers = [leaver.trainer for status in heard for leaver in status.leavers]
             assignment = Assignment(
                 term=commit_log.pointer.term,
                 serial=self._serial,
@@ -141,30 +144,27 @@ class Broadcaster(Receiver):
                 plan=rounds.plan_for(g),
                 batch_s=rounds.batch_s,
                 cutoff=rounds.cutoff,
-                keeps_base=rounds.keeps_base,
+                vote=terms,
+                has_replica=has_replica,
                 trace=self._tracer.trace,
                 closes_in_s=rounds.round.closes_in_s(now),
                 used=[
                     partial for member in members for partial in commit_log.log_state.accounts[member].used
                 ],
                 verdicts=self._verdicts(own),
-                checked={t: checked[t] for status in heard for t in status.leavers if t in checked},
+                leave_answers={each: leave_answers[each] for each in leavers if each in leave_answers},
                 durable={member: published.event_batches.get(member, 0) for member in members},
                 demand_weights={member: wanted[member] for member in members if member in wanted},
                 update_donors={
                     s.stager: d for s in heard if s.lacks and (d := donors.of_update(s, own)) is not None
                 },
                 snapshot_donors={
-                    s.stager: d
-                    for s in heard
-                    if s.blank and (d := donors.of_snapshot(s, own)) is not None
-                    if rounds.may_reload(s)  # I3: a replica that dissents is not reloaded from the other
+                    s.stager: d for s in heard if s.blank and (d := donors.of_snapshot(s, own)) is not None
                 },
                 checkpoint=latest.file if latest and any(status.blank for status in heard) else None,
                 burst_bytes=admission.burst_bytes,
                 stocking=admission.stocking(members),
                 restore=commit_log.log_state.restore,
-                overruling=overruling if commit and overruling[0] <= commit.file.number else (0, 0),
                 handovers={member: handovers[member] for member in members if member in handovers},
                 laggards=tuple(member for member in members if member in laggards),
                 returning=tuple(member for member in members if member in returning),

@@ -58,7 +58,9 @@ from headrace.protocol.recovery.checkpoint_schedule import (
     ScheduleEffect,
     ScheduleEvent,
 )
+from headrace.protocol.recovery.leavers import Leavers
 from headrace.protocol.round.coordinator import (
+    AbandonVote,
     Coordinator,
     CoordinatorEffect,
     CoordinatorEvent,
@@ -214,8 +216,7 @@ class Leader:
         self._phase = commit_log.pointer.phase  # as last published
         self._feeders_due_at = self._confirmed_at = self._called_at = 0.0
         self._checking_since = float("inf")  # see _has_checked_last_commit
-        self._leaving_since: dict[int, float] = {}  # by trainer
-        self._checked: dict[int, bool] = {}  # see Assignment
+        self._leavers = Leavers(commit_log, self._has_looked)
 
     @property
     def ended(self) -> bool:
@@ -338,7 +339,7 @@ class Leader:
             )
             self._step_checkpoints(ConsiderCommit(outlook))
             self._step_checkpoints(ConsiderRestore(outlook))
-            self._check_for_leavers(outlook.statuses)
+            self._leavers.survey(outlook.statuses, self._checkpoints.is_missing, now.monotonic)
         saved = self._checkpoints.saved and self._has_checked_last_commit()
         served_s = self._serving_clock()
         self._step_shutdown(ProgressChecked(admission.open_ranks, admission.drained, saved, served_s))
@@ -350,16 +351,6 @@ class Leader:
             return commit is None
         self._checking_since = min(self._checking_since, now)
         return self._has_looked(self._checking_since)
-
-    def _check_for_leavers(self, statuses: list[Status]) -> None:
-        """Any trainer that leaves may be the last that could save a lost checkpoint again."""
-        before, now = self._leaving_since, self._host.now()
-        self._leaving_since = {each: before.get(each, now) for status in statuses for each in status.leavers}
-        self._checked = {
-            trainer: not self._checkpoints.is_missing
-            for trainer, since in self._leaving_since.items()
-            if self._has_looked(since)  # I16: a trainer is let go only after a look at the checkpoint
-        }
 
     def _has_looked(self, since: float) -> bool:
         """Whether the latest checkpoint has been read since then. A disk that hangs is not waited for."""
@@ -396,7 +387,7 @@ class Leader:
         for effect in effects:
             match effect:
                 # Events for a machine.
-                case Reported() | RecordState() | ProposeRestore():
+                case Reported() | RecordState() | AbandonVote() | ProposeRestore():
                     self._step_rounds(effect)
                 case Then(event):
                     announce |= self._step_rounds(event)
@@ -407,8 +398,8 @@ class Leader:
                 case HeartbeatBegan():
                     self._on_heartbeat()
                     announce = True
-                case Propose(decision, partials, state, is_base_agreed):
-                    version = Version(decision, partials, self._host.wall(), is_base_agreed)
+                case Propose(decision, partials, state):
+                    version = Version(decision, partials, self._host.wall())
                     self.writer.submit(
                         Decide(version, state), partial(self._step_rounds_and_announce, VersionDecided())
                     )
@@ -489,7 +480,7 @@ class Leader:
                 checkpoints.model_may_change,
                 checkpoints.weights_may_change,
                 self._admission,
-                self._checked,
+                self._leavers.answers,
             )
 
     def _answer(self, link: Link, with_history: bool) -> None:
@@ -505,7 +496,6 @@ class Leader:
         status["waiting_for"] = self._checkpoints.waiting_for or None
         if self._checkpoints.restore_phase is RestorePhase.READING and self._blobs.disk_hangs:
             status["waiting_for"] = HUNG_DISK.format(self._peers.index)
-        status["unchecked_checkpoint"] = self._checkpoints.unchecked
         trains_on = bool(self.commit_log.log_state.training_on_from)
         status["training_on"] = status["phase"] == "draining" and trains_on
         # The leader knows only of the feeders that have reported to it, but the metrics history knows of all.

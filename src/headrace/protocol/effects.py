@@ -76,7 +76,6 @@ class Propose:
     decision: Decision
     partials: list[PartialSum]
     state: int = 0  # the version's digest, which is known beforehand only for a restore
-    is_base_agreed: bool = False  # see Version
 
 
 RoundEffect = Wake | Broadcast | RecordState | FileReceipts | Propose

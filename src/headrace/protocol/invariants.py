@@ -84,10 +84,9 @@ class Invariants:
         # Trainers and samples.
         self._trainers: dict[Process, int] = {}
         self._furthest: dict[int, int] = {}  # by trainer: the latest version that it has held
-        self._reached: defaultdict[tuple[int, int], set[int]] = defaultdict(set)  # by version and state
-        self._overruling: set[tuple[int, int]] = (
-            set()
-        )  # those that a leader has asked for, against the record
+        # By version and state: each computation that gave it, as a trainer and whether it was the second.
+        self._computed: defaultdict[tuple[int, int], set[tuple[int, bool]]] = defaultdict(set)
+        self._copies_of: dict[int, int] = {}  # by trainer: the version that it may go back to
         self._batches: dict[tuple[int, int], list[Part]] = {}  # by trainer and batch
         self._submitted: dict[GradientId, tuple[messages.Gradient, list[Part]]] = {}
         self._unanswered: dict[int, int] = {}  # by trainer: a gradient that has had no verdict
@@ -109,26 +108,29 @@ class Invariants:
                 require("I2", decided and decided.decision == decision, "an update was not decided")
             case messages.Reached(version, state) if version >= 0:
                 trainer = self._trainers[sender]
-                require("I12", version >= self._furthest.get(trainer, 0), "a trainer went back")
-                self._furthest[trainer] = version
-                self._reached[version, state].add(trainer)
+                furthest = self._furthest.get(trainer, 0)
+                is_copy = (version, state) == (self._copies_of.get(trainer), self._states.get(version))
+                require("I12", version >= furthest or is_copy, "a trainer went back")
+                self._furthest[trainer] = max(version, furthest)
+                self._note_computed(trainer, message)
             case messages.Gradient(batch, number):
                 trainer = self._trainers[sender]
                 self._submitted[trainer, number] = message, self._batches.pop((trainer, batch))
                 self._unanswered[trainer] = number
             case messages.Attach(trainer):
                 self._trainers[sender] = trainer
+                self._note_computed(trainer, message)
             case messages.Withdrawn(_, partial):
                 self._withdrawn.add(partial)
             case messages.Load(version, state) | messages.Keep(version, state):
                 require("I12", self._states.get(version) == state, "a load is not of its version's state")
-            case messages.WantSnapshot(version, _, state, overrules=True):
-                require("I3", len(self._reached[version, state]) > 1, "one replica overrules the record")
-                self._overruling.add((version, state))
-            case messages.Snapshot(_, version, state) if (
-                version >= 0 and (version, state) not in self._overruling
-            ):
+            case messages.Snapshot(_, version, state) if version >= 0:
                 require("C1", self._states.get(version) == state, "a share's state is not on record")
+
+    def _note_computed(self, trainer: int, held: messages.Reached | messages.Attach) -> None:
+        self._computed[held.version, held.state] |= {(trainer, False), (trainer, held.is_repeated)}
+        if held.has_copy:
+            self._copies_of[trainer] = held.version - 1
 
     def delivered(self, receiver: Process, message: Message, now: float) -> None:
         match message:
@@ -226,11 +228,7 @@ class Invariants:
             self._on_commit(old, new)
         if new.phase in (Phase.CLOSING, Phase.CLOSED) and new.decision and new.commit:
             saved = new.commit.file.number in (new.decision.version, new.decision.restores)
-            require(
-                "I16",
-                saved and not self._is_overruled(new),
-                "the run is closing at a version that is not committed",
-            )
+            require("I16", saved, "the run is closing at a version that is not committed")
 
     def _on_segment(self, file: FileRef, now: float) -> None:
         require("I15", len(self._synced[file]) >= self._copies, "a segment was named with too few copies")
@@ -255,16 +253,7 @@ class Invariants:
         if old.commit and old.commit.state == new.commit.state and old.commit.file != file:
             newest_saved -= 1
         require("C4", newest_saved < file.number <= new.decision.version, "a commit is old, or was undone")
-        require("I3", not self._is_overruled(old), "what was built on an overruled step was committed")
-        if new.commit.overrules:
-            require("C1", (file.number, new.commit.state) in self._overruling, "no majority had that commit")
-        else:
-            is_recorded = self._states.get(file.number) == new.commit.state
-            require("C1", is_recorded, "a commit's state is not on record")
-
-    def _is_overruled(self, pointer: CommitPointer) -> bool:
-        commit = pointer.commit
-        return commit is not None and commit.overrules and self._restored_at < commit.file.number
+        require("C1", self._states.get(file.number) == new.commit.state, "a commit's state is not on record")
 
     def _on_version(self, version: Version, old: CommitPointer, new: CommitPointer, now: float) -> None:
         decision = version.decision
@@ -313,6 +302,8 @@ class Invariants:
         require("I4", self._dead.keys().isdisjoint(stagers), "a version has samples of a dead stager")
 
     def _record(self, version: int, state: int) -> None:
+        is_restore = self._versions[version].decision.restores is not None
+        require("I3", is_restore or len(self._computed[version, state]) > 1, "one computation was trusted")
         require("I3", self._states.setdefault(version, state) == state, "a version has two states")
 
     def _prompt_stagers(self, term: int, attempt: _Attempt, now: float) -> int:

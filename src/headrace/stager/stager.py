@@ -4,7 +4,6 @@ Incoming links are handed to the part that their lane names. Each assignment goe
 order, and a status of them all goes back. A tick does what needs no event, such as the upkeep of memory.
 """
 
-from collections import Counter
 from collections.abc import Callable
 
 from headrace.core.columns import Bytes
@@ -15,8 +14,8 @@ from headrace.core.memory_budget import USUAL_NODE_BYTES
 from headrace.core.messages import Assignment, Hello, Message, Status, Trace, Tracing, demand_weight
 from headrace.core.records import Phase
 from headrace.protocol.recovery.catch_up import UpdateLog
-from headrace.protocol.recovery.donor import BaseWanted, DigestsRecorded, TrainerMoved
-from headrace.protocol.replica.session import wanting_snapshot
+from headrace.protocol.recovery.donor import DigestsRecorded, TrainerMoved
+from headrace.protocol.replica.session import cast_ballots, count_yet_to_vote, wanting_snapshot
 from headrace.protocol.replica.session_events import Ticked
 from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
 from headrace.stager.control import Uplink
@@ -66,7 +65,6 @@ class Stager(Receiver):
             to_allreduce=self._reducer.step,
             report=self._send_status,
             on_saved=lambda saved: self._donor.step(saved),
-            keep_base=lambda session: self._donor.step(BaseWanted(session)),
             on_update_sent=lambda: self._donor.step(TrainerMoved()),
             on_trace=lambda trace: self._uplink.send_trace(trace),
             count_alive=count_trainers,
@@ -244,8 +242,8 @@ class Stager(Receiver):
             blank=len(wanting_snapshot(active, view.facts)),
             replicas=sum(session.sent >= max(version, 0) for session in active),
             leaving=max((s.leaving for s in trainers.sessions.values() if not s.dismissed), default=-1),
-            leavers=tuple(s.trainer for s in trainers.sessions.values() if s.awaits_check),
-            votes=dict(Counter(session.state for session in active if session.version == version >= 0)),
+            leavers=tuple(s.leaver for s in trainers.sessions.values() if s.leaver and not s.dismissed),
+            ballots=cast_ballots(trainers.sessions.values(), active, view.facts),
             working=len(working) + trainers.submissions.waiting,
             compute_s=max((session.speed.turnaround_s for session in active), default=0.0),
             extension_s=trainers.extension_s(active),
@@ -267,7 +265,6 @@ class Stager(Receiver):
             older=self._log.older,
             lacks=self._lacks(),
             snapshot_source=self._joiner.machine.source,
-            has_base=self._donor.machine.has_base,
             passes_on=self._donor.machine.passes_on,
             main=main if any(s.trainer == main and s.leaving < 0 for s in active) else 0,
             unseen=self._shuffler.held_samples if assignment.phase is Phase.DRAINING else buffer.ready,
@@ -283,7 +280,8 @@ class Stager(Receiver):
             capacity=buffer.capacity,
             absent=trainers.absent(),
             behind=tuple((s.sent, 0 if s.owed else s.state) for s in active if 0 <= s.sent < version),
-            computed=tuple(each for s in trainers.sessions.values() for each in s.computed(s in active)),
+            holds=max((session.version for session in active), default=-1),
+            yet_to_vote=count_yet_to_vote(active, view.facts),
         )
         self._uplink.send_status(status)
         self._updates.fetch(status.lacks)

@@ -318,11 +318,7 @@ def _incidents(run: Situation) -> Iterator[Finding]:
     if current.missing_ranks and status.get("ranks"):
         evidence = "they died or were cut off, so their regions are not being trained on"
         yield Finding("ranks", f"{plural(current.missing_ranks, 'rank')} missing", evidence, "see their logs")
-    if (unchecked := status.get("unchecked_checkpoint")) is not None:
-        evidence = f"only one trainer has computed version {unchecked}, and another may yet check it"
-        advice = "end a trainer that will not come back, or start the stager that is missing"
-        yield Finding("checkpoint", "checkpoint waiting", evidence, advice)
-    elif current.commit_age_s > 3 * run.config.training.checkpoint_every_s + STALLED_S:
+    if current.commit_age_s > 3 * run.config.training.checkpoint_every_s + STALLED_S:
         evidence = f"the last was {duration(current.commit_age_s)} ago"
         yield Finding("checkpoint", "checkpoint overdue", evidence, "check the keepers' disks")
     if status["loss"] is not None and not abs(status["loss"]) < float("inf"):

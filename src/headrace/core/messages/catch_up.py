@@ -21,7 +21,6 @@ class WantSnapshot(Message):
     version: int
     share: Share = WHOLE
     state: int = 0  # from the leader: that version's digest on record, which the stager may never have heard
-    overrules: bool = False  # exactly that version and digest are wanted, whatever is on record: see Commit
 
 
 class Snapshot(Message):

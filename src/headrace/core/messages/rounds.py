@@ -6,6 +6,7 @@ from headrace.core.bounds import Amount, Int31, Name, Natural, Seconds, Weight
 from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.samples import Stocking
+from headrace.core.messages.trainers import LeaveAnswer
 from headrace.core.metrics import StagerMetrics
 from headrace.core.records import Decision, EventBatch, FileRef, PartialSum, Phase
 
@@ -53,6 +54,15 @@ class Announcement(Struct, array_like=True):
     misses: Natural  # the most gradients in a row that any of them has had left out
 
 
+class VoteTerms(Struct, frozen=True, array_like=True):
+    """What the vote on the latest version asks of replicas: see protocol/round/vote.py."""
+
+    keeps_copy: bool = False  # they copy their state before they apply its update
+    is_lone_step: bool = False  # those with a gradient in it cannot check each other, so they repeat at once
+    wants_repeats: bool = False  # no second digest has come, so any that has a copy repeats
+    is_abandoned: bool = False  # they put their copies back
+
+
 class Assignment(Message):
     """The state of the run, for one group. A Plan always goes with this epoch and these suspected members."""
 
@@ -92,12 +102,9 @@ class Assignment(Message):
     model_may_change: bool = False  # a trainer with other hyperparameters should wait, and not be refused
     trace: int = 0  # while it is not 0, record a timeline under this name
     returning: tuple[int, ...] = ()  # suspected members that answer again, and wait for the routes to change
-    # For each of the statuses' `leavers`, once the checkpoint has been read for it: whether it is intact.
-    checked: dict[int, bool] = field(default_factory=dict)
-    overruling: tuple[int, int] = (0, 0)  # the version and digest of the latest commit that overrules
-    keeps_base: bool = (
-        False  # too few trainers may be at hand to confirm this version: see protocol/recovery/donor.py
-    )
+    leave_answers: dict[int, LeaveAnswer] = field(default_factory=dict)  # by trainer
+    vote: VoteTerms = VoteTerms()
+    has_replica: bool = True  # a trainer that answers holds this version, and could give a snapshot of it
     weights_may_change: bool = False  # a trainer with other first weights should wait, and not load the run's
     is_final: bool = False  # this version is saved, and the run will close without training again
 
@@ -111,16 +118,21 @@ class Absent(Struct, array_like=True):
     is_saving: bool = False
 
 
-class Computed(Struct, array_like=True, gc=False):
-    """The versions that a replica has computed by itself: see protocol/log/late_votes.py."""
+class Ballot(Struct, array_like=True, gc=False):
+    """One replica's result for its stager's version."""
 
-    trainer: int  # one that is reported twice, as by its stager and by that one's successor, has one vote
-    loaded: int  # the one before them, or -1 if that is not known
-    version: int  # the last of them
-    state: int  # its digest
-    is_active: bool = False
-    is_past: bool = False  # the replica has given that state up
-    is_outvoted: bool = False  # because its stager named another digest for that version
+    state: int
+    is_repeated: bool = False  # it has computed that twice
+    may_repeat: bool = False  # it has not, but would if it were asked
+    may_go_back: bool = False  # it is active, and has a copy of the version before
+
+
+class Leaver(Struct, frozen=True, array_like=True):
+    """A trainer's `Leave`."""
+
+    trainer: int
+    version: int
+    state: int
 
 
 class Status(Message):
@@ -138,7 +150,7 @@ class Status(Message):
     blank: int  # in need of a snapshot
     replicas: int  # active, and at this version or about to be
     leaving: int  # the version that a departing trainer wants committed, or -1
-    votes: dict[int, int]  # digests of this version, and how many trainers hold each
+    ballots: list[Ballot]  # until this version's digest is on record
     working: int  # expected to submit, and not in a partial sum yet
     compute_s: float
     extension_s: float  # how long a trainer that keeps missing rounds needs for this one
@@ -176,14 +188,14 @@ class Status(Message):
     passes_on: bool = False  # other joiners can have its chunks as they arrive
     main: int = 0  # the latest version's main trainer, if it is here and means to stay
     has_served_model: bool = False  # a trainer with the run's model has attached, since this process began
-    leavers: tuple[int, ...] = ()  # departing trainers that wait to hear that the checkpoint is intact
+    leavers: tuple[Leaver, ...] = ()
     absent: tuple[Absent, ...] = ()
     # The version and the digest of each active replica that lacks updates. The digest is 0 until it is known.
     behind: tuple[tuple[int, int], ...] = ()
-    computed: tuple[Computed, ...] = ()
+    holds: int = -1  # the latest version that an active trainer has reached
+    yet_to_vote: Natural = 0  # active replicas that are on their way to this version, by updates
     misses: Natural = 0  # the most in a row that any of its trainers has had, of those that get no extension
     owed_s: Amount = 0.0  # what a gradient takes that must not miss, while it is to come: see LastChances
-    has_base: bool = False  # it has kept a snapshot of the version before this one
 
 
 class EventBatches(Message):

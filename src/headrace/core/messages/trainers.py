@@ -15,6 +15,9 @@ from headrace.core.samples import Span
 MOST_OUTSTANDING = 4  # batches that a training loop has taken and not stepped; one more may be on its way
 
 WhyAbandoned = Literal["non_finite", "skipped", "unused", "crashed"]  # the last, if an error ended the loop
+# Of the version that a trainer leaves with. "outvoted": the run has another state for it. "damaged": it is
+# committed, but the keepers have no good copy of the latest checkpoint, and will have that saved again.
+VersionFate = Literal["saved", "undone", "outvoted", "damaged", "unknown"]
 
 
 class Attach(Message):
@@ -31,7 +34,8 @@ class Attach(Message):
     steps_ahead: bool = False  # it wants to hear of the mean as that arrives
     state_bytes: Natural = 0  # of its weights and its optimizer's state
     orphaned_base: int = -1  # the version that `orphaned_gradient` builds on
-    loaded: int = -1  # the last version that it took without computing it
+    has_copy: bool = False  # see Reached, as for the next
+    is_repeated: bool = False
 
 
 class WantBatch(Message):
@@ -153,22 +157,30 @@ class Update(Message):
     offset: int
     newest: int  # the latest version decided
     token: int = 0  # see MeanArrived
+    keeps_copy: bool = False  # see VoteTerms
+    is_lone_step: bool = False  # repeat it at once
+
+
+class Repeat(Message):
+    """Compute the version that the replica holds once more, from its copy of the one before."""
+
+    update: Update
+
+
+class GoBack(Message):
+    """Nobody can confirm this version, so put the copy of the one before back, to have that saved."""
+
+    version: int
 
 
 class Reached(Message):
-    """What the replica holds: version -1 if it has gone wrong. Each Update, Load and Keep gets one."""
+    """What the replica holds: version -1 if it has gone wrong. Each message that may move it gets one."""
 
     version: int
     state: int
     answers: bool
-
-
-class Outvoted(Message):
-    """It got this version otherwise than the record. Said on each link, until a gradient has counted."""
-
-    version: Natural
-    state: int  # what it got
-    loaded: int  # see Attach
+    has_copy: bool = False  # of the version before, from which it computed this one
+    is_repeated: bool = False  # it has computed this state twice
 
 
 class Save(Message):
@@ -214,20 +226,22 @@ class Present(Message):
 
 
 class Leave(Message):
-    """The trainer will go once the version that it holds is committed, and it has been `Checked`."""
+    """The trainer goes no further than this version, and waits to hear whether that is saved."""
+
+    version: int
+    state: int  # 0 while it has yet to apply that update
+
+
+class LeaveAnswer(Message):
+    version: int
+    state: int
+    fate: VersionFate
 
 
 class Committed(Message):
     version: int
-    restore: tuple[int, int] = (0, 0)  # as in Assignment. It undid the versions between the two.
-    overruling: tuple[int, int] = (0, 0)  # as in Assignment. No other state of that version is saved.
+    restore: tuple[int, int] | None = (0, 0)  # as in Assignment; None if the sender does not know it
     state: int = 0  # the digest on record for `version`, or 0 if the sender does not know it
-
-
-class Checked(Message):
-    """Answers `Leave`: whether the keepers can do without this trainer, once its version is committed."""
-
-    intact: bool  # if not, they have no good copy of the latest checkpoint, and will have it saved again
 
 
 class Dismiss(Message):

@@ -59,7 +59,6 @@ from headrace.protocol.log.commit_log_events import (
     Resign,
     SegmentStored,
     SetKeepRate,
-    SetLateVoters,
     SetLayout,
     SetStop,
     StoreSegment,
@@ -132,8 +131,8 @@ class CommitLog:
         # The next segment.
         self._entries: list[Entry] = []
         self._unfiled_bytes = 0
-        # The segments that take the latest layout, terms of a stop and late votes, even with no entries.
-        self._layout_in = self._stop_in = self._voters_in = 0
+        # The segments that take the latest layout and terms of a stop, even with no entries.
+        self._layout_in = self._stop_in = 0
         self._asked_to_file = False  # while the one before was on its way
         # The segment on its way. The term begins by publishing the commit pointer that it found.
         self._filing: _Filing | None = None
@@ -166,12 +165,6 @@ class CommitLog:
     def is_starting_afresh(self) -> bool:
         """An untrained version is on its way into the commit pointer, with its commit."""
         return self.log_state.restore[0] > self.version
-
-    @property
-    def is_overruled(self) -> bool:
-        """The latest commit overrules the record, and the restore that must follow it has yet to come."""
-        commit, (restored_at, _) = self.pointer.commit, self.log_state.restore
-        return commit is not None and commit.overrules and restored_at < commit.file.number
 
     @property
     def stopped(self) -> bool:
@@ -215,9 +208,6 @@ class CommitLog:
             case NoteLostNode(name):
                 # One more, as a version that is being decided may yet reach it.
                 log_state.lost_nodes[name] = self.version + (self._proposed is not None)
-            case SetLateVoters(voters):
-                log_state.late_voters = voters
-                self._voters_in = log_state.segments + 1 if voters else 0
             case SetKeepRate(rate, doubted_load):
                 log_state.keep_rate, log_state.doubted_load = rate, doubted_load
             case SetStop(patience_s, deadline, train_on, undo_at, drains):
@@ -293,15 +283,13 @@ class CommitLog:
 
     def _is_sound(self, score: Evaluated) -> bool:
         """Whether it is known to be of its version's weights. Its stager may have missed the vote."""
-        overruled, digest = self.log_state.overruling
-        if not 0 < overruled == score.version:
-            digest = self.digest_on_record(score.version)
+        digest = self.digest_on_record(score.version)
         return score.state == digest if digest else not score.is_unchecked
 
     def _file_segment(self, wall: float) -> list[LogEffect]:
         self._asked_to_file = self._unpublished is not None
         # A run that is being reopened must not be published as closed once more.
-        changed_in = max(self._layout_in, self._stop_in, self._voters_in)
+        changed_in = max(self._layout_in, self._stop_in)
         is_changed = changed_in > self.log_state.segments and not self.log_state.closed
         has_news = self._entries or is_changed
         if self._unpublished or not has_news or self.stopped:
@@ -390,10 +378,10 @@ class CommitLog:
         for change in self._in_swap:
             match change:
                 case Decide(version, state):
-                    pointer = replace(pointer, decision=version.decision, state=state, is_agreed=False)
+                    pointer = replace(pointer, decision=version.decision, state=state)
                     puts[_version_key(version)] = msgpack.encode(self._proposed)
-                case RecordDigest(version, state, is_agreed):
-                    pointer = _with_state(pointer, version, state, is_agreed)
+                case RecordDigest(version, state):
+                    pointer = _with_state(pointer, version, state)
                 case NameArchive(archive):
                     pointer = replace(pointer, archive=archive)
                 case _Filing():
@@ -450,9 +438,9 @@ def _with_pointer(state: PublishedState, pointer: CommitPointer) -> PublishedSta
     return PublishedState(pointer, state.layout, state.event_batches)
 
 
-def _with_state(pointer: CommitPointer, version: int, state: int, is_agreed: bool = False) -> CommitPointer:
+def _with_state(pointer: CommitPointer, version: int, state: int) -> CommitPointer:
     is_latest = pointer.decision and pointer.decision.version == version
-    return replace(pointer, state=state, is_agreed=is_agreed) if is_latest else pointer
+    return replace(pointer, state=state) if is_latest else pointer
 
 
 def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:
@@ -461,7 +449,7 @@ def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:
             pointer = replace(pointer, decision=entry.decision)
         elif isinstance(entry, Commit):
             pointer = replace(pointer, commit=entry)
-            pointer = pointer if entry.overrules else _with_state(pointer, entry.file.number, entry.state)
+            pointer = _with_state(pointer, entry.file.number, entry.state)
         elif isinstance(entry, PhaseChange):
             pointer = replace(pointer, phase=entry.phase)
     return replace(pointer, segment=filing.file, attendance=filing.attendance)

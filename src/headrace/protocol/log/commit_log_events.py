@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from headrace.core.layout import Layout
 from headrace.core.records import ArchiveRef, CommitPointer, Entry, EventBatch, FileRef, TrainOn, Version
 from headrace.protocol.effects import FileReceipts, Then
-from headrace.protocol.log.late_votes import LateVoter
 from headrace.protocol.log.peers import Learn, PointerCopied
 from headrace.protocol.log.swap import CompareAndSwap, SwapEnded
 from headrace.protocol.run.rank_order import ClockReadings
@@ -36,11 +35,6 @@ class NoteLostNode:
     """Its stager has been declared dead, but its trainers may live, and hold the latest version."""
 
     name: str
-
-
-@dataclass(slots=True)
-class SetLateVoters:
-    voters: list[LateVoter]
 
 
 @dataclass(slots=True)
@@ -80,7 +74,6 @@ Write = (
     | BatchesArrived
     | SetLayout
     | NoteLostNode
-    | SetLateVoters
     | SetKeepRate
     | SetStop
     | BeginTrainingOn
@@ -107,7 +100,6 @@ class RecordDigest:
 
     version: int
     state: int
-    is_agreed: bool = False  # see CommitPointer
 
 
 @dataclass(slots=True, eq=False)

@@ -39,7 +39,6 @@ from headrace.core.records import (
     Version,
     inflate,
 )
-from headrace.protocol.log.late_votes import LateVoter
 from headrace.protocol.log.losses import LOST, Balance, LinkId
 
 # Attendance: which ranks have ended and which trainers have trained, for launchers that wait for their
@@ -189,11 +188,8 @@ class LogState(Struct):
     is_set_back: bool = False  # a restore undid samples or came in the drain, and none has been used since
     is_training_on_cut: bool = False  # it ended early, as no reservoir had a sample left after that restore
     last_sighting_at: LeaderTime = (0, 0.0)  # see rank_order.py
-    overruling: tuple[int, int] = (0, 0)  # the version and digest of the latest commit that overrules
     doubled_ranks: bytes = BitMap().serialize()  # as in EventBatch, since the run was last opened
     stop_drains: bool = True  # no stop has asked to do without
-    agreed: bytes = BitMap().serialize()  # the uncommitted versions that two replicas voted for
-    late_voters: list[LateVoter] = field(default_factory=list)  # on the other uncommitted versions
     used_when_cut: int | None = None  # samples in surviving versions, when training on was last cut
 
     @property
@@ -312,10 +308,6 @@ class LogState(Struct):
                     (first, _), *rest = self.uncommitted
                     self.uncommitted = [(first, used_since - sum(n for _, n in rest)), *rest]
                 self.lost_nodes = {node: held for node, held in self.lost_nodes.items() if held > file.number}
-                self.agreed = _packed(BitMap.deserialize(self.agreed) - BitMap(range(file.number + 1)))
-                if entry.overrules:
-                    self.overruling = file.number, entry.state
-                    self.scores = {v: score for v, score in self.scores.items() if v < file.number}
             case PhaseChange(phase):
                 self.resumes += self.closed and phase is Phase.RUNNING
                 self.phase = phase
@@ -508,8 +500,6 @@ class LogState(Struct):
             self.lost_nodes = {}
             self.scores = {v: score for v, score in self.scores.items() if v <= version.decision.restores}
             return
-        if version.is_base_agreed:
-            self.agreed = _packed(BitMap.deserialize(self.agreed) | BitMap([number - 1]))
         keep_latest(self.metrics, version.decision.metrics)
         counts: Counter[str] = Counter()
         used: dict[int, list[int]] = {}
@@ -540,8 +530,3 @@ class LogState(Struct):
         for key, count in counts.items():
             if count and key != "holding":
                 self.counts[key] = self.counts.get(key, 0) + count
-
-
-def _packed(versions: BitMap) -> bytes:
-    versions.run_optimize()
-    return versions.serialize()

@@ -96,13 +96,12 @@ class Absences:
         return max(held, default=-1) > version
 
     def describe_vote(self) -> str:
-        """For `status`, while too few replicas have voted on the current version."""
-        statuses = [seen.status for seen in self._membership.seen.values() if seen.status]
-        names = [self._name(status, absent.name) for status in statuses for absent in status.absent]
+        """For `status`, while only one computation of the current version is known."""
+        seen = self._membership.seen.values()
+        nodes = [each.member.name for each in seen if each.status and each.status.active]
         return (
-            f"{_few(names) or 'more trainers'} to confirm version {self._commit_log.version}, which fewer "
-            "than half of the replicas have: end any that will not come back, or wait for up to "
-            f"{self._settings.wait_for_trainer_s:,.0f} s (training.wait_for_trainer_s)"
+            f"a trainer on {_few(nodes)} to confirm version {self._commit_log.version}, on which no two "
+            "computations agree yet: leave them running, and let their nodes connect to each other"
         )
 
     def _name(self, status: Status, trainer: str) -> str:

@@ -1,14 +1,13 @@
 """When the leader commits a checkpoint and from which donors, and when it restores the latest one.
 
 checkpoint.py gets one attempt onto two keepers' disks. The commit is then appended to the log, behind its
-version. The first commit is version 0. One with versions that only a single replica has computed first waits
-for a second replica, if there may be one (late_votes.py).
+version. The first commit is version 0.
 
-The run is restored when no replica is left, or none can be trusted. A restore is never begun while a commit
+The run is restored when no replica is left, or the vote is stuck. A restore is never begun while a commit
 is on its way into the commit pointer, and a snapshot from before a restore is never committed, so neither can
 overtake the other (C4, C5). A replica that is only absent is waited for (absences.py). If trainers are left
 that can no longer be brought up to date, what they hold is committed first, so that the restore undoes only
-the versions that they lack (I20). So is the state of a majority that disputes a version.
+the versions that they lack (I20). So is a replica's copy of the version before one that nobody can confirm.
 
 A resumed run may take other hyperparameters, but only at a version that is a commit's state. A run that
 has never trained may take another model altogether. Its first weights are then committed as the next version,
@@ -30,12 +29,6 @@ from headrace.core.records import Commit, Decision, FileRef, Phase, Version
 from headrace.protocol.effects import Instant, Notice, RecordState
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import Append, FileSegment
-from headrace.protocol.log.late_votes import (
-    can_catch_up,
-    is_any_absent,
-    is_any_behind,
-    is_any_computing,
-)
 from headrace.protocol.recovery.absences import Absences, Awaited, describe, is_any_holder_busy
 from headrace.protocol.recovery.checkpoint import (
     Checkpoint,
@@ -49,30 +42,21 @@ from headrace.protocol.recovery.checkpoint import (
     StartCollecting,
     StopCollecting,
 )
-from headrace.protocol.round.coordinator import Coordinator, ProposeRestore, Restored
+from headrace.protocol.round.coordinator import AbandonVote, Coordinator, ProposeRestore, Restored
 from headrace.protocol.run.membership import Membership, SetModel
 
 FIRST_TIMEOUT_S = 1.0  # for donors to save. It doubles until they do, as a save may take any time.
-SHORT_OF_VOTES_S = 2.0  # before that is worth telling
-MOST_LATE_SHARE = 0.5  # of the interval between commits: how long one waits for a second replica's vote
+WORTH_TELLING_S = 2.0  # a shorter wait is not
 RETRY_S = 0.2
 MOST_FAILED_CALLS = 2  # in a row to one donor, before it counts as cut off from the leader
 NO_STATE_ANYWHERE_S = 1.0
 LEAST_SHARE_BYTES = 16 << 20  # a smaller one saves its trainer less than a further donor risks
 TIDY_S = 1.0  # after a commit, for every keeper to hear of it and remove the files before it
 
-# A restore cures replicas that split evenly by accident. A step that is not reproducible splits them again at
-# once, and the run would throw its samples away for ever. Only time tells it from a burst of accidents, and
-# short rounds split many times in a second. So after this many splits, over this long and with no commit
-# between them, the trainers are dismissed. New ones may try at once, since the fault may have passed, but are
-# on probation until two agree, or for this long: their first split dismisses them, so that a launcher still
-# gives up, and what one computes alone is not committed.
-MOST_SPLITS, LONGEST_BURST_S = 5, 15.0
-PROBATION_S = 60.0
-NOT_REPRODUCIBLE = (
-    "The optimizer's step is not reproducible, as replicas keep splitting evenly and nothing is kept: make "
-    "its step hooks and the scheduler give the same bits everywhere, with the same number of threads and no "
-    "random numbers but PyTorch's on the CPU, or else replace the faulty machine."
+EVENLY_SPLIT = (
+    "The optimizer's step is not reproducible from one trainer to another, and as many got each result, so "
+    "training is suspended at the version before: give all the same code, PyTorch build, kind of processor "
+    "and number of threads, or else replace the faulty machine, and start the trainers again."
 )
 
 
@@ -134,8 +118,7 @@ class AskDonors:
     machine: Checkpoint
     donors: list[Member]
     version: int
-    state: int  # see WantSnapshot, as for the next
-    overrules: bool
+    state: int  # see WantSnapshot
 
 
 @dataclass(slots=True)
@@ -164,7 +147,7 @@ class LookUpDigest:
 
 ScheduleEffect = (
     AskDonors | StartCollecting | StopCollecting | ReleaseDonors | CloseAttempt | ReadCheckpoint
-    | LookUpDigest | RecordState | ProposeRestore | SetModel | Append | FileSegment | Notice
+    | LookUpDigest | RecordState | AbandonVote | ProposeRestore | SetModel | Append | FileSegment | Notice
 )  # fmt: skip
 
 
@@ -180,22 +163,6 @@ class _CommitAttempt:
     version: int
     model: ModelSpec | None
     asked_at: float  # by the monotonic clock
-    in_dispute: bool  # it saves what is sound, so the restore waits for it
-    overrules: bool
-
-
-@dataclass(slots=True)
-class _Stored:
-    """A checkpoint that is on the keepers' disks, and not entered yet."""
-
-    attempt: _CommitAttempt
-    snapshot: Snapshot
-    at: float
-
-    @property
-    def on_record_to(self) -> int:
-        """The last version whose digest on record it rests on."""
-        return self.snapshot.version - self.attempt.overrules
 
 
 class CheckpointSchedule:
@@ -217,11 +184,8 @@ class CheckpointSchedule:
         self.absences = Absences(commit_log, membership, config, now.awake)
         self.waiting_for = ""  # replicas, in words for people
         self._retry_at = 0.0  # for a commit or a restore
-        self._is_unconfirmed = False  # a minority holds the current version, and the deadline has passed
         # Commits.
         self._attempt: _CommitAttempt | None = None
-        self._stored: _Stored | None = None
-        self._is_pressing = False  # a trainer that leaves, the run's end or a lost checkpoint needs a commit
         self._entered = commit_log.pointer.commit  # the latest, which may not be in the commit pointer yet
         # The time of day only carries the interval across a change of leader, and only ever shortens it.
         age_s = max(0.0, now.wall - self._entered.time) if self._entered else 0.0
@@ -244,10 +208,7 @@ class CheckpointSchedule:
         self._replica_seen_at = now.awake
         self._salvaged: set[int] = set()  # the versions that have been tried since a replica was last seen
         self._looked_up: dict[int, int] = {}  # digests from before this term, by version
-        self._split_commit, self._splits = -1, 0
-        self._probation = -1, float("-inf")  # from which version, and until when
-        self._is_dismissing = False  # the trainers that keep splitting, until none is left
-        self._first_split_at = 0.0  # since that commit
+        self._is_dismissing = False  # the trainers that were evenly split, until none is left
 
     @property
     def saved(self) -> bool:
@@ -257,8 +218,6 @@ class CheckpointSchedule:
             return False
         if pointer.decision is None or pointer.commit is None:
             return True
-        if self._commit_log.is_overruled:
-            return False
         # I16: a run does not close on a checkpoint that is gone while a trainer can save it again.
         if pointer.commit.file == self._missing and self._can_save_again:
             return False
@@ -306,20 +265,8 @@ class CheckpointSchedule:
         return decision is not None and decision.is_untrained
 
     @property
-    def unchecked(self) -> int | None:
-        """The version of a checkpoint that waits for a second replica's vote, before it is committed."""
-        return self._stored.snapshot.version if self._stored else None
-
-    @property
     def _phase(self) -> CheckpointPhase:
         return self._attempt.machine.phase if self._attempt else CheckpointPhase.ENDED
-
-    @property
-    def _is_under_way(self) -> bool:
-        attempt = self._attempt if self._phase is not CheckpointPhase.ENDED else None
-        if stored := self._stored:
-            attempt = stored.attempt if self._is_undisputed(stored, self._rounds.first_disputed) else None
-        return attempt is not None and (attempt.in_dispute or not self._rounds.disputed)
 
     @property
     def _newest_saved(self) -> int:
@@ -352,21 +299,9 @@ class CheckpointSchedule:
 
     def _donors(self, statuses: list[Status]) -> list[Status]:
         """The stagers that have a trainer with the current version's state or, before version 0, any."""
-        if self._rounds.disputed or self._is_unconfirmed:
+        if self._rounds.vote.is_stuck:
             return []
         return [s for s in statuses if s.replicas or (self._commit_log.pointer.decision is None and s.model)]
-
-    def _majority(self) -> int:
-        """The digest that overrules the first disputed version's, or 0."""
-        rounds, version = self._rounds, self._rounds.first_disputed
-        if version is None:
-            return 0
-        return rounds.late_votes.find_majority(rounds.last_statuses(), version, rounds.digest_of)
-
-    def _overrulers(self, statuses: list[Status]) -> list[Status]:
-        """The stagers that have an active trainer with that state."""
-        state = self._majority()
-        return [s for s in statuses if state and any(c.is_active and c.state == state for c in s.computed)]
 
     def _is_ruined(self, outlook: Outlook) -> bool:
         commit = self._commit_log.pointer.commit
@@ -376,12 +311,10 @@ class CheckpointSchedule:
 
     def _consider_commit(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         pointer, statuses, final = self._commit_log.pointer, outlook.statuses, outlook.final
-        short_s = self._rounds.unconfirmed_s(now.awake)
-        self._is_unconfirmed = outlook.past_deadline and short_s > self._config.run.lost_after_s
         donors = self._donors(statuses)
         for stager in self._failed_calls.keys() - {status.stager for status in statuses}:
             del self._failed_calls[stager]
-        failed_calls = (self._failed_calls[donor.stager] for donor in donors or self._overrulers(statuses))
+        failed_calls = (self._failed_calls[donor.stager] for donor in donors)
         self.is_cut_from_donors = min(failed_calls, default=0) >= MOST_FAILED_CALLS
         is_needed = final or any(status.active or status.model for status in statuses)
         is_ending = self._commit_log.log_state.phase is Phase.DRAINING
@@ -397,9 +330,7 @@ class CheckpointSchedule:
         effects = self._watch(donors, outlook, now) + self._consider_other_model(outlook, now)
         committed = pointer.commit.file.number if pointer.commit else -1
         is_left = any(status.leaving > committed for status in statuses)
-        self._is_pressing = final or is_left or self._is_ruined(outlook) or self._rounds.disputed
-        effects += self._enter_if_checked(now)
-        due = self._is_pressing or now.monotonic >= self._due_at
+        due = final or is_left or self._is_ruined(outlook) or now.monotonic >= self._due_at
         due = due or (self.is_missing and any(status.leavers for status in statuses))
         wanted = (due and not self.saved) or (pointer.decision is None and not outlook.frozen)
         if donors and wanted and self._can_ask(self._commit_log.version, now):
@@ -432,12 +363,12 @@ class CheckpointSchedule:
 
     def _can_ask(self, version: int, now: Instant) -> bool:
         busy = self._phase is not CheckpointPhase.ENDED or self._entered != self._commit_log.pointer.commit
-        return not (busy or self._stored or 0 <= version <= self._newest_saved or now.awake < self._retry_at)
+        return not (busy or 0 <= version <= self._newest_saved or now.awake < self._retry_at)
 
     def _ask(
-        self, donors: list[Status], version: int, outlook: Outlook, now: Instant, majority: int = 0
+        self, donors: list[Status], version: int, outlook: Outlook, now: Instant
     ) -> list[ScheduleEffect]:
-        """Begins an attempt with some of these donors. With a `majority`, it is for that digest."""
+        """Begins an attempt with some of these donors."""
         effects = self._close()
         model = donors[0].model if version < 0 else self._rounds.layout.model
         nbytes = 3 * model.nbytes if model else 0  # with Adam's two moments
@@ -453,12 +384,9 @@ class CheckpointSchedule:
         working_s = 3 * max(donor.compute_s for donor in chosen) + 4 * self._membership.patience_s
         answer_by = now.awake + (self._timeout_s + working_s + saving_s)
         machine = Checkpoint([donor.stager for donor in chosen], self._copies, answer_by, now.awake)
-        in_dispute, overrules = self._rounds.disputed, majority != 0
-        self._attempt = _CommitAttempt(
-            machine, version, chosen[0].model, now.monotonic, in_dispute, overrules
-        )
+        self._attempt = _CommitAttempt(machine, version, chosen[0].model, now.monotonic)
         members = [self._membership.seen[donor.stager].member for donor in chosen]
-        ask = AskDonors(machine, members, version, majority or self._digest_of(version), overrules)
+        ask = AskDonors(machine, members, version, self._digest_of(version))
         return [*effects, ask, *self._watch(donors, outlook, now)]
 
     def _is_moving(self, donors: list[Status], outlook: Outlook, now: Instant) -> bool:
@@ -475,7 +403,8 @@ class CheckpointSchedule:
         machine = self._attempt.machine
         stale = machine.snapshot is not None and not self._is_new(machine.snapshot)
         ahead = self._attempt.version > self._commit_log.version
-        if stale or (ahead and not self._is_moving(donors, outlook, now)):
+        is_in_vain = self._rounds.vote.is_stuck and self._attempt.version >= self._commit_log.version
+        if stale or is_in_vain or (ahead and not self._is_moving(donors, outlook, now)):
             return self._close()
         could_switch = not self._switched and any(donor.stager not in machine.donors for donor in donors)
         silent = self._membership.silent(now.awake) | set(machine.donors).difference(self._membership.seen)
@@ -488,8 +417,7 @@ class CheckpointSchedule:
         for effect in attempt.machine.step(event, now.awake):
             match effect:
                 case Enter(snapshot):
-                    self._stored = _Stored(attempt, snapshot, now.awake)
-                    effects += [ReleaseDonors(), *self._enter_if_checked(now)]
+                    effects += [ReleaseDonors(), *self._on_stored(attempt, snapshot, now)]
                 case GiveUp():
                     effects += self._on_given_up(attempt, effect, now)
                 case _:
@@ -510,47 +438,6 @@ class CheckpointSchedule:
         self._overdue = attempt.version if why.overdue and shares == 1 else -1
         return [Notice(logging.DEBUG, f"Giving up a checkpoint from {shares} donors: {why}"), *self._close()]
 
-    def _enter_if_checked(self, now: Instant) -> list[ScheduleEffect]:
-        if (stored := self._stored) is None:
-            return []
-        if stored.attempt.overrules and stored.snapshot.state != self._majority():  # more votes have come
-            self._stored = None
-            return []
-        # I3: a step that only one replica took is not committed while another may yet check it.
-        if self._is_new(stored.snapshot) and self._awaits_a_vote(stored, now):
-            return []
-        self._stored = None
-        return self._on_stored(stored.attempt, stored.snapshot, now)
-
-    def _is_undisputed(self, stored: _Stored, disputed: int | None) -> bool:
-        return disputed is None or stored.on_record_to < disputed
-
-    def _awaits_a_vote(self, stored: _Stored, now: Instant) -> bool:
-        """One that is merely due may be a little late. One that presses awaits only active replicas."""
-        rounds, statuses, waited_s = self._rounds, self._rounds.last_statuses(), now.awake - stored.at
-        disputes = rounds.late_votes.find_disputes(statuses, rounds.digest_of)
-        if not self._is_undisputed(stored, min(disputes, default=rounds.first_disputed)):
-            return True
-        version = rounds.late_votes.unchecked_in(stored.on_record_to, statuses, rounds.digest_of)
-        if version is None:
-            return False
-        log_state = self._commit_log.log_state
-        is_overdue = any(at and now.wall >= at for at in (log_state.stop_deadline, log_state.stop_undo_at))
-        # The trainer that comes back first may be the faulty one (I3). A stop's deadline ends that wait.
-        if self._is_on_probation(now) and not is_overdue:
-            return True
-        config = self._config
-        late_s = MOST_LATE_SHARE * config.training.checkpoint_every_s
-        if waited_s > (config.run.lost_after_s if self._is_pressing else late_s):
-            return False
-        if len(statuses) < len(self._membership.members) or is_any_behind(statuses, version):
-            return True
-        if self._is_pressing:
-            return False
-        held = [absent.version for status in statuses for absent in status.absent]
-        held += self.absences.unreached(now.awake).values()
-        return any(can_catch_up(statuses, each, version) for each in held)
-
     def _on_stored(self, attempt: _CommitAttempt, snapshot: Snapshot, now: Instant) -> list[ScheduleEffect]:
         self._retry_at, self._overdue = now.awake + RETRY_S, -1
         self._timeout_s = max(FIRST_TIMEOUT_S, self._timeout_s / 2, 2 * attempt.machine.saving_s)
@@ -569,7 +456,7 @@ class CheckpointSchedule:
         self._due_at = max(attempt.asked_at + every_s, now.monotonic + min(TIDY_S, every_s / 2))
         used_since = self._commit_log.used_since(snapshot.file.number)
         self._entered = Commit(
-            snapshot.file, snapshot.state, now.wall, used_since, attempt.overrules, snapshot.version < 0
+            snapshot.file, snapshot.state, now.wall, used_since, untrained=snapshot.version < 0
         )
         text = f"Committing version {snapshot.file.number}, from {snapshot.share.parts} shares"
         effects.append(Notice(logging.INFO, text))
@@ -595,8 +482,6 @@ class CheckpointSchedule:
         # C4: no commit is made during a restore, which would go back behind it.
         if self.restore_phase is not RestorePhase.NONE:
             return False
-        if self._entered.overrules and self._commit_log.log_state.restore[0] < self._entered.file.number:
-            return False
         if snapshot.version <= self._newest_saved:  # C4: commits move forward, and none is of an undone one
             return False
         return snapshot.version <= self._commit_log.version
@@ -611,68 +496,54 @@ class CheckpointSchedule:
             self._replica_seen_at = now.awake
             return [LookUpDigest(unknown)]
         best = None if donors else self._worth_salvaging(statuses)
-        disputed, is_patient = self._rounds.first_disputed, self.absences.is_patient
+        vote, is_patient = self._rounds.vote, self.absences.is_patient
         at_hand = best[0] if best else self._newest_saved
         is_lacking = not any(s.replicas for s in statuses) and self.absences.is_out_of_reach(
             at_hand, now.awake
         )
         self.lacks_after = at_hand if is_lacking else None
         if (
-            self._awaited(at_hand)  # I20: it is only busy
+            self.absences.holding_more_than(at_hand)  # I20: it is only busy
             or (is_patient and any(s.lacks and s.catching_up for s in statuses))
-            or (is_patient and disputed and is_any_computing(statuses, disputed))
         ):
             self._replica_seen_at = now.awake
         gone = not donors and now.awake - self._replica_seen_at > self._wait_for_replicas_s(statuses)
-        no_good_replica = gone or self._rounds.disputed
-        if no_good_replica and ruined and commit:
+        if gone and ruined and commit:
             self.error = self.ruin = (
                 f"Checkpoint {commit.file.name} is damaged or missing on every keeper and "
                 "no trainer has its state: put a good copy back in a keeper's checkpoint directory."
             )
             return []
         self._is_dismissing &= any(status.active for status in statuses)
-        self.error = NOT_REPRODUCIBLE if self._is_dismissing else ""
-        is_still_so = self._is_on_probation(now) if self.ruin == NOT_REPRODUCIBLE else ruined
+        self.error = EVENLY_SPLIT if self._is_dismissing else ""
+        is_still_so = self.ruin == EVENLY_SPLIT or ruined
         self.ruin = self.ruin if is_still_so and (self._is_dismissing or not donors) else ""
-        if not no_good_replica or self.saved:
+        if not gone or self.saved:
             return []
-        if self._is_under_way:  # a commit may yet come of that attempt
+        if self._phase is not CheckpointPhase.ENDED:  # a commit may yet come of that attempt
             return []
-        holders = self._overrulers(statuses) if is_patient or disputed not in self._salvaged else []
-        if disputed and holders:  # I20: what a majority holds is committed first, whatever is on record
-            holder = min(holders, key=lambda each: each.stager in self._suspects)
-            return self._salvage(disputed, holder, outlook, now, self._majority())
-        # I20: a split is not even while a replica that holds a sound version has yet to vote.
-        if disputed and not gone and (self._awaited(self._newest_saved) or is_any_behind(statuses, disputed)):
-            return []
-        if gone and best:  # I20: what a trainer that is left behind holds is committed first
-            return self._salvage(*best, outlook, now)
         is_coming = self.absences.is_any_on_its_way(self._newest_saved, statuses, now.awake)
+        if vote.is_stuck and not vote.is_abandoned:
+            return [] if is_coming else [AbandonVote()]
+        # I20: a replica that has a copy of the version before puts that back, to have it committed first.
+        if vote.is_abandoned and any(ballot.may_go_back for s in statuses for ballot in s.ballots):
+            return []
+        if best:  # I20: what a trainer that is left behind holds is committed first
+            return self._salvage(*best, outlook, now)
         # I20: however near a stop's deadline is, a keeper that reaches the trainers first gets its turn.
-        if not self._rounds.disputed and is_coming:
+        if is_coming:
             return []
         return self._begin_restore(now)
 
-    def _awaited(self, version: int) -> list[Awaited]:
-        """Those who may hold a later version than this. In a dispute, only those who could change its end."""
-        awaited, rounds = self.absences.holding_more_than(version), self._rounds
-        disputed = rounds.first_disputed
-        if disputed is None or is_any_absent(rounds.last_statuses(), disputed, self._majority()):
-            return awaited
-        return [each for each in awaited if each.is_node]
-
-    def _salvage(
-        self, version: int, holder: Status, outlook: Outlook, now: Instant, majority: int = 0
-    ) -> list[ScheduleEffect]:
+    def _salvage(self, version: int, holder: Status, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         if version <= self._newest_saved:  # its commit is on its way into the pointer
             return []
-        effects, self._stored = self._close(), None  # any other attempt is for a version that is to be undone
+        effects = self._close()  # any other attempt is for a version that is to be undone
         if not self._can_ask(version, now) or self.restore_phase is not RestorePhase.NONE:
             return effects
         self._salvaged.add(version)
         self._overdue = -1
-        return effects + self._ask([holder], version, outlook, now, majority)
+        return effects + self._ask([holder], version, outlook, now)
 
     def _wait_for_replicas_s(self, statuses: list[Status]) -> float:
         """A restore throws work away, so first give a paused or lagging replica its chance."""
@@ -686,21 +557,14 @@ class CheckpointSchedule:
 
         One whose digest the leader lacks gets a single try, since its stager may not know that either.
         """
-        if self._commit_log.is_overruled:
-            return None
-        doubtful_from = self._rounds.first_disputed or self._commit_log.version
         held = [
             (version, status)
             for status in statuses
             for version, state in status.behind
-            if self._newest_saved < version < doubtful_from
+            if self._newest_saved < version < self._commit_log.version
             if state in (0, self._digest_of(version) or state)
             if version not in self._salvaged or (self._digest_of(version) and self.absences.is_patient)
         ]
-        base = self._commit_log.version - 1
-        # I20: a deadline undoes only the step that is unconfirmed, if a stager has kept the version before.
-        if self._is_unconfirmed and self._newest_saved < base < doubtful_from and base not in self._salvaged:
-            held += [(base, status) for status in statuses if status.has_base and status.version > base]
         return max(held, key=lambda each: each[0], default=None)
 
     def _digest_of(self, version: int) -> int:
@@ -717,21 +581,19 @@ class CheckpointSchedule:
     def _note_wait(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         before, self.waiting_for, seen = self.waiting_for, "", self._membership.seen
         is_ending = self._commit_log.log_state.phase is Phase.DRAINING
-        if self._rounds.unconfirmed_s(now.awake) > SHORT_OF_VOTES_S:
+        if self._rounds.unconfirmed_s(now.awake) > WORTH_TELLING_S and not self._rounds.vote.is_stuck:
             self.waiting_for = self.absences.describe_vote()
         elif self.is_cut_from_donors:
             self.waiting_for = "a checkpoint: let the keepers' machines connect to the trainers' nodes"
-        elif slow := set(self._rounds.round.extended_for(SHORT_OF_VOTES_S, now.awake)) & seen.keys():
+        elif slow := set(self._rounds.round.extended_for(WORTH_TELLING_S, now.awake)) & seen.keys():
             nodes = ", ".join(sorted(seen[stager].member.name for stager in slow))
             self.waiting_for = (
                 f"a slow trainer on {nodes} to catch up: end it if the run is better without it"
             )
-        elif self._overrulers(outlook.statuses):
-            self.waiting_for = f"version {self._rounds.first_disputed} to be saved as most trainers got it"
         elif not self._donors(outlook.statuses) and (unknown := self._unknown_digest(outlook.statuses)):
             self.waiting_for = f"the ledger's record of version {unknown + 1}: start any keeper that is down"
         elif is_ending or any(status.active or status.model for status in outlook.statuses):
-            later = self._awaited(self._newest_saved)
+            later = self.absences.holding_more_than(self._newest_saved)
             if any(status.model for status in outlook.statuses):
                 later = later or self._awaited_with_first_weights
             awaited = later or [each for each in self.absences.awaited if is_ending and not each.is_node]
@@ -744,15 +606,9 @@ class CheckpointSchedule:
 
     def _describe_catching_up(self, outlook: Outlook, now: Instant) -> str:
         """Empty unless the run stands still because even the foremost trainer has updates to apply."""
-        held = [
-            (each.version, status.stager)
-            for status in outlook.statuses
-            for each in status.computed
-            if each.is_active and not each.is_past
-        ]
-        version, stager = max(held, default=(-1, 0))
+        version, stager = max(((s.holds, s.stager) for s in outlook.statuses), default=(-1, 0))
         restored_at, _ = self._commit_log.log_state.restore
-        is_still = now.awake - self._rounds.decided_at > SHORT_OF_VOTES_S
+        is_still = now.awake - self._rounds.decided_at > WORTH_TELLING_S
         if not (is_still and restored_at <= version < self._commit_log.version - 1):
             return ""
         return (
@@ -776,11 +632,9 @@ class CheckpointSchedule:
         self._retry_at = now.awake + RETRY_S
         statuses = self._membership.answering(now.awake)
         revived = self._donors(statuses) or self._commit_log.version != version
-        if not rounds.disputed:  # a holder may have been heard of while the checkpoint was being read
-            awaited = self.absences.holding_more_than(self._newest_saved)
-            revived = revived or bool(awaited or self._worth_salvaging(statuses))
-        elif self.absences.is_patient and self._overrulers(statuses):
-            revived = True
+        # A holder may have been heard of while the checkpoint was being read.
+        awaited = self.absences.holding_more_than(self._newest_saved)
+        revived = revived or bool(awaited or self._worth_salvaging(statuses))
         if (
             not found  # C5: a version never restores a checkpoint that cannot be read
             or revived
@@ -790,26 +644,9 @@ class CheckpointSchedule:
             self.restore_phase = RestorePhase.NONE
             return []
         self.restore_phase = RestorePhase.DECIDING
-        is_split = rounds.first_disputed is not None
-        why = f"{'Replicas are evenly split on' if is_split else 'No trainer holds'} version {version}"
-        if self._commit_log.is_overruled:
-            why = f"Most replicas got version {checkpoint} otherwise than the one that was first"
-        notice = Notice(logging.WARNING, f"{why}; going back to {checkpoint}")
-        return [notice, *(self._count_split(checkpoint, now) if is_split else ()), ProposeRestore()]
-
-    def _is_on_probation(self, now: Instant) -> bool:
-        version, until = self._probation
-        return now.awake < until and self._rounds.late_votes.agreed <= version
-
-    def _count_split(self, checkpoint: int, now: Instant) -> list[ScheduleEffect]:
-        if checkpoint != self._split_commit:
-            self._split_commit, self._splits, self._first_split_at = checkpoint, 0, now.awake
-        self._splits += 1
-        if not self._is_on_probation(now):
-            if self._splits < MOST_SPLITS:
-                return []
-            if now.awake - self._first_split_at < LONGEST_BURST_S:  # I18: passing faults turn no trainer away
-                return []
-        self._probation, self._split_commit = (self._commit_log.version, now.awake + PROBATION_S), -1
-        self._is_dismissing, self.error, self.ruin = True, NOT_REPRODUCIBLE, NOT_REPRODUCIBLE
-        return [Notice(logging.ERROR, NOT_REPRODUCIBLE)]
+        why = "Nobody can confirm" if rounds.vote.is_stuck else "No trainer holds"
+        notices = [Notice(logging.WARNING, f"{why} version {version}; going back to {checkpoint}")]
+        if rounds.vote.is_split:  # I18: they would only split again, and waste every sample
+            self._is_dismissing, self.error, self.ruin = True, EVENLY_SPLIT, EVENLY_SPLIT
+            notices.append(Notice(logging.ERROR, EVENLY_SPLIT))
+        return [*notices, ProposeRestore()]

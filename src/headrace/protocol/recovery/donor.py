@@ -2,16 +2,11 @@
 
 A trainer saves a share of its state into the shared memory, and readers then ask for it chunk by chunk. A
 share is described only once its digest is the one on record for its version, so a replica that has gone wrong
-is never copied or committed (C1). Only the leader can have another, by naming its digest (late_votes.py).
+is never copied or committed (C1).
 
     UNCONFIRMED   saved here; the leader has not yet recorded a digest for its version
     ARRIVING      coming in for a joiner on this node, and passed on to other joiners as it does
     READY         whole, and known to be its version's state
-    OVERRULING    saved here for the leader, by one of a majority that the record is wrong about
-
-A stop's deadline saves no version that most replicas have yet to confirm (I3), and a trainer that has applied
-an update no longer has the version before, its *base*. So if fewer than half of the replicas had a gradient
-in that update, one of those saves the base first, and it is kept here until the vote is on record (I20).
 
 Whoever asks hangs up, served or not. stager/training/catch_up.py is the shell.
 """
@@ -22,7 +17,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Any
 
-from headrace.core.chunks import MOST_SHARES, WHOLE, Share, chunk_at
+from headrace.core.chunks import MOST_SHARES, Share, chunk_at
 from headrace.core.fetch import WINDOW
 from headrace.core.layout import ModelSpec
 from headrace.core.memory_budget import MOST_UPDATES
@@ -61,13 +56,6 @@ class DigestsRecorded:
 @dataclass(slots=True)
 class TrainerMoved:
     """A trainer has been sent another version. If it is asked at once, it saves exactly that one."""
-
-
-@dataclass(slots=True)
-class BaseWanted:
-    """This trainer is about to be sent the latest update, and the leader wants its base kept."""
-
-    session: TrainerSession
 
 
 @dataclass(slots=True)
@@ -129,7 +117,7 @@ class AskToSave:
 
 
 DonorEvent = (ReaderAsked | ReaderGone | DigestsRecorded | TrainerMoved | ShareSaved | NoRoomToSave) | (
-    ArrivalBegan | ArrivalGrew | ArrivalEnded | BaseWanted | Ticked
+    ArrivalBegan | ArrivalGrew | ArrivalEnded | Ticked
 )
 DonorEffect = AnswerReader | SendChunk | DropReader | AskToSave
 Effects = list[DonorEffect]
@@ -139,7 +127,6 @@ class SharePhase(Enum):
     UNCONFIRMED = auto()
     ARRIVING = auto()
     READY = auto()
-    OVERRULING = auto()
 
 
 @dataclass(eq=False)
@@ -155,10 +142,6 @@ class _HeldShare:
 
     def answers(self, wanted: WantSnapshot) -> bool:
         snapshot = self.snapshot
-        if wanted.overrules != (self.phase is SharePhase.OVERRULING):  # C1: a joiner gets what is on record
-            return False
-        if wanted.overrules and (wanted.version, wanted.state) != (snapshot.version, snapshot.state):
-            return False
         recent = wanted.version <= snapshot.version and (wanted.version < 0) == (snapshot.version < 0)
         return recent and snapshot.share == wanted.share
 
@@ -171,40 +154,27 @@ class SnapshotDonor:
         self._states: dict[int, int] = {}  # recent versions' digests, as recorded by the leader
         self._saved: deque[int] = deque(maxlen=MOST_SHARES)  # their digests are kept, however slow the saves
         self._file_bytes = 0  # a snapshot's size is at most this, as far as is known
-        self._base: int | None = None  # the version that is kept
 
     @property
     def passes_on(self) -> bool:
         return any(held.from_peer for held in self._held)
-
-    @property
-    def has_base(self) -> bool:
-        return any(self._is_base(held) and held.phase is SharePhase.READY for held in self._held)
-
-    def _is_base(self, held: _HeldShare) -> bool:
-        return (held.snapshot.version, held.snapshot.share) == (self._base, WHOLE)
 
     def step(
         self, event: DonorEvent, run: RunFacts, sessions: Iterable[TrainerSession], now: float
     ) -> Effects:
         """The node's sessions are only read."""
         effects: Effects = []
-        self._base = run.version - 1 if run.assignment and run.assignment.keeps_base else None
         match event:
-            case BaseWanted(session):
-                return self._keep_base(session, list(sessions), now)
             case DigestsRecorded():
                 self._note_states(run)
             case Ticked():
                 effects = self._drop_unused(now)
             case ReaderAsked(reader, WantSnapshot() as wanted):
                 self._requests[reader] = wanted, now
-                if wanted.state and not wanted.overrules:
+                if wanted.state:
                     self._states[wanted.version] = wanted.state
             case ShareSaved():
                 effects = self._on_saved(event, run, now)
-                if self._base is not None:
-                    effects += self._check_records(run, now)
             case ReaderAsked(reader, WantChunk() as wanted):
                 return self._on_want_chunk(reader, wanted, now)
             case ReaderGone(reader):
@@ -214,7 +184,6 @@ class SnapshotDonor:
                 self._file_bytes = 0
                 return []
             case ArrivalBegan(snapshot, data):
-                self._file_bytes = snapshot.file.nbytes + HEADER_BYTES  # a base has no second try
                 self._arrival = _HeldShare(snapshot, data, SharePhase.ARRIVING, 0, now, from_peer=True)
                 return self._hold(self._arrival, now)
             case ArrivalGrew(filled):
@@ -262,8 +231,6 @@ class SnapshotDonor:
     def _choose_saver(
         self, wanted: WantSnapshot, waited_s: float, free: list[TrainerSession], run: RunFacts
     ) -> TrainerSession | None:
-        if wanted.overrules:
-            return next(iter(free), None)
         ready = [each for each in free if each.sent >= wanted.version and not self._is_off_record(each, run)]
         if (session := max(ready, key=lambda each: each.heard_at, default=None)) is None:
             return None
@@ -273,23 +240,10 @@ class SnapshotDonor:
         is_worth_waiting = in_round and session.model.nbytes >= LARGE_MODEL_BYTES and wanted.share.parts == 1
         return None if is_worth_waiting and waited_s < 2 * session.speed.turnaround_s else session
 
-    def _keep_base(self, session: TrainerSession, sessions: list[TrainerSession], now: float) -> Effects:
-        # One whose gradient counted answers at once. After a miss, it may have gone back to its loop.
-        is_waiting = session.submitted_on == session.sent and not (session.speed.misses or session.saving)
-        is_coming = any(
-            each.saving and each.saving.request.share == WHOLE and each.submitted_on == session.sent
-            for each in sessions
-        )
-        has_room = sum(bool(held.readers) or held is self._arrival for held in self._held) < MOST_HELD
-        if not (is_waiting and has_room) or is_coming or any(map(self._is_base, self._held)):
-            return []
-        return self._ask_to_save(session, WantSnapshot(session.sent), now)
-
     def _ask_to_save(self, session: TrainerSession, wanted: WantSnapshot, now: float) -> Effects:
         file_bytes = max(self._file_bytes, session.state_bytes + HEADER_BYTES)  # Saved says if it is too few
         self._saved.append(session.sent)
-        untrained = wanted.version < 0 or wanted.overrules
-        ask = AskToSave(session, untrained, wanted.share, wanted.share.room(file_bytes))
+        ask = AskToSave(session, wanted.version < 0, wanted.share, wanted.share.room(file_bytes))
         return [*self._make_room(wanted.share, now), ask]
 
     def _on_saved(self, event: ShareSaved, run: RunFacts, now: float) -> Effects:
@@ -303,8 +257,6 @@ class SnapshotDonor:
         file = FileRef("checkpoint", number, saved.checksum, saved.nbytes)
         snapshot = Snapshot(file, saved.version, saved.state, event.share)
         phase = SharePhase.READY if saved.version < 0 else SharePhase.UNCONFIRMED
-        if any(each.overrules and each.state == saved.state for each, _ in self._requests.values()):
-            phase = SharePhase.OVERRULING
         return self._hold(_HeldShare(snapshot, event.room, phase, file.nbytes, now, model=event.model), now)
 
     # Holding shares against the record.
@@ -391,21 +343,18 @@ class SnapshotDonor:
         self._held = [
             held
             for held in self._held
-            if held.phase is not SharePhase.READY
-            or held.readers
-            or held.snapshot.share != share
-            or self._is_base(held)
+            if held.phase is not SharePhase.READY or held.readers or held.snapshot.share != share
         ]
         if len(self._held) < MOST_HELD:
             return []
-        spare = min(self._held, key=lambda old: (bool(old.readers), self._is_base(old), old.used_at))
+        spare = min(self._held, key=lambda old: (bool(old.readers), old.used_at))
         return self._drop(spare, now)
 
     def _drop_unused(self, now: float) -> Effects:
         effects: Effects = []
         for held in self._held.copy():
             wanted = held.readers or any(held.answers(wanted) for wanted, _ in self._requests.values())
-            is_needed = wanted or held.phase is SharePhase.ARRIVING or self._is_base(held)
+            is_needed = wanted or held.phase is SharePhase.ARRIVING
             if not is_needed and now - held.used_at > KEEP_S:
                 effects += self._drop(held, now)
         return effects
@@ -428,8 +377,6 @@ class SnapshotDonor:
 
 def _able_to_save(wanted: WantSnapshot, active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:
     """The trainers that hold this version, or will if it is decided. Its update may still be arriving."""
-    if wanted.overrules:
-        return [session for session in active if session.state == wanted.state]
     if (version := wanted.version) < 0:
         return [session for session in active[:1] if session.sent < 0]
     due, stranded = min(version, run.version), needing_snapshot(active, run)
@@ -438,4 +385,5 @@ def _able_to_save(wanted: WantSnapshot, active: list[TrainerSession], run: RunFa
         for session in active
         if session.sent >= max(0, due - 1)
         if session.sent >= due or session not in stranded  # I18: nobody has the update that it would need
+        if session.sent >= due or not session.stays_put(run)
     ]

@@ -1,11 +1,12 @@
 """A trainer's side of the protocol: the state machine of one replica, which obeys its stager in order.
 
 The replica moves on by one version for each Update, and otherwise only by a Load or a Keep. User code can
-change it at any time, so it is checked before anything of it is submitted, saved or built on (I3):
+change it at any time, so it is checked before anything of it is submitted, saved or built on (I3). If it has
+changed, it goes back to its copy (repeats.py), and the loop gets an error.
 
     BLANK       it holds no version, and waits for a Load or a Keep
     VERIFIED    it has the digest of its version, and no user code has run since that was taken
-    UNVERIFIED  user code has run. The next check makes it VERIFIED, or BLANK.
+    UNVERIFIED  user code has run. The next check makes it VERIFIED, or finds a change.
     CHANGING    an update or a load is under way, or was interrupted: a change is then not the user's fault
 
 Apart from that, its latest gradient is `Submitting` (being written and checked), then `AwaitingVerdict`, and
@@ -25,22 +26,22 @@ from headrace.core.messages import (
     Attach,
     BatchRef,
     Begin,
-    Checked,
     Committed,
     Dismiss,
     EvalBatch,
     EvalLoss,
     Exhausted,
+    GoBack,
     Gradient,
     Keep,
-    Leave,
+    LeaveAnswer,
     Load,
     MeanArrived,
     Message,
-    Outvoted,
     Present,
     Probe,
     Reached,
+    Repeat,
     Save,
     Saved,
     Slot,
@@ -54,23 +55,18 @@ from headrace.core.messages.trainers import WhyAbandoned
 from headrace.core.records import Decision
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
+from headrace.protocol.replica.departure import Departure
+from headrace.protocol.replica.repeats import Repeats
 
-MAX_CHANGES_IN_A_ROW = 5
 MAX_LOADS = 8
-UNKNOWN_RESTORE = -1, -1  # in news of a commit that does not come from a stager
 MAX_FILLERS_IN_A_ROW = 8  # a loop that has taken so many is keeping a batch that it will never step
 # A gradient is on time if it is begun within this share of its usual time, and these seconds, of an update.
 ON_TIME_SHARE, ON_TIME_S = 0.25, 0.005
 
-KEEPS_CHANGING = (
-    "The training loop keeps changing the weights or the optimizer by itself: "
-    "leave that to trainer.step, or do it in a scheduler or an optimizer's step hook."
-)
 CHANGED_ON_LOADING = (
     "A snapshot changed on being loaded: keep all of the model's, optimizer's and "
     "scheduler's state in their state_dict."
 )
-CHANGED_BY_EVALUATE = "`evaluate` changed the weights or the optimizer: have it only compute a loss."
 
 Effects = list[ev.ReplicaEffect]
 
@@ -116,27 +112,6 @@ class _OpenDraft:
     has_slot: bool = False
 
 
-@dataclass(slots=True)
-class _Changes:
-    """Counts the changes that the loop makes to the replica, until there is a sign that training gets on."""
-
-    in_a_row: int = 0
-    since_last_gradient: bool = False
-    last_loaded: int = 0
-    set_back: bool = False  # one state was loaded twice, with no commit since: all work is being undone
-
-    def note_change(self) -> None:
-        self.in_a_row, self.since_last_gradient = self.in_a_row + 1, True
-
-    def note_load(self, state: int) -> None:
-        self.set_back, self.last_loaded = state == self.last_loaded, state
-
-    def note_gradient(self) -> None:
-        if not (self.since_last_gradient or self.set_back):
-            self.in_a_row = 0
-        self.since_last_gradient = False
-
-
 class ReplicaMachine:
     def __init__(
         self,
@@ -153,23 +128,14 @@ class ReplicaMachine:
         self._steps_ahead, self._has_on_version = steps_ahead, has_on_version
         self.dismissed = False
         self.final: tuple[int, int] | None = None  # see Dismiss
-        self.is_leaving, self.leaves_at = False, -1  # and the version that it wants committed first
-        self.is_checkpoint_intact: bool | None = None  # as it has heard since it began to leave
-        self._leaves_with = 0  # its digest of that version
-        self._overruling = self._on_record = 0, 0  # versions and their digests: see Committed
-        self._was_trained = False  # that version is no restore, so no checkpoint has it by another number
-        self._undone: list[range] = []  # by the latest restores
-        self._surely_saved = -1  # the latest commit that no unknown restore can lie before
-        self._told_saved = range(0)  # from the latest restore through the latest commit, as it last heard
+        self.departure, self._repeats = Departure(), Repeats()
         # The replica.
-        self.version = self.committed = -1
+        self.version = self._furthest = -1  # they differ only once a copy has been put back
         self.integrity, self._state = Integrity.BLANK, state
         self._fingerprint = 0  # as it last told its stager
         self.decision: Decision | None = None  # the latest that it has applied
         self._newest = -1  # the latest version that is known to be decided
-        self._changes, self._outvotes = _Changes(), 0
-        self._loaded = -1  # see Attach
-        self._outvoted: list[Outvoted] = []  # the last, to be repeated on a new link
+        self._outvotes = 0
         self._loads: tuple[tuple[int, int], ...] = ()  # not known to be in the ledger yet
         self._submitted_loads: tuple[tuple[int, int], ...] = ()
         self._save: tuple[Save, int, int] | None = None  # under way, with the version and state that it is of
@@ -199,7 +165,15 @@ class ReplicaMachine:
     def outcome(self) -> Outcome | None:
         """The last gradient's fate, once it is known and, if it was applied, the replica has got that far."""
         known = self.phase.outcome if isinstance(self.phase, Settled) else None
-        return known if known and (self.dismissed or self.version >= (known.version or -1)) else None
+        if known is None or self.dismissed:
+            return known
+        # One that has gone back to its copy waits for the restore, so that its loop sees no number twice.
+        least = -1 if self.departure.is_under_way or known.status == "refused" else self._furthest
+        return known if self.version >= max(known.version or -1, least) else None
+
+    @property
+    def committed(self) -> int:
+        return self.departure.committed
 
     @property
     def holds_batches(self) -> bool:
@@ -222,71 +196,31 @@ class ReplicaMachine:
     @property
     def may_leave(self) -> bool:
         """It has nothing more to wait for. A gradient that is under way may yet make one more version."""
-        is_settled = not self._gradients or self.outcome is not None
-        return self.dismissed or (is_settled and self.committed >= self.leaves_at and not self._awaits_check)
+        fate = self.departure.fate if isinstance(self.phase, Settled) else None
+        is_there = self.version >= self.departure.version
+        return self.dismissed or fate in ("undone", "outvoted") or (fate in ("saved", "unknown") and is_there)
 
     @property
-    def _awaits_check(self) -> bool:
-        return self.leaves_at >= 0 and not self.is_checkpoint_intact
-
-    @property
-    def lacks_only_the_check(self) -> bool:
-        """Its version is committed, and nobody has said that the checkpoint is damaged."""
-        is_settled = not self._gradients or self.outcome is not None
-        return is_settled and self.committed >= self.leaves_at and self.is_checkpoint_intact is None
-
-    @property
-    def saved_through(self) -> int:
-        """Numbers go on through a restore, so a later commit says nothing of a version that was undone."""
-        undone = (each.start - 1 for each in self._undone if self._was_trained and self.leaves_at in each)
-        return min(undone, default=self.committed)
-
-    @property
-    def undone_since(self) -> int | None:
-        """The checkpoint that the run went back to, if that undid the update that it holds.
-
-        One that was busy reads its updates as it leaves, and so may get past the version that it leaves at.
-        """
-        is_update = self.has_version and self.decision is not None and self.decision.version == self.version
-        return min(
-            (each.start - 1 for each in self._undone if is_update and self.version in each), default=None
-        )
-
-    @property
-    def is_in_doubt(self) -> bool:
-        """A later version is committed, but a restore that it never heard of may lie between the two."""
-        return self._was_trained and self._surely_saved < self.leaves_at < self.saved_through
-
-    @property
-    def is_overruled(self) -> bool:
-        """The version that it leaves at was committed as most replicas got it, and it got another state."""
-        version, state = self._overruling
-        return 0 < version == self.leaves_at and state != self._leaves_with
-
-    @property
-    def is_outvoted(self) -> bool:
-        """Its version came out otherwise here than in the run, and it has not been reloaded since."""
-        version, state = self._overruling if self._overruling[0] == self.version else self._on_record
-        if self.has_version:  # the word of it may come after that of the commit
-            return 0 < version == self.version and state != self._state
-        was_upheld = (version, state) == (self.version, self._state)
-        return not was_upheld and any(each.loaded == self._loaded for each in self._outvoted)
-
-    @property
-    def state_left(self) -> int:
-        """Its digest, if it still holds the version that it leaves at; otherwise 0."""
-        return self._state if self.has_version and self.version == self.leaves_at else 0
+    def lacks_only_the_answer(self) -> bool:
+        """It holds the version that it leaves with, and no commit is still to come for that."""
+        departure = self.departure
+        is_due = departure.is_known_saved or self.committed >= departure.version
+        is_there = isinstance(self.phase, Settled) and self.version >= departure.version
+        return is_due and is_there and departure.fate is None
 
     @property
     def may_be_undone(self) -> bool:
-        """It knows of no commit that has the version that it holds in its history."""
-        return self.has_version and self._surely_saved < self.version
+        return self.has_version and self.departure.may_be_undone(self.version)
 
-    @property
-    def has_left_nothing_unsaved(self) -> bool:
-        if self.is_overruled:
+    def would_move(self, message: Message) -> bool:
+        """Whether this message would have the model written to."""
+        return isinstance(message, Update | Load | Repeat | GoBack) and not self._declines(message)
+
+    def _declines(self, message: Message) -> bool:
+        departure = self.departure
+        if not (departure.is_under_way and isinstance(message, Update | Load | Keep)):
             return False
-        return self.saved_through >= self.leaves_at or (self.dismissed and not self._was_trained)
+        return not self.has_version or (self.version >= departure.version and not isinstance(message, Keep))
 
     @property
     def next_retry(self) -> int | None:
@@ -319,6 +253,10 @@ class ReplicaMachine:
                 return self._on_checked(event)
             case ev.UpdateApplied():
                 return self._on_applied(event, now)
+            case ev.UpdateRepeated():
+                return self._on_repeated(event, now)
+            case ev.CopyPutBack():
+                return self._on_put_back(event)
             case ev.UserCodeRan():
                 self._distrust()
             case ev.OnVersionReturned() if self._on_time_until:
@@ -350,7 +288,11 @@ class ReplicaMachine:
         return []
 
     def _on_message(self, message: Message, now: float) -> Effects:
-        if isinstance(message, Update | Load | Keep | Dismiss):
+        if isinstance(message, Update):
+            self.departure.note_record(message.decision.version - 1, message.decision.base_state)
+        if self._declines(message):  # I16: a trainer leaves with the very version whose commit it waits for
+            return [self._report(answers=True)]
+        if isinstance(message, Update | Repeat | GoBack | Load | Keep | Dismiss):
             if self._save:  # the state must not move on under a save (C1)
                 return [ev.AwaitSave(message)]
             if isinstance(self.phase, Submitting):  # the round has ended before its slot came
@@ -366,8 +308,8 @@ class ReplicaMachine:
             case BatchRef():
                 return self._on_batch(message)
             case Verdict(number) if number == self._gradients and isinstance(self.phase, AwaitingVerdict):
-                self._on_verdict(message)
-            case Update():
+                return self._on_verdict(message)
+            case Update() | Repeat() | GoBack() | Load():
                 return self._check_before(message)
             case Probe():
                 return [Present()]
@@ -375,36 +317,20 @@ class ReplicaMachine:
                 self._asked, self.exhausted = False, True
             case EvalBatch() if self._may_evaluate(message):
                 return self._check_before(message)
-            case Load():
-                if self.has_version:
-                    self.integrity = Integrity.CHANGING
-                return [ev.LoadSnapshot(message), ev.ReadDigest(message)]
             case Keep():
                 return [ev.ReadDigest(message)]
             case Save(untrained):
                 if untrained and not self.has_version:
                     return [ev.ReadDigest(message)]
                 return self._check_before(message)
-            case Committed(version, (restored_at, checkpoint), overruling, state):
-                self._overruling = max(self._overruling, overruling)
-                if state:
-                    self._on_record = version, state
-                if version > self.committed:
-                    self.committed, self._changes.set_back = version, False
-                if restored_at >= 0:
-                    self._told_saved = range(restored_at, version + 1)
-                if 0 <= restored_at <= (self.leaves_at if self.is_leaving else self.version):
-                    self._surely_saved = max(self._surely_saved, version)
-                if restored_at > 0 and (undone := range(checkpoint + 1, restored_at)) not in self._undone:
-                    self._undone = [*self._undone, undone][-MAX_LOADS:]
-            case Checked(intact):
-                self.is_checkpoint_intact = intact
+            case Committed() | LeaveAnswer():
+                self.departure.hear(message)
             case Dismiss(error, final):
                 self.dismissed, self.final = True, final
                 if error:
                     return [ev.RaiseError(error)]
-                if final:  # the close has had a check of its own (I16)
-                    self.is_checkpoint_intact = True
+                if final and self.departure.fate == "damaged":  # the close has had a check of its own (I16)
+                    self.departure.fate = None
                 if isinstance(self.phase, AwaitingVerdict):  # its stager may be gone before it can say so
                     self._settle("missed")
         return []
@@ -420,25 +346,21 @@ class ReplicaMachine:
             version=self.version if self.has_version else -1,
             state=self._state,
             orphaned_gradient=self._gradients if isinstance(self.phase, AwaitingVerdict) else 0,
-            furthest=self.version,
+            furthest=self._furthest,
             pins=event.pins,
             steps_ahead=self._steps_ahead,
             state_bytes=event.state_bytes,
             orphaned_base=self.phase.base if isinstance(self.phase, AwaitingVerdict) else -1,
-            loaded=self._loaded,
+            has_copy=self._repeats.can_repeat(self.version),
+            is_repeated=self._repeats.is_repeated(self.version),
         )
-        return [attach, *self._outvoted, *self._ask(), *([Leave()] if self.is_leaving else ())]
+        return [attach, *self.departure.request(), *self._ask()]
 
     def _leave(self) -> Effects:
         effects = (
             self._forfeit(self.phase.ref, "missed", "unused") if isinstance(self.phase, Submitting) else []
         )
-        if not self.is_leaving:
-            self.is_leaving, self.leaves_at, self._leaves_with = True, self.version, self._state
-            is_restore = self.version in (0, *(each.stop for each in self._undone))
-            came_as_update = self.decision is not None and self.decision.version == self.version
-            self._was_trained = came_as_update or (self.has_version and not is_restore)
-        return [*effects, *self._want(0, 0), Leave()]
+        return [*effects, *self._want(0, 0), *self.departure.begin()]
 
     def _detach(self) -> Effects:
         """What the stager lent is forgotten. Any job may have been cut short, so the replica is suspect."""
@@ -609,11 +531,8 @@ class ReplicaMachine:
         if not isinstance(self.phase, Submitting) or self._draft is None:
             return []
         submitting, ref = self.phase, self.phase.ref
-        if not self.has_version:  # I3: a gradient from changed weights is never submitted
-            return self._forfeit(ref, "refused", "unused")
         if not finite:
             return self._forfeit(ref, "refused", "non_finite")
-        self._changes.note_gradient()
         self.phase, self._submitted_loads = AwaitingVerdict(self.version), self._loads
         gradient = Gradient(
             ref.batch,
@@ -635,13 +554,15 @@ class ReplicaMachine:
         self._settle(status)
         return [*self._give_back(ref, why), ev.DiscardGradient()]
 
-    def _on_verdict(self, verdict: Verdict) -> None:
+    def _on_verdict(self, verdict: Verdict) -> Effects:
         self._newest = max(self._newest, verdict.newest)  # I11: a gradient on an older one would miss too
         if not verdict.version:
-            return self._settle("missed")
+            self._settle("missed")
+            return []
         self._settle("applied", verdict.version)
-        self._outvoted = []
         self._loads = tuple(load for load in self._loads if load not in self._submitted_loads)
+        is_next = verdict.version == self.departure.version + 1
+        return [*self.departure.aim_at(verdict.version)] if is_next else []
 
     def _settle(self, status: Literal["applied", "missed", "refused"], version: int | None = None) -> None:
         self.phase = Settled(Outcome(status, self._gradients, version))
@@ -664,70 +585,95 @@ class ReplicaMachine:
         return self._after_check(event)
 
     def _on_checked(self, checked: ev.ReplicaChecked) -> Effects:
-        effects: Effects = []
         if checked.state == self._state:
             self.integrity = Integrity.VERIFIED
-        elif self.integrity is Integrity.CHANGING:  # no fault of the loop's, however often it happens
-            self._state = checked.state
-            text = f"An update of version {self.version} was interrupted, so it will be reloaded."
-            effects = [ev.WarnUser(text), self._go_blank(answers=False)]
-        else:
-            effects = self._on_changed(checked.state, answers=False)
-            if isinstance(effects[-1], ev.RaiseError):
-                return effects
-            if isinstance(checked.event, ev.GradientWritten):  # its batch is not to blame, so goes back first
-                return [*effects, *self._after_check(checked.event), ev.RefuseScriptsChange()]
-            if not isinstance(checked.event, ev.EvaluationRan):  # which has an error of its own
-                effects.append(ev.RefuseScriptsChange())
-        return effects + self._after_check(checked.event)
+            return self._after_check(checked.event)
+        if self.integrity is Integrity.CHANGING:  # no fault of the loop's
+            return self._put_back("interrupted", checked.event)
+        is_evaluating = isinstance(checked.event, ev.EvaluationRan)
+        return self._put_back("changed_by_evaluate" if is_evaluating else "changed")
 
     def _after_check(self, event: ev.NeedsCheck) -> Effects:
         """The replica is now either what it should be, or blank."""
         match event:
+            case Update() | Load() if self._declines(event):
+                return [self._report(answers=True)]
             case ev.GradientWritten(finite):
                 return self._submit(finite)
             case Update():
                 return self._apply(event)
+            case Repeat(update) if self._can_repeat(update.decision.version):
+                self.integrity = Integrity.CHANGING
+                return [*self._spoil_gradient(), ev.RepeatUpdate(update)]
+            case GoBack(version) if self._can_repeat(version):
+                return self._put_back("unconfirmed")
+            case Repeat() | GoBack():
+                return [self._report(answers=True)]
+            case Load():
+                if self.has_version:
+                    self.integrity = Integrity.CHANGING
+                return [*self._repeats.drop(), ev.LoadSnapshot(event), ev.ReadDigest(event)]
             case Save():
-                if not self.has_version:  # C1: a changed replica is never saved
+                if not self.has_version:  # C1: a replica that has gone wrong is never saved
                     return [Saved(-1, self._state, 0, None)]
                 return self._start_save(event)
-            case EvalBatch():
+            case EvalBatch(version):
                 self._distrust()
-                return [ev.RunEvaluation(event)] if self.has_version else []
+                return [ev.RunEvaluation(event)] if self.has_version and version == self.version else []
             case ev.EvaluationRan(version, loss):
-                # Reloading would not help: every replica would go wrong at once, at every evaluation.
-                return [EvalLoss(version, loss) if self.has_version else ev.RaiseError(CHANGED_BY_EVALUATE)]
+                return [EvalLoss(version, loss)]
 
-    def _on_changed(self, state: int, answers: bool) -> Effects:
-        self._state = state
-        self._changes.note_change()
-        if self._changes.in_a_row >= MAX_CHANGES_IN_A_ROW:
-            return [self._go_blank(answers), ev.RaiseError(KEEPS_CHANGING)]
-        text = (
-            f"The weights, optimizer or scheduler changed outside trainer.step at version {self.version}, "
-            "so they will be reloaded and the change lost."
-        )
-        return [self._go_blank(answers), ev.WarnUser(text)]
+    def _can_repeat(self, version: int) -> bool:
+        return self.has_version and version == self.version and self._repeats.can_repeat(version)
 
-    def _on_mismatch(self, outvoted: bool, got: int) -> Effects:
-        """The replica is not what an Update or a Keep takes it for. `got` is the digest that it reached."""
-        self._outvotes += outvoted
+    def _put_back(self, why: ev.WhyPutBack, postponed: ev.NeedsCheck | None = None) -> Effects:
         effects: Effects = []
-        if outvoted and self._outvotes.bit_count() == 1:  # ever more rarely
+        if isinstance(self.phase, Submitting):  # I3: a gradient from changed weights is never submitted
+            effects = self._forfeit(self.phase.ref, "refused", "unused")
+        self.integrity, has_copy = Integrity.CHANGING, self._repeats.copy_for(self.version) is not None
+        return [*effects, *self._spoil_gradient(), ev.PutCopyBack(why, has_copy, postponed)]
+
+    def _on_put_back(self, done: ev.CopyPutBack) -> Effects:
+        job, copy, version = done.job, self._repeats.copy_for(self.version), self.version
+        effects: Effects = []
+        self._state, self.integrity, self._newest = done.state, Integrity.BLANK, max(self._newest, version)
+        if copy and copy.state == done.state:
+            self.version, self.integrity = copy.version, Integrity.VERIFIED
+            if job.why in ("not_reproducible", "interrupted"):  # it does not try that step again as it leaves
+                effects += self.departure.aim_at(*copy)
+                self.departure.note_record(*copy)
+        effects.append(self._report(answers=job.why == "unconfirmed"))
+        if done.error:
+            return [*effects, ev.RaiseError(done.error)]
+        text = (
+            f"Nobody could confirm version {version}, so this trainer has gone back to the one before."
+            if job.why == "unconfirmed"
+            else f"An update of version {version} was interrupted, so it will be made again or reloaded."
+        )
+        return [ev.WarnUser(text), *effects, *(self._after_check(job.postponed) if job.postponed else ())]
+
+    def _on_mismatch(self) -> Effects:
+        """The replica is not what an Update or a Keep takes it for."""
+        is_outvoted = self.has_version and self.departure.is_outvoted
+        self._outvotes += is_outvoted
+        effects: Effects = []
+        if is_outvoted and self._outvotes.bit_count() == 1:  # ever more rarely
             text = (
-                f"Version {self.version} came out otherwise here than on those that voted first "
+                f"Version {self.version} came out otherwise here than in the two computations on record "
                 f"(time {self._outvotes}), so it will be reloaded. If that recurs, a step hook or the "
                 "scheduler is not reproducible, or this node is faulty."
             )
             effects.append(ev.WarnUser(text))
-        if outvoted:
-            self._outvoted = [Outvoted(self.version, got, self._loaded)]
-        return [*effects, *self._outvoted, self._go_blank(answers=True)]
-
-    def _go_blank(self, answers: bool) -> Reached:
         self.integrity = Integrity.BLANK
-        return Reached(-1, self._state, answers)
+        return [*effects, self._report(answers=True)]
+
+    def _report(self, answers: bool) -> Reached:
+        if not self.has_version:
+            return Reached(-1, self._state, answers)
+        version, repeats = self.version, self._repeats
+        return Reached(
+            version, self._state, answers, repeats.can_repeat(version), repeats.is_repeated(version)
+        )
 
     # Moving to another version.
 
@@ -737,19 +683,34 @@ class ReplicaMachine:
             not self.has_version
             or decision.version != self.version + 1  # I12: a trainer moves by one version
             or decision.base_state != self._state  # I3: a replica that lost the vote is not built on
+            or decision.fingerprint not in (0, self._fingerprint)  # I3: other hyperparameters give other bits
         ):
-            return self._on_mismatch(self.has_version and decision.version == self.version + 1, self._state)
-        if decision.fingerprint not in (0, self._fingerprint):  # I3: other hyperparameters give other bits
-            return self._on_mismatch(outvoted=False, got=self._state)
+            return self._on_mismatch()
         self.integrity = Integrity.CHANGING
-        return [ev.ApplyUpdate(update)]
+        if self._repeats.can_repeat(decision.version):  # it has gone back, and its hooks have run already
+            return [ev.RepeatUpdate(update)]
+        return [*self._repeats.before(update), ev.ApplyUpdate(update)]
 
     def _on_applied(self, applied: ev.UpdateApplied, now: float) -> Effects:
         if applied.refused:
-            return [*self._on_changed(applied.state, answers=True), ev.RefuseScriptsChange()]
-        self.decision, version = applied.update.decision, applied.update.decision.version
-        self._newest = max(self._newest, applied.update.newest)
-        effects = self._reach(version, applied.state, "update")
+            return self._put_back("changed")
+        if self._repeats.note_first(applied.update, applied.state):
+            return [ev.RepeatUpdate(applied.update)]
+        return self._move_on(applied.update, applied.state, now)
+
+    def _on_repeated(self, repeated: ev.UpdateRepeated, now: float) -> Effects:
+        agrees = self._repeats.note_second(repeated.state)
+        if not agrees:  # I3: of two results that differ, neither is trusted
+            return self._put_back("not_reproducible")
+        if repeated.update.decision.version > self.version:
+            return self._move_on(repeated.update, repeated.state, now)
+        self.integrity = Integrity.VERIFIED
+        return [self._report(answers=True)]
+
+    def _move_on(self, update: Update, state: int, now: float) -> Effects:
+        self.decision, version = update.decision, update.decision.version
+        self._newest = max(self._newest, update.newest)
+        effects = self._reach(version, state, "update")
         # A gradient that counts hears so before its update; one that has not heard yet came too late.
         in_step = self.outcome is not None and self.outcome.version == version
         if not in_step:  # I11: a trainer whose gradient came too late does not take itself to be on time
@@ -760,31 +721,36 @@ class ReplicaMachine:
     def _on_digest(self, message: Load | Keep | Save, state: int) -> Effects:
         if isinstance(message, Load) and state != message.state:  # C2: what was loaded is the version's
             return [ev.RaiseError(CHANGED_ON_LOADING)]
-        reported, self._state = self._state, state
         if isinstance(message, Save):
+            self._state = state
             return self._start_save(message)
         if state == message.state:
             return self._reach(message.version, state, "load")
-        is_current = self.has_version and message.version == self.version
-        return self._on_mismatch(outvoted=is_current and reported != message.state, got=reported)
+        if self.integrity is Integrity.UNVERIFIED and state != self._state:
+            return self._put_back("changed")
+        self._state = state
+        self.departure.note_record(message.version, message.state)
+        return self._on_mismatch()
+
+    def _spoil_gradient(self) -> Effects:
+        """The weights are written to, so a gradient that the loop has begun must not count (I3)."""
+        if self._suspension is Suspension.WAITING:
+            self._suspension = Suspension.OVERTAKEN
+        return self._stop_computing() if self._draft else []
 
     def _reach(self, version: int, state: int, how: Literal["load", "update"]) -> Effects:
+        is_news = how == "load" or version > self._furthest
         self.version, self._state, self.integrity = version, state, Integrity.VERIFIED
-        self._on_time_until = 0.0
-        if version in self._told_saved and not self.is_leaving:  # a joiner hears of the commit first
-            self._surely_saved = max(self._surely_saved, self._told_saved[-1])
-        if self._suspension is Suspension.WAITING:  # that gradient is of the weights before (I3)
-            self._suspension = Suspension.OVERTAKEN
-        effects = self._stop_computing() if self._draft else []
+        self._furthest, self._on_time_until = version, 0.0
+        effects = [
+            *self._spoil_gradient(),
+            self._report(answers=True),
+            *self.departure.aim_at(version, state),
+        ]
         if how == "load":
-            self._loaded = version
-            self._changes.note_load(state)
+            self.departure.note_record(version, state)
             self._loads = (*self._loads, (version, state))[-MAX_LOADS:]
-        effects.append(Reached(version, state, answers=True))
-        if self.is_leaving and self.outcome and self.outcome.version == version:  # its own last gradient's
-            self.leaves_at, self._leaves_with, self._was_trained = version, state, True
-            effects.append(Leave())
-        if self._has_on_version:
+        if self._has_on_version and is_news:
             self._distrust()
             effects.append(ev.CallOnVersion(version, how))
         return effects
@@ -793,8 +759,7 @@ class ReplicaMachine:
 
     def _start_save(self, request: Save) -> Effects:
         """The share is copied in the background only if the loop is about to compute."""
-        dissent = next((each.version for each in self._outvoted if each.state == self._state), -1)
-        self._save = request, self.version if self.has_version else dissent, self._state
+        self._save = request, self.version if self.has_version else -1, self._state
         in_step = self._gradients > 0 and self.outcome is None
         return [ev.StartSave(request, wait=in_step or self._saves_at_once or not self.has_version)]
 

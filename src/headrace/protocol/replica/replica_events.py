@@ -10,7 +10,18 @@ from typing import Literal
 
 from headrace.core.layout import ModelSpec
 from headrace.core.measures import Measures
-from headrace.core.messages import BatchRef, EvalBatch, Keep, Load, MeanArrived, Message, Save, Update
+from headrace.core.messages import (
+    BatchRef,
+    EvalBatch,
+    GoBack,
+    Keep,
+    Load,
+    MeanArrived,
+    Message,
+    Repeat,
+    Save,
+    Update,
+)
 
 # Events from the link and from the training loop.
 
@@ -113,7 +124,7 @@ class EvaluationRan:
     loss: float
 
 
-NeedsCheck = GradientWritten | Update | Save | EvalBatch | EvaluationRan
+NeedsCheck = GradientWritten | Update | Repeat | GoBack | Load | Save | EvalBatch | EvaluationRan
 
 
 @dataclass(slots=True)
@@ -153,6 +164,38 @@ class UpdateApplied:
     update: Update
     state: int  # the digest afterwards
     refused: bool  # a replica that steps ahead found that it had been changed, and applied nothing
+
+
+@dataclass(slots=True)
+class RepeatUpdate:
+    """Put the copy back, and compute this update a second time."""
+
+    update: Update
+
+
+@dataclass(slots=True)
+class UpdateRepeated:
+    update: Update
+    state: int
+
+
+WhyPutBack = Literal["changed", "changed_by_evaluate", "not_reproducible", "interrupted", "unconfirmed"]
+
+
+@dataclass(slots=True)
+class PutCopyBack:
+    """The replica's state is of no use. Find the words for that, and then become the copy if there is one."""
+
+    why: WhyPutBack
+    has_copy: bool
+    postponed: NeedsCheck | None = None
+
+
+@dataclass(slots=True)
+class CopyPutBack:
+    job: PutCopyBack
+    state: int  # the digest afterwards
+    error: str  # to raise in the loop, if any
 
 
 @dataclass(slots=True)
@@ -262,8 +305,13 @@ class WarnUser:
 
 
 @dataclass(slots=True)
-class RefuseScriptsChange:
-    """The replica has changed outside a step. Raise if the script did it."""
+class KeepCopy:
+    """Copy the whole state, over any earlier copy."""
+
+
+@dataclass(slots=True)
+class DropCopy:
+    pass
 
 
 @dataclass(slots=True)
@@ -277,11 +325,12 @@ ReplicaEvent = (
     Message
     | (Attached | Detached | BatchesWanted | LoopReady | LoopSuspended | Stepped | Overflowed | BatchReturned)
     | (UserCodeRan | Leaving | GradientWritten | EvaluationRan | ReplicaChecked | DigestRead | UpdateApplied)
-    | (SaveEnded | OnVersionReturned | FillerWanted)
+    | (SaveEnded | OnVersionReturned | FillerWanted | UpdateRepeated | CopyPutBack)
 )
 ReplicaEffect = (
     Message
     | (WriteGradient | RunEvaluation | CheckReplica | ReadDigest | ApplyUpdate | StartSave | AwaitSave)
     | (CallOnVersion | CopyBatch | FreeBatch | Proceed | OpenSink | UseSlot | CloseSink | DiscardGradient)
-    | (StepAhead | LoadSnapshot | WarnUser | RaiseError | GiveFiller | RefuseScriptsChange)
+    | (StepAhead | LoadSnapshot | WarnUser | RaiseError | GiveFiller)
+    | (KeepCopy | DropCopy | RepeatUpdate | PutCopyBack)
 )

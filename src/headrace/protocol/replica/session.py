@@ -17,28 +17,27 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from random import Random
 
-from msgspec.structs import replace
-
 from headrace.core.messages import (
     Abandon,
     Attach,
     BatchRef,
     Begin,
-    Checked,
     Committed,
     Dismiss,
     EvalLoss,
     Exhausted,
+    GoBack,
     Gradient,
     Keep,
     Leave,
+    LeaveAnswer,
     Load,
     MeanArrived,
     Message,
-    Outvoted,
     Present,
     Probe,
     Reached,
+    Repeat,
     Saved,
     Slot,
     StartBy,
@@ -49,7 +48,7 @@ from headrace.core.messages import (
     WantEvalBatch,
     Written,
 )
-from headrace.core.messages.rounds import FORGOTTEN, Computed
+from headrace.core.messages.rounds import FORGOTTEN, Ballot, Leaver, VoteTerms
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
 from headrace.protocol.effects import Buffer
@@ -60,9 +59,6 @@ from headrace.protocol.replica.speed import EXTENSION_AFTER_MISSES, MOST_MISSES_
 LONG_COMPUTE_S = 0.1
 PROBE_AFTER_S = 1.0
 OLD_NEWS_S = 1.0  # a corrected model waits this long for the leader to hear that the last trainer has gone
-MOVING_SHARE = (
-    0.3  # of `lost_after_s`: half the time for which the leader waits before it gives up on replicas
-)
 NO_VERDICT = "The run closed while this trainer was cut off: look its last gradient up in the ledger."
 FORGOTTEN_VERDICT = (
     "The part of the ledger that says whether this trainer's last gradient was applied is damaged or missing "
@@ -97,20 +93,17 @@ class TrainerSession:
         self.heard_at = self._had_hope_at = now  # the last: that the run may take its model
         self._is_probed = False  # until it is next heard
         self._longest_probe_s = 0.0  # that it has taken to answer one
-        self.leaving = -1  # the version that it wants committed before it goes
-        self._is_intact: bool | None = None  # the checkpoint, as it was last told since then
-        self._leaves_blank = False  # it asked to go while it held no version
+        self.leaver: Leaver | None = None  # once it has asked to leave
+        self._told_fate: LeaveAnswer | None = None
         self.dismissed = False
         self._told_committed = Committed(-1)
         # Its replica.
         self.version, self.state = attach.version, attach.state  # as it last said; version -1 for nothing
         self.sent = attach.version  # what it will hold once it has read its messages
         self.furthest = attach.furthest  # the latest version that it has ever held
-        self._loaded = attach.loaded
+        self.has_copy, self.is_repeated = attach.has_copy, attach.is_repeated  # see Reached
         self._undone_by = 0  # the latest restore that it has seen undo its version
-        # What it computed before it was last reloaded: until a gradient counts, and so the leader has heard.
-        self._given_up: Computed | None = None
-        # What it has not answered yet: an update's vector, or None for a Load or a Keep.
+        # What it has not answered yet: an update's vector, or None for a message that needs none.
         self.owed: deque[Buffer | None] = deque()
         self.saving: ev.SaveWanted | None = None  # until it has answered
         self.has_begun_save = False
@@ -145,9 +138,15 @@ class TrainerSession:
         return bool(self.owed) or self.saving is not None or self.is_computing or self._is_probed
 
     @property
-    def awaits_check(self) -> bool:
-        """It is leaving, and may hold the only good copy of the checkpoint's state."""
-        return self.leaving >= 0 and not self._is_intact and not self.dismissed
+    def leaving(self) -> int:
+        """The version that it wants committed before it goes, or -1."""
+        return self.leaver.version if self.leaver else -1
+
+    def stays_put(self, run: RunFacts) -> bool:
+        """It is leaving, and has been sent the version that it leaves with, or else that is undone."""
+        restored_at, checkpoint = run.assignment.restore if run.assignment else (0, 0)
+        is_there = not 0 <= self.sent < self.leaving or checkpoint < self.leaving < restored_at
+        return self.leaver is not None and is_there
 
     @property
     def _awaits_verdict(self) -> bool:
@@ -175,16 +174,6 @@ class TrainerSession:
         """It is not reading. So it is sent no news that is soon outdated, which would only pile up."""
         is_silent = now - self.heard_at > max(run.lost_after_s, 3 * self.speed.compute_s)
         return is_silent and (self.obliged or self.dismissed)
-
-    def computed(self, is_active: bool) -> list[Computed]:
-        """For the stager's status."""
-        now = [self._holding(is_active=is_active)] if self.version >= 0 else []
-        if (past := self._given_up) and self.sent < 0 and self.state == past.state:  # until it is reloaded
-            past = replace(past, is_active=is_active, is_past=False)
-        return [] if self.dismissed else [*now, past] if past else now
-
-    def _holding(self, is_active: bool = False, is_past: bool = False) -> Computed:
-        return Computed(self.trainer, self._loaded, self.version, self.state, is_active, is_past)
 
     def keeps_undone_training(self, run: RunFacts) -> bool:
         """A snapshot would destroy what may be the only copy, for a run that has no more use for it.
@@ -258,9 +247,16 @@ class TrainerSession:
         return is_due and 0 <= self.sent == run.version and not self.dismissed
 
     def next_update(self, run: RunFacts) -> int:
-        """The version whose update it is ready to be sent, or 0."""
+        """The version whose update it is ready to be sent, for the first time or to repeat it; or 0."""
+        terms = _vote_terms(run)
+        if self.dismissed:
+            return 0
+        if self.sent == run.version:
+            is_able = self.has_copy and not (self.is_repeated or self.owed)
+            return run.version if terms.wants_repeats and is_able else 0
         has_room = len(self.owed) < run.budget.backlog_updates and not self.skips_ahead
-        return self.sent + 1 if has_room and 0 <= self.sent < run.version and not self.dismissed else 0
+        is_behind = 0 <= self.sent < run.version - terms.is_abandoned
+        return self.sent + 1 if has_room and is_behind and not self.stays_put(run) else 0
 
     def step(self, event: ev.SessionEvent, run: RunFacts, now: float) -> Effects:
         match event:
@@ -270,7 +266,7 @@ class TrainerSession:
                 self.heard_at, self._is_probed = now, False
                 return self._on_message(event, run, now)
             case ev.Reassigned(node_time):
-                self.skips_ahead, self._undone_by = self._should_skip(run, now), self._find_undoing(run)
+                self.skips_ahead, self._undone_by = self._should_skip(run), self._find_undoing(run)
                 if wanting_snapshot([self], run):
                     self.speed.joining.note_wanting(run.version, now)
                 is_reading, told = not self._is_hung(run, now), self._told_committed
@@ -288,8 +284,8 @@ class TrainerSession:
                 return self._on_served(event, run)
             case ev.Judged():
                 return self._on_judged(event, run)
-            case ev.UpdateAtHand(decision, vector, offset, token):
-                return self._move(decision.version, Update(decision, offset, run.version, token), now, vector)
+            case ev.UpdateAtHand():
+                return self._send_update(event, run, now)
             case ev.Ticked() if run.assignment and run.assignment.phase is Phase.DRAINING:
                 return self._watch_in_drain(run, now)
             case ev.SnapshotAtHand():
@@ -346,17 +342,10 @@ class TrainerSession:
                 effects = [
                     ev.ShareSaved(asked.request.share, asked.room, asked.request.room, message, self.model)
                 ]
-            case Leave():
-                if self.version < 0:  # I18: a trainer with nothing to save waits for no commit
-                    self._leaves_blank = True
-                    effects = [] if self._awaits_verdict else self._dismiss()
-                else:
-                    self.leaving, self.wants = self.version, False
-                    effects = self._answer_leave(run)
-            case Outvoted(version, state, loaded):
-                self._given_up = Computed(
-                    self.trainer, loaded, version, state, is_past=True, is_outvoted=True
-                )
+            case Leave(version, state):
+                self.leaver, self.wants = Leaver(self.trainer, version, state), False
+                self.skips_ahead, self._told_fate = False, None
+                effects = [*self._dismiss_if_blank(), ev.SendUpdates()]
             case Present(is_saving):
                 self.has_begun_save |= is_saving and self.saving is not None
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
@@ -471,7 +460,7 @@ class TrainerSession:
         self._is_unjudged = False
         if judged.applied:
             speed.note_hit()
-            self._given_up, self._applied_in = None, gradient.base + 1
+            self._applied_in = gradient.base + 1
             return [Verdict(gradient.number, gradient.base + 1), ev.MarkUsed(batch.draws, gradient.base + 1)]
         speed.note_miss()
         if gradient.base == run.version:  # I18: it may try again, as nobody else may end this round
@@ -522,11 +511,18 @@ class TrainerSession:
         self.owed.append(vector)
         return [message]
 
-    def _should_skip(self, run: RunFacts, now: float) -> bool:
-        """Only while the run moves on. If it stops, its trainers may be dead, and this one its best (I20)."""
-        is_moving = now - run.opened_at < MOVING_SHARE * run.lost_after_s
+    def _send_update(self, at_hand: ev.UpdateAtHand, run: RunFacts, now: float) -> Effects:
+        decision, terms = at_hand.decision, _vote_terms(run)
+        is_lone_step = terms.is_lone_step and self._applied_in == decision.version == run.version
+        update = Update(decision, at_hand.offset, run.version, at_hand.token, terms.keeps_copy, is_lone_step)
+        message = Repeat(update) if decision.version == self.sent else update
+        return self._move(decision.version, message, now, at_hand.vector)
+
+    def _should_skip(self, run: RunFacts) -> bool:
+        """Only while another replica is current. Otherwise this one may be the run's best (I20)."""
+        has_donor = run.assignment is not None and run.assignment.has_replica
         is_free = self.version >= 0 and self._loading is None and self.leaving < 0 and not run.closing
-        return is_moving and is_free and self.speed.backlog.is_hopeless(run.version - self.version)
+        return has_donor and is_free and self.speed.backlog.is_hopeless(run.version - self.version)
 
     def _load(self, at_hand: ev.SnapshotAtHand, now: float) -> Effects:
         version, state = at_hand.snapshot.version, at_hand.snapshot.state
@@ -550,42 +546,42 @@ class TrainerSession:
     def _tell_committed(self, run: RunFacts) -> Effects:
         told = self._told_committed
         restore = max(told.restore, run.assignment.restore) if run.assignment else told.restore
-        overruling = max(told.overruling, run.assignment.overruling) if run.assignment else told.overruling
         version = max(told.version, run.committed)
         state = told.state if version == told.version else 0
         if run.assignment and run.version == version > 0:
             state = run.assignment.state
-        self._told_committed = Committed(version, restore, overruling, state)
+        self._told_committed = Committed(version, restore, state)
         return [] if self._told_committed == told else [self._told_committed]
 
     def _answer_leave(self, run: RunFacts) -> Effects:
-        if not (self.awaits_check and run.assignment):
-            return []
-        # A checkpoint that is still to come is checked as it is written.
-        is_to_come = self.leaving > max(run.committed, run.assignment.restore[0])
-        is_intact = is_to_come or run.assignment.checked.get(self.trainer)
-        if is_intact is None or is_intact == self._is_intact:
-            return []
-        self._is_intact = is_intact
-        return [Checked(is_intact)]
+        answer = run.assignment.leave_answers.get(self.trainer) if run.assignment else None
+        if answer is None or answer == self._told_fate or self.dismissed:
+            return self._dismiss_if_blank()
+        self._told_fate = answer
+        return [answer]
+
+    def _dismiss_if_blank(self) -> Effects:
+        is_blank = self.leaver is not None and self.version < 0 and not self.owed
+        # I18: a trainer with nothing to save waits for no commit.
+        if is_blank and not (self._awaits_verdict or self.dismissed):
+            return self._dismiss()
+        return []
 
     def _on_reached(self, reached: Reached, run: RunFacts, now: float) -> Effects:
         effects: Effects = []
         if reached.answers and self.owed:
             is_load = self.owed.popleft() is None and reached.version >= 0
-            if is_load and self.version >= 0:  # it was too far behind to learn whether it was right
-                self._given_up = self._holding(is_past=True)
-            self._loaded = reached.version if is_load else self._loaded
             if is_load:
                 self.speed.backlog.note_load(lag := run.version - reached.version)
                 self.speed.joining.note_load(lag > run.budget.backlog_updates, now)
             elif reached.version >= 0:
                 self.speed.backlog.note_update(run.version - reached.version, bool(self.owed), now)
             self._loading = None  # a Load is sent only when nothing is owed, so this answers it
-        if reached.version < 0 <= self.version:
+        if reached.version < self.version and (reached.version < 0 or not reached.answers):
             effects.append(self._record("diverged"))
-        if reached.version < 0 and all(update is not None for update in self.owed):
-            self.sent = -1
+        if not self.owed or (reached.version < 0 and all(update is not None for update in self.owed)):
+            self.sent = reached.version
+        self.has_copy, self.is_repeated = reached.has_copy, reached.is_repeated
         self.version, self.state = reached.version, reached.state
         self.furthest = max(self.furthest, self.version)
         return [*effects, *self._reconcile(run, now), ev.SendUpdates()]
@@ -603,16 +599,11 @@ class TrainerSession:
                 return []
         if assignment.error or (run.model and self.model != run.model):
             return self._refuse(assignment.error or WRONG_MODEL)
-        restored_at, _ = assignment.restore
-        if self._leaves_blank and not self._awaits_verdict:
-            return self._dismiss()
-        is_needed = self.leaving == restored_at and self.awaits_check
-        is_needed |= self._awaits_verdict or self._applied_in > restored_at  # it may leave at a later version
-        # I18: no commit will name a restored or an undone version.
-        if 0 < self.leaving <= restored_at and not is_needed:
-            return self._dismiss()
-        if self.owed or not assignment.state:
+        if self.owed or (self.leaver and self.sent < max(0, self.leaving) and self.stays_put(run)):
             return []
+        if not assignment.state:
+            goes_back = assignment.vote.is_abandoned and self.version == run.version and self.has_copy
+            return self._move(run.version - 1, GoBack(run.version), now) if goes_back else []
         keep, decision = Keep(run.version, assignment.state), assignment.decision
         is_before_restore = decision and decision.restores is not None and self.sent < decision.version
         if self.state == keep.state and (self.sent < 0 or is_before_restore):  # it needs no snapshot
@@ -651,6 +642,10 @@ def _is_untrained(run: RunFacts) -> bool:
     return bool(run.assignment and run.assignment.decision and run.assignment.decision.is_untrained)
 
 
+def _vote_terms(run: RunFacts) -> VoteTerms:
+    return run.assignment.vote if run.assignment else VoteTerms()
+
+
 def _state(run: RunFacts) -> int:
     return run.assignment.state if run.assignment else 0
 
@@ -666,14 +661,20 @@ def lacking_update(active: Iterable[TrainerSession], run: RunFacts) -> int:
     return min(filter(None, (session.next_update(run) for session in active)), default=0)
 
 
+def _lost_update(active: list[TrainerSession], run: RunFacts) -> int:
+    """The same, if no stager has that update any longer; otherwise 0."""
+    is_lost = run.assignment is not None and run.assignment.update_donors.get(run.me) == 0
+    return lacking_update(active, run) if is_lost else 0
+
+
 def needing_snapshot(active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:
     """Those that hold no version, skip ahead, or wait for an update which no stager has any longer."""
-    is_stranded = run.assignment is not None and run.assignment.update_donors.get(run.me) == 0
-    lacks = lacking_update(active, run) if is_stranded else 0
+    lacks = _lost_update(active, run)
     return [
         session
         for session in active
         if not session.owed and (session.sent in (-1, lacks - 1) or session.skips_ahead)
+        if not session.stays_put(run)
     ]
 
 
@@ -684,3 +685,28 @@ def wanting_snapshot(active: list[TrainerSession], run: RunFacts) -> list[Traine
         for session in needing_snapshot(active, run)
         if not session.keeps_undone_training(run)  # I16: its loop must raise, with its model as it is
     ]
+
+
+def cast_ballots(
+    sessions: Iterable[TrainerSession], active: list[TrainerSession], run: RunFacts
+) -> list[Ballot]:
+    """A trainer that has computed the run's version keeps its vote, however long it is silent afterwards."""
+    if _state(run):
+        return []
+    has_update, ballots = _lost_update(active, run) != run.version, []
+    for each in sessions:
+        if each.version == run.version >= 0 and not each.dismissed:
+            has_copy = each.has_copy and each in active
+            may_repeat = has_copy and has_update and not each.is_repeated
+            ballots.append(Ballot(each.state, each.is_repeated, may_repeat, may_go_back=has_copy))
+    return ballots
+
+
+def count_yet_to_vote(active: list[TrainerSession], run: RunFacts) -> int:
+    """Those that will compute the run's version. One that is to load a snapshot will not."""
+    stranded = needing_snapshot(active, run)
+    return sum(
+        0 <= each.version < run.version and (each.leaver is None or each.leaving == run.version)
+        for each in active
+        if each not in stranded
+    )

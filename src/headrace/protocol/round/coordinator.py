@@ -1,7 +1,7 @@
 """The leader's rounds, one after another: the routes that they run on, and what happens between them.
 
-round.py decides what goes into one version. This machine opens a `Round` for each version and shows it the
-statuses of the stagers that are taking part. It chooses the routes, which stand still for as long as a plan
+round.py decides what goes into one version. This machine opens a `Round` and a `Vote` for each version,
+and shows them the stagers' statuses. It chooses the routes, which stand still for as long as a plan
 does, and gives up a plan that needs a stager or a link that has failed. Restores are proposed here too, so
 that only one version is ever being decided.
 
@@ -20,22 +20,13 @@ from statistics import median_low
 
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Routes
-from headrace.core.messages import Absent, Plan, Status
+from headrace.core.messages import Plan, Status
 from headrace.core.records import Decision, PartialSum
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.log.commit_log import CommitLog
-from headrace.protocol.log.commit_log_events import RecordDigest, SetLateVoters
-from headrace.protocol.log.late_votes import LateVotes
+from headrace.protocol.log.commit_log_events import RecordDigest
 from headrace.protocol.round.annotation import annotate
 from headrace.protocol.round.pacing import Majority, choose_batch_s
-from headrace.protocol.round.quorums import (
-    NOBODY,
-    CutOff,
-    Missing,
-    absent_voters,
-    count_lagging,
-    count_voters,
-)
 from headrace.protocol.round.round import (
     Event,
     GradientVoided,
@@ -48,6 +39,7 @@ from headrace.protocol.round.round import (
     Surveyed,
 )
 from headrace.protocol.round.stalls import Stalls, earliest_stage, gaps_in
+from headrace.protocol.round.vote import Turnout, Vote, Voters
 from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine
 
 LONGEST_BATCH_S = 1e6
@@ -80,6 +72,11 @@ class OrphanReported:
 
 
 @dataclass(slots=True)
+class AbandonVote:
+    """Nobody who could confirm the current version is awaited any longer."""
+
+
+@dataclass(slots=True)
 class ProposeRestore:
     """Make the next version the latest checkpoint's state."""
 
@@ -107,7 +104,7 @@ class ReceiptsDue:
 
 CoordinatorEvent = (
     Reported | Review | SurveyDue | OrphanReported | RecordState | ProposeRestore | VersionDecided
-    | Reroute | Resurvey | ReceiptsDue
+    | Reroute | Resurvey | ReceiptsDue | AbandonVote
 )  # fmt: skip
 
 
@@ -142,7 +139,7 @@ class TraceMark:
 
 CoordinatorEffect = (
     Wake | Broadcast | Propose | RecordDigest | FileReceipts | AdoptLayout | OrphanSettled | Restored
-    | SetLateVoters | TracePhase | TraceMark | Notice | Then[CoordinatorEvent] | Soon[CoordinatorEvent]
+    | TracePhase | TraceMark | Notice | Then[CoordinatorEvent] | Soon[CoordinatorEvent]
 )  # fmt: skip
 
 
@@ -168,13 +165,11 @@ class Coordinator:
         self._overheads_s: deque[float] = deque(maxlen=9)  # what recent rounds took beyond that
         self._quarantine = Quarantine(random)
         self._history = RoundHistory(commit_log.pointer.term)
-        self._stalls, self._cut_off = Stalls(), CutOff()
+        self._stalls = Stalls()
         self._summings_s = deque([0.0], maxlen=2)  # the lesser counts, so that one pause does not
         self._summing_since = 0.0
         self._wake_at = float("inf")
-        self._well_attended = -1  # the latest version that half of the replicas or more had a gradient in
-        log_state = commit_log.log_state
-        self.late_votes = LateVotes(self._saved, self.version, log_state.agreed, log_state.late_voters)
+        self._turnout: Turnout | None = None  # of the version that was last proposed
         self._open()
 
     @property
@@ -190,66 +185,15 @@ class Coordinator:
         """The least time lately from one version to the next, so with no wait for samples; or 0."""
         return min(self._cycles_s, default=0.0)
 
-    @property
-    def disputed(self) -> bool:
-        """The current version is to be undone, unless more votes uphold it."""
-        # I3: a leader that finds the record overruled goes back, though it has heard no dissent itself.
-        if self._commit_log.is_overruled:
-            return True
-        return self.first_disputed is not None
-
-    @property
-    def first_disputed(self) -> int | None:
-        """The earliest version whose digest the replicas are split on, until that is overruled or undone."""
-        if self._commit_log.is_overruled:
-            return None
-        late = (version for version in self.late_votes.disputed if version > self._saved)
-        return min(late, default=self.version if self.round.vote.disputed else None)
-
-    def may_reload(self, status: Status) -> bool:
-        """Whether this stager's trainers may be given a snapshot. A dissent must first have been counted."""
-        if not self.late_votes.dissents([status], self.digest_of):
-            return not self.disputed
-        statuses = self.last_statuses()
-        if len(statuses) < len(self._membership.members):
-            return False
-        return not (self.disputed or self.late_votes.find_disputes(statuses, self.digest_of))
-
-    @property
-    def _saved(self) -> int:
-        """The latest version that a restore would not undo."""
-        commit, (restored_at, _) = self._commit_log.pointer.commit, self._commit_log.log_state.restore
-        return max(commit.file.number if commit else 0, restored_at)
-
-    @property
-    def _is_agreed(self) -> bool:
-        """Whether two replicas or more settled the current version's digest, under any leader."""
-        return self.round.vote.backers >= 2 or self._commit_log.pointer.is_agreed
-
-    def digest_of(self, version: int) -> int:
-        """As the vote has settled it, or 0."""
-        if version != self.version:
-            return self._commit_log.states.get(version, 0)
-        return self._commit_log.pointer.state or (self.round.vote.state if self.round.base == version else 0)
-
     def last_statuses(self) -> list[Status]:
         """Of each member that has answered this leader, however old."""
         seen, members = self._membership.seen, self._membership.members
         return [each.status for stager, each in seen.items() if each.status and stager in members]
 
     def unconfirmed_s(self, now: float) -> float:
-        """For how long something has been waiting for more votes on the current version's digest."""
-        vote = self.round.vote
-        is_settled = vote.state or vote.disputed or self._commit_log.pointer.state
-        return 0.0 if is_settled or vote.short_since is None else now - vote.short_since
-
-    @property
-    def keeps_base(self) -> bool:
-        """Whether the version before may be the last that can be saved at a stop's deadline.
-
-        A trainer whose gradient counts is waiting for the update, and votes at once. Any other may be busy.
-        """
-        return self._well_attended < self.version and not self._commit_log.pointer.state
+        """For how long something has been waiting for a second computation of the current version."""
+        vote = self.vote
+        return 0.0 if vote.state or vote.awaited_since is None else now - vote.awaited_since
 
     @property
     def cutoff(self) -> bool:
@@ -293,6 +237,9 @@ class Coordinator:
             case ReceiptsDue(attempt, partials):
                 planned = self.round.planned
                 return [FileReceipts(partials)] if planned and planned.attempt == attempt else []
+            case AbandonVote():
+                self.vote.is_abandoned = True
+                return [Broadcast()]
             case ProposeRestore():
                 return self._propose_restore(now)
             case VersionDecided():
@@ -301,13 +248,10 @@ class Coordinator:
     # The open round.
 
     def _open(self) -> None:
-        grace_s, lost_after_s = self._config.training.grace_ms / 1000, self._config.run.lost_after_s
-        self.phase, self.round = (
-            CoordinatorPhase.OPEN,
-            Round(self.version, self._history, grace_s, lost_after_s),
-        )
+        self.phase, self.vote = CoordinatorPhase.OPEN, Vote(self.version, self._turnout)
+        self.vote.state = self._commit_log.pointer.state  # I3: a digest on record is never voted on again
+        self.round = Round(self.version, self._history, self._config.training.grace_ms / 1000)
         self._majority = Majority(min(self._summings_s))
-        self._is_vote_noted = False
         self._digest_sent = False  # to the commit log, for the version that this round builds on
 
     def _step_round(
@@ -335,10 +279,8 @@ class Coordinator:
                 case Propose(decision, partials):
                     self._summings_s.append(now - self._summing_since)
                     self.phase = CoordinatorPhase.UPDATING
-                    if 2 * sum(len(partial.contributions) for partial in partials) >= self._count_replicas():
-                        self._well_attended = decision.version
-                    decision, partials = self._annotated(decision, partials)
-                    effects.append(Propose(decision, partials, is_base_agreed=self._is_agreed))
+                    self._turnout = self._count_turnout(partials)
+                    effects.append(Propose(*self._annotated(decision, partials)))
         return effects
 
     def _annotated(self, decision: Decision, partials: list[PartialSum]) -> tuple[Decision, list[PartialSum]]:
@@ -365,11 +307,11 @@ class Coordinator:
         return effects
 
     def _survey(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
-        self._count_late_votes()
-        return self._survey_round(frozen, now) + self._remember_late_votes()
-
-    def _survey_round(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
         commit_log, membership = self._commit_log, self._membership
+        if not self.deciding:
+            if self.round.base != self.version:  # version 0 is made by its commit, and not by a round
+                self._open()
+            self._count_vote(now)
         if frozen:  # I16: no update is decided once the run has begun to close
             return []
         if self.deciding or self.routes is None:
@@ -378,79 +320,46 @@ class Coordinator:
             return []
         if commit_log.congested and self.round.phase is not RoundPhase.SUMMING:
             return []
-        if self.round.base != self.version:  # version 0 is made by its commit, and not by a round
-            self._open()
-        # I3: nothing more is built on a version that may have to be undone.
-        if self.late_votes.disputed or commit_log.is_overruled:
-            return self._step_round(PlanFailed(), now, "a late vote")
         if self.round.planned is None and self._majority.is_behind(membership.answering(now), now):
             return []
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
         silent = membership.silent(now)
-        electorate, missing = self._electorate(now)
         survey = Surveyed(
             [status for status in self.statuses() if status.stager not in silent],
             self.routes,
             membership.members,
-            commit_log.pointer.state,
+            self.vote.state,
             membership.patience_s,
             membership.answer_s,
             alone=len(membership.seen) - len(self.suspected | silent) <= 1,
             rows_are_whole=not self._quarantine.lately(now),
-            left_out=[s for s in electorate if s.stager in silent or s.stager in self.suspected],
-            missing=missing,
         )
-        effects = self._step_round(survey, now)
-        self._note_vote()
-        return effects
+        return self._step_round(survey, now)
 
-    def _note_vote(self) -> None:
-        is_settled = self.round.vote.state or self._commit_log.pointer.state
-        if is_settled and not self._is_vote_noted and self.round.base == self.version:
-            self._is_vote_noted = True
-            self.late_votes.note_vote(self.version, self._is_agreed)
-
-    def _count_late_votes(self) -> None:
-        self._note_vote()
-        self.late_votes.settle(self._saved)
-        if not self.late_votes.is_open:
+    def _count_vote(self, now: float, is_awaited: bool = False) -> None:
+        if self.vote.state or self.vote.version != self.version:
             return
-        statuses = self.last_statuses()
-        if len(statuses) == len(self._membership.members):  # the others may be the ones that agree
-            self.late_votes.count(statuses, self.digest_of)
+        membership = self._membership
+        answering, members = membership.answering(now), membership.members
+        is_awaited = is_awaited or any(
+            status.partials or any(each.submitted for each in status.announced)
+            for status in answering
+            if status.version == self.version
+        )
+        # By node, so that a replica which a stager and its successor have both reported counts once.
+        heard = (membership.seen[stager] for stager in members if stager in membership.seen)
+        by_node = {seen.member.node: seen.status for seen in heard if seen.status}
+        voters = Voters(by_node, answering, self._count_nodes())
+        self.vote.count(voters, is_awaited, membership.patience_s, now)
 
-    def _remember_late_votes(self) -> list[CoordinatorEffect]:
-        if self.late_votes.is_open:
-            self.late_votes.remember(self.last_statuses(), self.version, self._commit_log.digest_on_record)
-        voters = self.late_votes.voters
-        return [] if voters == self._commit_log.log_state.late_voters else [SetLateVoters(voters)]
+    def _count_nodes(self) -> int:
+        """Those that may have trainers, in reach or not."""
+        nodes = {seen.member.node for seen in self._membership.seen.values() if seen.may_have_trainers}
+        return len(nodes.union(self._commit_log.log_state.lost_nodes))
 
-    def _electorate(self, now: float) -> tuple[list[Status], Missing]:
-        """Each member's last status, however old, and how many more replicas than they show have a vote."""
-        if self._commit_log.pointer.state or self.round.vote.state:
-            return [], NOBODY
-        members, heard = self._membership.members, self.last_statuses()
-        absent = self._absent_voters(heard)
-        away = sum(each.for_s > self._config.run.lost_after_s for each in absent)
-        away += sum(count_lagging(status, self.version) for status in heard)
-        # Until a stager answers this leader, it is supposed to be like the rest, or like the one it replaces.
-        usual = max(map(count_voters, heard), default=0)
-        unheard = (len(members) - len(heard)) * usual
-        for old in self._membership.predecessors.values() if len(members) > len(heard) else ():
-            unheard += max(0, count_voters(old) + len(old.absent) - usual)
-        cut_off = self._cut_off.count(self._membership.answering(now), self._membership.patience_s, now)
-        return heard, Missing(len(absent) + unheard - cut_off, away)
-
-    def _absent_voters(self, heard: list[Status]) -> list[Absent]:
-        restored_at, _ = self._commit_log.log_state.restore
-        return absent_voters(heard, self.version, restored_at, self._config.training.wait_for_trainer_s)
-
-    def _count_replicas(self) -> int:
-        """About as many as will have a vote on the next version."""
-        heard = self.last_statuses()
-        voters = [count_voters(status) for status in heard]
-        unheard = (len(self._membership.members) - len(heard)) * max(voters, default=0)
-        return sum(voters) + unheard + len(self._absent_voters(heard))
+    def _count_turnout(self, partials: list[PartialSum]) -> Turnout:
+        trainers = sum(len(partial.contributions) for partial in partials)
+        return Turnout(trainers, len({partial.stager for partial in partials}), self._count_nodes())
 
     def _settle_orphan(self, trainer: int, gradient: int, base: int, now: float) -> list[CoordinatorEffect]:
         if self.round.is_in_plan(trainer):  # I5: a gradient that may be about to count gets no verdict yet
@@ -463,12 +372,11 @@ class Coordinator:
         about_to_decide = self.round.phase in (RoundPhase.SUMMING, RoundPhase.DECIDING)
         if self._commit_log.pointer.state or self._digest_sent or about_to_decide:
             return []
-        statuses, missing = self._electorate(now)
-        if not (state := self.round.vote.count(statuses, 0, self._membership.patience_s, now, missing)):
+        self._count_vote(now, is_awaited=True)
+        if not self.vote.state:
             return []
         self._digest_sent = True
-        self._note_vote()
-        return [RecordDigest(self.version, state, self._is_agreed)]
+        return [RecordDigest(self.vote.version, self.vote.state)]
 
     # Failures and routes.
 

@@ -19,8 +19,8 @@ from headrace.core.layout import Routes
 from headrace.core.messages import ATTEMPT_BITS, Announcement, Plan, Status
 from headrace.core.records import Decision, PartialSum
 from headrace.protocol.effects import Broadcast, FileReceipts, Propose, RecordState, RoundEffect, Wake
+from headrace.protocol.round.copies import Copies
 from headrace.protocol.round.pacing import Extensions, LastChances, Lateness, Straggler
-from headrace.protocol.round.quorums import NOBODY, Copies, Missing, Vote
 
 GRACE_SHARE = 0.25  # of a gradient's usual time: how late a trainer may start and still be planned for
 LAST_CHANCE = 2  # times the longest that a round otherwise waits
@@ -35,13 +35,11 @@ class Surveyed:
     statuses: list[Status]
     routes: Routes
     members: Container[int]
-    recorded_state: int  # the current version's digest, if it is on record
+    state: int  # the current version's digest, or 0 while the vote on it is open
     patience_s: float
     answer_s: float  # how long a healthy stager takes to answer
     alone: bool  # only one stager answers, so there can be no second copy
     rows_are_whole: bool  # no link between stagers is known to have been cut lately
-    left_out: list[Status] = field(default_factory=list)  # the other members' last, as they vote too
-    missing: Missing = NOBODY
 
 
 @dataclass(slots=True)
@@ -114,11 +112,10 @@ class _Candidates:
 
 
 class Round:
-    def __init__(self, base: int, history: RoundHistory, least_grace_s: float, lost_after_s: float) -> None:
+    def __init__(self, base: int, history: RoundHistory, least_grace_s: float) -> None:
         self.base, self._history, self._least_grace_s = base, history, least_grace_s
         self.phase = RoundPhase.COLLECTING
         self.planned: Planned | None = None
-        self.vote = Vote(base, lost_after_s)
         self.compute_s = 0.0  # a gradient's usual time
         self._sealed: list[PartialSum] = []  # those of the plan, as last surveyed
         self._void: dict[int, int] = {}  # by trainer: its gradients up to this one never count
@@ -192,12 +189,7 @@ class Round:
         current = [status for status in survey.statuses if status.version == self.base]
         if not any(status.partials or status.announced for status in current):
             return self._drop_plan()
-        submissions = any(status.partials or any(a.submitted for a in status.announced) for status in current)
-        patience_s: float | None = survey.patience_s
-        if not submissions:  # I3: the first trainer to begin may be the wrong one, so all votes are awaited
-            patience_s = None
-        voting = survey.statuses + survey.left_out
-        if not self.vote.count(voting, survey.recorded_state, patience_s, now, survey.missing):
+        if not survey.state:
             return self._drop_plan()
         candidates = self._candidates(survey)
         effects = self._drop_plan() if self._has_lost_a_partial(candidates) else []
@@ -226,13 +218,13 @@ class Round:
             if status.stager not in survey.members:  # I4: a dead stager's samples are reported as dropped
                 continue
             for partial in status.partials:
-                if partial.state != self.vote.state:  # I3: a version builds on one set of weights
+                if partial.state != survey.state:  # I3: a version builds on one set of weights
                     continue
                 if self._is_void(partial):  # I5: a voided gradient never counts, as it was called missed
                     continue
                 found.sealed[partial.id], found.stagers[partial.id] = partial, status.stager
             for announced in status.announced:
-                if announced.state == self.vote.state:
+                if announced.state == survey.state:
                     found.open[announced.id], found.stagers[announced.id] = announced, status.stager
         return found
 
@@ -429,5 +421,5 @@ class Round:
         samples = sum(c.samples for c in contributions)
         loss = sum(c.loss * c.samples for c in contributions) / samples
         self.phase = RoundPhase.DECIDING
-        decision = Decision(self.base + 1, self.vote.state, planned.attempt, update, samples, loss)
+        decision = Decision(self.base + 1, survey.state, planned.attempt, update, samples, loss)
         return [Propose(decision, self._sealed)]

@@ -37,7 +37,6 @@ EARLY_S = 0.005  # a heartbeat may go this early, or a tick that is just too soo
 STATUSES_PER_S = 3200  # heartbeats slow down so that the leader hears no more than this, counting each once
 BUSY_BYTES_PER_S = 1e9  # a healthy stager may not answer for as long as one pass over the model takes
 DEAF_S = 1.5
-MOST_LOST = 1024  # stagers whose last status is kept
 
 LARGE_GRID = 64  # stagers
 MANY_SLOW, SLOW_MARGIN, SLOW_HALF_LIFE_S = 0.02, 2.0, 20.0  # see `Membership._longest_usual_answer_s`
@@ -139,9 +138,6 @@ class Membership:
         self.heartbeat_s, self.patience_s, self.answer_s = MIN_HEARTBEAT_S, MIN_PATIENCE_S, 0.0
         self._members = {member.id: member for member in commit_log.log_state.layout.members()}
         self._succeeded: dict[int, float] = {}  # when a namesake joined, before they could be found silent
-        # By each restarted stager that has yet to answer, the last status from its node.
-        self.predecessors: dict[int, Status] = {}
-        self._last_of_lost: dict[str, Status] = {}  # by name, until a stager of that name joins
         self._uncallable: set[str] = set()  # by name
         self._heartbeat_times: dict[int, float] = {}
         self._answers_s: deque[float] = deque(maxlen=256)
@@ -152,7 +148,7 @@ class Membership:
     def members(self) -> Collection[int]:
         """By the commit log's entries, which may be ahead of the layout in `seen`.
 
-        One on an uncallable node counts only once it has answered. Until then it has no vote, as if dead.
+        One on an uncallable node counts only once it has answered. Until then it is as if dead.
         """
         if not self._uncallable:
             return self._members
@@ -276,7 +272,6 @@ class Membership:
             seen.slowest_s = max(seen.slowest_s, now - sent_at)
         seen.status = status
         self._uncallable.discard(seen.member.name)
-        self.predecessors.pop(status.stager, None)
         return True
 
     # Joining and dying.
@@ -312,16 +307,11 @@ class Membership:
         """A restarted stager takes the place of a silent one of the same name at once."""
         effects: list[MembershipEffect] = []
         namesakes = [old.id for old in self._members.values() if old.name == member.name]
-        for old in namesakes:
-            if last := (self.seen[old].status if old in self.seen else None) or self.predecessors.get(old):
-                self.predecessors[member.id] = last
         for old in self.silent(now).intersection(namesakes) if namesakes else ():
             # I4: a namesake does not replace a stager whose partial sum may be about to count.
             if old in needed:
                 continue
             effects += self._expel(old)
-        if last := self._last_of_lost.pop(member.name, None):  # its trainers may have outlived the cut (I3)
-            self.predecessors.setdefault(member.id, last)
         self._succeeded |= dict.fromkeys(namesakes, now)
         self._members[member.id] = member
         effects.append(Notice(logging.INFO, f"Stager {member.name} joins"))
@@ -348,11 +338,6 @@ class Membership:
 
     def _expel(self, stager: int) -> list[MembershipEffect]:
         member = self._members.pop(stager)
-        self.predecessors.pop(stager, None)
-        if stager in self.seen and (last := self.seen[stager].status) and stager not in self._succeeded:
-            self._last_of_lost[member.name] = last
-            if len(self._last_of_lost) > MOST_LOST:
-                del self._last_of_lost[next(iter(self._last_of_lost))]
         effects: list[MembershipEffect] = [Notice(logging.WARNING, f"Stager {member.name} is lost")]
         if stager in self.seen and self.seen[stager].may_have_trainers:
             effects.append(NoteLostNode(member.node))

@@ -59,7 +59,6 @@ class Trainers(Receiver):
         to_allreduce: Callable[[Stream | Withdraw], None],
         report: Callable[[], None],
         on_saved: Callable[[ev.ShareSaved], None],
-        keep_base: Callable[[TrainerSession], None],
         on_update_sent: Callable[[], None],
         on_trace: Callable[[Trace], None],
         count_alive: Callable[[], int],
@@ -67,7 +66,7 @@ class Trainers(Receiver):
         """`report` sends a status at once. `count_alive` counts this node's trainers, attached or not."""
         self._view, self._log = view, log
         self._buffer, self._eval_buffer, self._gate = shuffler.buffer, shuffler.eval_buffer, shuffler.gate
-        self._to_allreduce, self._report, self._keep_base = to_allreduce, report, keep_base
+        self._to_allreduce, self._report = to_allreduce, report
         self._on_saved, self._on_update_sent, self._on_trace = on_saved, on_update_sent, on_trace
         self.sessions: dict[Link, TrainerSession] = {}
         self._links: dict[TrainerSession, Link] = {}
@@ -214,8 +213,6 @@ class Trainers(Receiver):
         for session in self.sessions.values():
             while (version := session.next_update(view.facts)) and version in entries:
                 decision, vector, token = entries[version]
-                if version == view.version and view.assignment and view.assignment.keeps_base:
-                    self._keep_base(session)
                 self.step(session, ev.UpdateAtHand(decision, vector, view.memory.locate(vector), token))
                 self._on_update_sent()
 

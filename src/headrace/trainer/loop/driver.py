@@ -23,6 +23,8 @@ from headrace.trainer.interfaces import Replica, Saving, StateChanged
 
 log = logging.getLogger(__name__)
 
+CHANGED_BY_EVALUATE = "`evaluate` changed the weights or the optimizer: have it only compute a loss."
+
 BatchT = TypeVar("BatchT")
 
 
@@ -231,6 +233,18 @@ class ReplicaDriver(Generic[BatchT]):
                 except StateChanged:
                     return ev.UpdateApplied(update, replica.digest(), refused=True)
                 return ev.UpdateApplied(update, replica.digest(), refused=False)
+            case ev.KeepCopy():
+                replica.keep_copy()
+            case ev.DropCopy():
+                replica.drop_copy()
+            case ev.RepeatUpdate(update):
+                replica.repeat(self._mean(update.offset), update.decision.loss, update.decision)
+                return ev.UpdateRepeated(update, replica.digest())
+            case ev.PutCopyBack(why, has_copy):
+                error = self._explain(why)
+                if has_copy and not self.hands_off:
+                    replica.put_back()
+                return ev.CopyPutBack(effect, replica.digest(), error)
             case ev.CallOnVersion(version, how) if self._on_version:
                 self._on_version(version, how)
                 return ev.OnVersionReturned()
@@ -250,11 +264,20 @@ class ReplicaDriver(Generic[BatchT]):
                 return ev.EvaluationRan(request.version, loss)
             case ev.WarnUser(text):
                 log.warning("%s", text)
-            case ev.RefuseScriptsChange():
-                replica.refuse_scripts_change()
             case ev.RaiseError(text):
                 raise HeadraceError(text)
         return None
+
+    def _explain(self, why: ev.WhyPutBack) -> str:
+        """The loop's error, if it is to get one. The replica must still be as it was found."""
+        if why == "changed":
+            try:
+                self._replica.refuse_scripts_change()
+            except HeadraceError as error:
+                return str(error)
+        if why == "not_reproducible":
+            return self._replica.why_not_reproducible()
+        return CHANGED_BY_EVALUATE if why == "changed_by_evaluate" else ""
 
     def _mark(self, ref: BatchRef, batch: int) -> None:
         """The stager reads it if this process dies: see stager/training/marks.py."""

@@ -23,7 +23,7 @@ from headrace.core.run import Run
 from headrace.ledger.history import History
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.source import Source
-from headrace.protocol.replica.replica import UNKNOWN_RESTORE
+from headrace.protocol.replica.departure import Departure
 
 log = logging.getLogger(__name__)
 
@@ -33,6 +33,7 @@ NO_LEADER_S = 5.0  # outlasts an election
 LONGEST_LOOK_S = 1.0  # beyond this the trainer was saving, or paused, and not waiting
 FIRST_COMPLAINT_S, COMPLAIN_EVERY_S = 10.0, 60.0
 UNDONE = "the run was restored without it, and its log says why."
+CHANGED = "change the model, the optimizer and the scheduler only in `step`, or after `close`."
 MISSED_THE_END = (
     "The run closed without this trainer, whose model may be behind: "
     "take the final one from `headrace export`."
@@ -53,9 +54,9 @@ def not_saved_again(committed: int, why: str) -> HeadraceError:
     )
 
 
-def overruled(version: int) -> HeadraceError:
+def outvoted(version: int) -> HeadraceError:
     return HeadraceError(
-        f"Most trainers got version {version} otherwise than this one, and the checkpoint has their result: "
+        f"Version {version} came out otherwise here than in the two computations that the run has saved: "
         "discard this model, take the run's from `headrace export`, and check this node."
     )
 
@@ -71,18 +72,33 @@ def news_on_disk(run: Run) -> Committed:
     """For a trainer that has no stager to tell it of commits."""
     pointer = latest_pointer(run)
     if (commit := pointer.commit if pointer else None) is None:
-        return Committed(-1, UNKNOWN_RESTORE)
-    overruling = (commit.file.number, commit.state) if commit.overrules else (0, 0)
-    return Committed(commit.file.number, UNKNOWN_RESTORE, overruling, commit.state)
+        return Committed(-1, None)
+    return Committed(commit.file.number, None, commit.state)
 
 
-def check_survival(run: Run, version: int, state: int) -> None:
+def check_saved(run: Run, departure: Departure, why: str, has_version: bool) -> None:
+    """Raises unless what a trainer leaves with is in the saved history. `why` its wait was cut short."""
+    version, committed = departure.version, departure.committed
+    if departure.fate == "damaged":
+        raise not_saved_again(committed, why)
+    if departure.fate == "undone":
+        raise uncommitted(version, departure.restored_to, UNDONE)
+    if departure.is_outvoted:
+        raise outvoted(version)
+    if departure.is_known_saved:
+        return
+    if committed < version:
+        raise uncommitted(version, committed, why or (UNDONE if has_version else CHANGED))
+    _check_survival(run, version, departure.state)
+
+
+def _check_survival(run: Run, version: int, state: int) -> None:
     """For a trainer that may have missed a restore. Raises unless a commit in the ledger has this version."""
     history = _history_through(run, version)
     if (kept := history.surviving.latest_up_to(version)) != version:
         raise uncommitted(version, kept, UNDONE)
     if state and state not in history.states.get(version, [state]):
-        raise overruled(version)
+        raise outvoted(version)
 
 
 def _history_through(run: Run, version: int) -> History:

@@ -12,6 +12,8 @@ SPANS = {
     "check_digest": "check the digest",
     "mean_ready": "step ahead",
     "apply": "optimizer",
+    "keep_copy": "copy the state",
+    "repeat": "repeat the step",
     "digest": "digest",
     "begin_save": "save a snapshot",
     "load": "load a snapshot",

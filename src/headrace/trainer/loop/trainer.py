@@ -32,15 +32,15 @@ from headrace.core.messages import (
     Abandon,
     BatchRef,
     Begin,
-    Checked,
     Committed,
     Dismiss,
     Gradient,
     Keep,
-    Load,
+    LeaveAnswer,
     MeanArrived,
     Message,
     Present,
+    Repeat,
     Save,
     Slot,
     Trace,
@@ -336,7 +336,7 @@ class Trainer:
         if self._loop_thread is threading.current_thread():
             self._loop_thread = None  # so the model is free
         while not self._in_use.acquire(timeout=self._run.config.training.leave_timeout_s):
-            if not self._driver.machine.is_leaving:
+            if not self._driver.machine.departure.is_under_way:
                 why = "end the `on_version`, `evaluate` or step hook that another thread is stuck in."
                 raise ending.uncommitted(self.version, self.committed, why)
 
@@ -356,7 +356,7 @@ class Trainer:
         if self._has_left:
             return
         try:
-            if self._driver.machine.is_leaving or not self._driver.dismissed:
+            if self._driver.machine.departure.is_under_way or not self._driver.dismissed:
                 # A signal handler may have called `close` in a pass, which goes on when that returns.
                 with self._sparing_graphs(bool(self._handed_out()) and not self._is_model_in_use()):
                     self._await_commit()
@@ -365,7 +365,8 @@ class Trainer:
                 self._driver.leave()
                 if self.committed < self.version:
                     self._driver.on_message(ending.news_on_disk(self._run), NOTHING)
-                self._check_saved("")
+                machine = self._driver.machine
+                ending.check_saved(self._run, machine.departure, "", machine.has_version)
         except HeadraceError as error:
             self._failure = error
         finally:
@@ -390,55 +391,32 @@ class Trainer:
         for batch in held:
             driver.abandon(batch, "crashed" if ending.is_crashing() else "unused")
         driver.leave()
-        takeover = contextlib.ExitStack()
-        try:
-            while not (machine.may_leave or self._has_left or why):
-                loop = self._loop_thread
-                if not self._is_model_in_use():
-                    driver.hands_off = False
-                elif loop and driver.hands_off and wait.is_half_over and self._is_next_a_move():
-                    # That thread may never be back, and this may be the last replica.
-                    takeover.enter_context(self._replica.taken_from(loop))
-                    driver.hands_off = False
-                if self._connection:
-                    self._receive_while_leaving()
-                elif not self._dial():
-                    driver.on_message(ending.news_on_disk(self._run), NOTHING)
-                    with self._giving_way():
-                        time.sleep(RECONNECT_S)
-                if machine.lacks_only_the_check and wait.gives_up_check(self._connection is not None):
+        refusal: HeadraceError | None = None
+        while not (machine.may_leave or self._has_left or why):
+            driver.hands_off &= self._is_model_in_use()
+            try:
+                self._receive_while_leaving()
+            except HeadraceError as error:
+                if refusal or machine.dismissed or not machine.has_version:
+                    why = str(error)
                     break
-                why = wait.why_give_up(machine.leaves_at, has_stager=self._connection is not None)
-        except HeadraceError as error:
-            why = str(error)
-        finally:
-            takeover.close()
-        self._check_saved(why)
-
-    def _check_saved(self, why: str) -> None:
-        """Raises unless what it leaves with is in the run's saved history. `why` its wait was cut short."""
-        machine = self._driver.machine
-        if machine.is_checkpoint_intact is False:
-            raise ending.not_saved_again(self.committed, why)
-        if machine.is_overruled:
-            raise ending.overruled(machine.leaves_at)
-        if not machine.has_left_nothing_unsaved:
-            changed = "change the model, the optimizer and the scheduler only in `step`, or after `close`."
-            why = why or (ending.UNDONE if machine.has_version else changed)
-            raise ending.uncommitted(machine.leaves_at, machine.saved_through, why)
-        if (kept := machine.undone_since) is not None:
-            raise ending.uncommitted(machine.version, kept, ending.UNDONE)
-        if machine.is_outvoted:
-            raise ending.overruled(machine.version)
-        if machine.is_in_doubt:
-            ending.check_survival(self._run, machine.leaves_at, machine.state_left)
+                refusal = error  # the replica has gone back to its copy, which can still be saved
+                self._disconnect()
+            if machine.lacks_only_the_answer and wait.gives_up_check(self._connection is not None):
+                break
+            why = wait.why_give_up(machine.departure.version, has_stager=self._connection is not None)
+        if why and self._is_next_a_move():
+            why = "another thread is using the model: have it step or skip its batch, or stop."
+        ending.check_saved(self._run, machine.departure, why, machine.has_version)
+        if refusal:
+            raise refusal
 
     def _is_model_in_use(self) -> bool:
         loop = self._loop_thread
         return loop is not None and loop is not threading.current_thread() and loop.is_alive()
 
     def _is_next_a_move(self) -> bool:
-        return bool(self._deferred) and isinstance(self._deferred[0][0], Update | Load)
+        return bool(self._deferred) and self._driver.machine.would_move(self._deferred[0][0])
 
     def _receive_while_leaving(self) -> None:
         """While another thread may be in a backward pass, nothing may move the replica (I3).
@@ -446,7 +424,12 @@ class Trainer:
         The first message that would is kept until that thread is back, and so is all that follows it. The
         commit may come from another trainer meanwhile.
         """
-        if not self._driver.hands_off:
+        if self._connection is None:
+            if not self._dial():
+                self._driver.on_message(ending.news_on_disk(self._run), NOTHING)
+                with self._giving_way():
+                    time.sleep(RECONNECT_S)
+        elif not self._driver.hands_off:
             self._receive(LOOK_UP_S)
         elif self._deferred and not self._is_next_a_move():
             self._receive(0.0)
@@ -456,7 +439,7 @@ class Trainer:
             if self._connection and (received := self._read(LOOK_UP_S)):
                 self._deferred.append(received)
             for message, payload in self._deferred:
-                if isinstance(message, Committed | Checked):
+                if isinstance(message, Committed | LeaveAnswer):
                     self._driver.on_message(message, payload)
 
     def _check_process(self) -> None:
@@ -746,7 +729,11 @@ class Trainer:
         if received:
             if self._recorder.on or isinstance(received[0], Tracing):
                 self._trace(received[0])
-            if self._prefetched and isinstance(received[0], Update) and has_step_hooks(self._optimizer):
+            if (
+                self._prefetched
+                and isinstance(received[0], Update | Repeat)
+                and has_step_hooks(self._optimizer)
+            ):
                 # A transform would share the generator that is seeded alike for every replica's hooks.
                 futures.wait(self._prefetched.values())
             if isinstance(received[0], Dismiss):

@@ -1,0 +1,129 @@
+"""How the leader learns a version's digest: two computations of its step must agree (I3).
+
+They may be those of two nodes, of two replicas if the run has only one node, or of one replica that repeats
+its step from a copy of the version before (protocol/replica/repeats.py). Nobody waits for a majority. The
+digest is final once a swap has put it on record, and a replica that gets another afterwards is reloaded.
+
+    open       too few computations agree. If that keeps something waiting, replicas are asked to repeat.
+    settled    `state` is the digest
+    stuck      no replica that answers can add a computation: one is alone with no copy, or they are split
+    abandoned  it was stuck, and nobody else may come. Replicas put their copies back, and a restore follows.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from headrace.core.messages import Status
+from headrace.core.messages.rounds import VoteTerms
+
+# Replicas keep no copy only where a second computation is all but certain: when a version has gradients from
+# this many nodes, whose trainers are waiting for its update, and the run has more than so many.
+WELL_ATTENDED_NODES, SMALL_RUN_NODES = 3, 4
+
+
+class Voters(NamedTuple):
+    """What the leader knows of those who may compute a version."""
+
+    by_node: dict[str, Status]  # the latest from each, however old
+    answering: list[Status]
+    nodes: int  # all that may have trainers
+
+
+class Turnout(NamedTuple):
+    """Whose gradients a version has."""
+
+    trainers: int
+    nodes: int
+    of_nodes: int  # as in Voters
+
+
+@dataclass
+class _Tally:
+    """The computations that gave one digest."""
+
+    nodes: set[str] = field(default_factory=set)
+    replicas: int = 0
+    is_repeated: bool = False
+    may_be_repeated: bool = False
+
+    @property
+    def weight(self) -> tuple[int, int]:
+        return len(self.nodes), self.replicas
+
+
+class Vote:
+    def __init__(self, version: int, turnout: Turnout | None = None) -> None:
+        """A new leader does not know the turnout."""
+        self.version, self._turnout = version, turnout
+        self.state = 0  # the agreed digest, once there is one
+        self.is_stuck = self.is_abandoned = False
+        self.is_split = False  # two digests have each been computed twice, by as many replicas
+        self.awaited_since: float | None = None  # something has been waiting for the digest since then
+        self._wants_repeats = False
+
+    @property
+    def terms(self) -> VoteTerms:
+        turnout = self._turnout
+        is_safe = turnout and turnout.nodes >= WELL_ATTENDED_NODES and turnout.of_nodes > SMALL_RUN_NODES
+        return VoteTerms(
+            keeps_copy=not is_safe,
+            is_lone_step=turnout is not None and not _are_two(*turnout),
+            wants_repeats=self._wants_repeats and not (self.state or self.is_abandoned),
+            is_abandoned=self.is_abandoned,
+        )
+
+    def count(self, voters: Voters, is_awaited: bool, patience_s: float, now: float) -> None:
+        """`is_awaited` if a gradient or a snapshot is waiting for the digest."""
+        if self.state:
+            return
+        if self.is_abandoned:  # I3: one side of a split does not win because the other has gone back first
+            return
+        tallies = self._tally(voters)
+        if is_awaited and tallies and self.awaited_since is None:
+            self.awaited_since = now
+        self._wants_repeats |= self.awaited_since is not None and now - self.awaited_since > patience_s
+        by_two = {s for s, each in tallies.items() if _are_two(each.replicas, len(each.nodes), voters.nodes)}
+        twice = [
+            state
+            for state, tally in tallies.items()
+            if state in by_two or tally.is_repeated  # I3: one computation of a step is never trusted
+        ]
+        best = max(twice, key=lambda state: tallies[state].weight, default=0)
+        rivals = [s for s in tallies if best and s != best and tallies[s].weight >= tallies[best].weight]
+        self.is_split = any(state in twice for state in rivals)
+        if best and not (
+            self.is_split  # I3: neither side of an even split is trusted
+            or any(tallies[state].may_be_repeated for state in rivals)  # I3: nor the first to repeat its step
+            or (best not in by_two and self.awaited_since is None and self._is_a_peer_near(voters))
+        ):
+            self.state = best
+        may_grow = any(self._may_add_a_computation(status) for status in voters.answering)
+        self.is_stuck = bool(tallies) and not (self.state or may_grow)
+
+    def _tally(self, voters: Voters) -> dict[int, _Tally]:
+        tallies: defaultdict[int, _Tally] = defaultdict(_Tally)
+        for node, status in voters.by_node.items():
+            for ballot in status.ballots if status.version == self.version else ():
+                tally = tallies[ballot.state]
+                tally.nodes.add(node)
+                tally.replicas += 1
+                tally.is_repeated |= ballot.is_repeated
+                tally.may_be_repeated |= ballot.may_repeat
+        return tallies
+
+    def _is_a_peer_near(self, voters: Voters) -> bool:
+        """Its digest is worth having while nothing waits, as a machine may give the same wrong bits twice."""
+        return any(status.yet_to_vote and status.holds >= self.version - 1 for status in voters.answering)
+
+    def _may_add_a_computation(self, status: Status) -> bool:
+        if status.version != self.version:
+            return status.active > status.blank
+        return status.yet_to_vote > 0 or any(ballot.may_repeat for ballot in status.ballots)
+
+
+def _are_two(replicas: int, nodes: int, of_nodes: int) -> bool:
+    """Whether so many replicas, on so many of the run's nodes, check each other."""
+    if nodes == 1 < of_nodes:  # I3: replicas on one node may share its fault
+        return False
+    return replicas > 1
