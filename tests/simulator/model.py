@@ -173,7 +173,7 @@ class Replica:
         momentum += vector
         weights -= 0.01 * momentum
         glitch, self.glitch = self.glitch, False
-        weights[0] += glitch * (1 + self._trainer % 1009) + self.bias  # no two trainers err alike by chance
+        weights[0] += glitch * (1 + len(self._truth.wrong)) + self.bias  # no two glitches are alike
         self._truth.stepped(before, vector, self.digest(), glitch or bool(self.bias))
 
     def begin_save(self, share: Share, room: Bytes) -> "Saving":

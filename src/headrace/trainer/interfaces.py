@@ -1,6 +1,6 @@
 """The interfaces that the trainer's protocol needs from a model. `replica.py` implements them for PyTorch."""
 
-from typing import Any, Protocol
+from typing import Any, NoReturn, Protocol
 
 from numpy.typing import NDArray
 
@@ -64,8 +64,8 @@ class Replica(Protocol):
     def check_digest(self) -> int:
         """As `digest`, and good enough to submit a gradient or to apply an update, but not to save."""
 
-    def refuse_scripts_change(self) -> None:
-        """The digest has changed outside an update. Raises unless that may be a fault of the machine's."""
+    def refuse_scripts_change(self) -> NoReturn:
+        """The digest has changed outside an update. Raises the error that says what may have done it."""
 
     def begin_gradient(self, sink: GradientSink | None) -> None:
         """Forget what was written. From now on hooks write to this sink's slot; with None they do nothing."""
@@ -92,6 +92,20 @@ class Replica(Protocol):
         self, vector: NDArray[Any], loss: float, token: int = 0, decision: Decision | None = None
     ) -> None:
         """Discard, then move one version on with this mean, which must be left unchanged."""
+
+    def keep_copy(self) -> None:
+        """Copy the state that `digest` describes, over any earlier copy."""
+
+    def drop_copy(self) -> None: ...
+
+    def put_back(self) -> None:
+        """Discard, and become the copy, which stays."""
+
+    def repeat(self, vector: NDArray[Any], loss: float, decision: Decision) -> None:
+        """Put the copy back, and compute the update that followed it afresh. Only declared hooks run."""
+
+    def why_not_reproducible(self) -> str:
+        """For the user, after a repeat has given another digest."""
 
     def begin_save(self, share: Share, room: Bytes) -> Saving:
         """For a share of the state that `digest` describes, as safetensors. The loop may run meanwhile."""

@@ -270,7 +270,7 @@ class TrainerSession:
                 if wanting_snapshot([self], run):
                     self.speed.joining.note_wanting(run.version, now)
                 is_reading, told = not self._is_hung(run, now), self._told_committed
-                is_restored = run.assignment is not None and run.assignment.restore > told.restore
+                is_restored = run.assignment is not None and run.assignment.restore != told.restore
                 # It may leave as soon as it wakes, and the keepers or this stager may be gone by then.
                 is_awaited = run.closing or max(self.leaving, self.sent) > told.version or is_restored
                 effects = self._tell_committed(run) if is_reading or is_awaited else []
@@ -545,7 +545,7 @@ class TrainerSession:
 
     def _tell_committed(self, run: RunFacts) -> Effects:
         told = self._told_committed
-        restore = max(told.restore, run.assignment.restore) if run.assignment else told.restore
+        restore = run.assignment.restore if run.assignment else told.restore
         version = max(told.version, run.committed)
         state = told.state if version == told.version else 0
         if run.assignment and run.version == version > 0:
