@@ -8,9 +8,7 @@ ROUND_INVARIANTS = (
     "I1_OneDecision I2_OnlyDecidedApplied I3_AgreedBase I4_OnlyMembers I5_TrueVerdicts "
     "I6_OneVectorAnId I7_OnlySubmitted I8_ExactMean I9_TwoCopies"
 )
-RECOVERY_INVARIANTS = (
-    "I3_OneStateAVersion P3_Gapless P4_CommitsLast C4_OnlyUntrainedStartsAfresh"
-)
+RECOVERY_INVARIANTS = "I3_OneStateAVersion P3_Gapless P4_CommitsLast C4_OnlyUntrainedStartsAfresh"
 SALVAGE_INVARIANTS = "I20_WhatIsHeldIsKept"
 AGREEMENT_INVARIANTS = "I3_NoWrongStateOnRecord I20_ACopyLosesOneStep"
 ROUND_FAULTS = "diverge grad weights abandon reconnect cutoff replan restore takeover expel crash"
@@ -116,7 +114,10 @@ BUGS = {
     "donates_unchecked": (a_recovery(1, 1, "corrupt"), "I3_OneStateAVersion"),
     "donates_off_the_record": (a_recovery(2, 1, "misstep"), "I3_OneStateAVersion"),
     "votes_twice": (a_recovery(2, 2, "misstep twice", 2), "I3_OneStateAVersion"),
-    "votes_over_the_record": (a_recovery(2, 2, "misstep twice takeover", 3, commits=0), "I3_OneStateAVersion"),
+    "votes_over_the_record": (
+        a_recovery(2, 2, "misstep twice takeover", 3, commits=0),
+        "I3_OneStateAVersion",
+    ),
     "starts_a_trained_run_afresh": (a_recovery(1, 2, "correct"), "C4_OnlyUntrainedStartsAfresh"),
     "starts_afresh_while_deciding": (a_recovery(1, 2, "correct"), "C4_OnlyUntrainedStartsAfresh"),
     "plans_while_starting_afresh": (a_recovery(1, 2, "correct"), "C4_OnlyUntrainedStartsAfresh"),

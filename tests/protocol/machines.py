@@ -23,7 +23,7 @@ class OneRound:
     """The leader's round on version 0."""
 
     def __init__(self, stagers: int, width: int = 0, term: int = 1) -> None:
-        self.machine = Round(0, RoundHistory(term), least_grace_s=0.01, lost_after_s=5.0)
+        self.machine = Round(0, RoundHistory(term), least_grace_s=0.01)
         self.members, self.rows_are_whole = set(range(1, stagers + 1)), True
         self.proposed: list[Propose] = []
         self._routes, self._statuses = grid(stagers, width), dict[int, Status]()
@@ -74,6 +74,12 @@ class Trainer:
             case ev.ApplyUpdate(update):
                 self.state += 1
                 effects += self.step(ev.UpdateApplied(update, self.state, refused=False))
+            case ev.RepeatUpdate(update):
+                self.state = update.decision.base_state + 1
+                effects += self.step(ev.UpdateRepeated(update, self.state))
+            case ev.PutCopyBack(why, has_copy) as job:
+                self.state = self.machine.decision.base_state if has_copy else self.state
+                effects += self.step(ev.CopyPutBack(job, self.state, error=why))
         return effects
 
     def update(self, version: int, base_state: int = 0) -> None:

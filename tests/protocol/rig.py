@@ -21,7 +21,7 @@ STATE, COMPUTE_S = 7, 0.5
 def status(stager: int, **fields: Any) -> Status:
     """Of a stager whose one trainer holds version 0, and is expected to submit."""
     required = {field.name: 0 for field in msgspec.structs.fields(Status) if field.required}
-    usual = {"stager": stager, "trainers": 1, "active": 1, "replicas": 1, "working": 1, "votes": {STATE: 1}}
+    usual = {"stager": stager, "trainers": 1, "active": 1, "replicas": 1, "working": 1, "ballots": []}
     empty = {"announced": [], "partials": [], "orphans": {}, "waiting": (0, []), "older": []}
     return Status(**required | usual | empty | {"compute_s": COMPUTE_S} | fields)
 
@@ -31,7 +31,7 @@ def computing(stager: int, due_in_s: float = COMPUTE_S, **fields: Any) -> Status
     usual = {"id": stager, "state": STATE, "trainers": 1, "submitted": 0, "progress": 0.0, "misses": 0}
     announced = Announcement(**usual | fields, due_in_s=due_in_s)
     working = announced.trainers
-    return status(stager, announced=[announced], working=working, votes={announced.state: working})
+    return status(stager, announced=[announced], working=working)
 
 
 def sealed(stager: int, **fields: Any) -> Status:
@@ -44,19 +44,18 @@ class Leader:
         self.now, self.silent, self.proposed = 0.0, set[int](), []
         members = tuple(Member(n, f"node-{n}", "", "") for n in range(1, stagers + 1))
         commit_log = SimpleNamespace(
-            pointer=SimpleNamespace(
-                term=1, decision=Decision(0), state=recorded_state, is_agreed=False, commit=None
-            ),
+            pointer=SimpleNamespace(term=1, decision=Decision(0), state=recorded_state, commit=None),
             published=SimpleNamespace(layout=Layout(1, (members,), ModelSpec(elements, "float32", 0))),
             log_state=LogState(),
             congested=False,
-            is_overruled=False,
             is_starting_afresh=False,
             version=0,
-            digest_on_record=lambda version: recorded_state,
         )
         self._membership = SimpleNamespace(
-            seen={member.id: SimpleNamespace(status=None, member=member) for member in members},
+            seen={
+                member.id: SimpleNamespace(status=None, member=member, may_have_trainers=True)
+                for member in members
+            },
             members={member.id for member in members},
             suspected=lambda now: set(self.silent),
             silent=lambda now: set(self.silent),

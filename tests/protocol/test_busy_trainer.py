@@ -201,8 +201,12 @@ def test_a_later_commit_does_not_pass_for_that_of_an_undone_version():
         newcomer = run.add_trainer(stager=0)
         run.until("the newcomer trains", lambda: run.restores and run.version > machine.version + 2, 12)
         run.leave(newcomer)
-        run.until("it hears of a later commit", lambda: machine.committed > machine.leaves_at > 0, 20)
-        assert not machine.has_left_nothing_unsaved and machine.saved_through == 0
+        run.until(
+            "it hears of a later commit",
+            lambda: machine.committed > machine.version > 0 and machine.departure.fate,
+            20,
+        )
+        assert machine.departure.fate == "undone" and machine.departure.restored_to == 0
 
 
 def test_nor_does_one_after_two_restores_of_which_it_heard_only_the_second():
@@ -220,8 +224,13 @@ def test_nor_does_one_after_two_restores_of_which_it_heard_only_the_second():
         run.restart(newcomer)
         run.until("it goes back again", lambda: len(run.restores) == 2, 10)
         run.start("stager-0")
-        run.until("it hears of a later commit", lambda: machine.committed > machine.leaves_at > 0, 25)
-        assert run.restores[0] < machine.leaves_at and machine.is_in_doubt
+        run.until(
+            "it hears of a later commit",
+            lambda: machine.committed > machine.version > 0 and machine.departure.fate,
+            25,
+        )
+        assert run.restores[0] < machine.version and machine.departure.fate == "unknown"
+        assert not machine.departure.is_known_saved
 
 
 def test_a_frozen_trainer_does_not_keep_the_last_samples_from_the_others():

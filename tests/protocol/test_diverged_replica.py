@@ -1,9 +1,9 @@
 """One replica's optimizer gets other bits than the rest (I3, I12, I18, C1)."""
 
 from headrace.core.messages import Attach, Gradient, Reached, Saved, Verdict
-from headrace.protocol.round.quorums import Vote
+from headrace.core.messages.rounds import Ballot
 from tests.protocol.machines import OneRound, Trainer
-from tests.protocol.rig import STATE, sealed, status
+from tests.protocol.rig import STATE, Leader, sealed, status
 from tests.protocol.script import story
 
 WRONG = 666
@@ -25,7 +25,7 @@ def test_a_round_in_which_only_that_replica_submits_still_ends():
 
 
 def test_its_partial_sum_is_in_no_plan():
-    leader, stray = OneRound(3), sealed(3, votes={WRONG: 1})
+    leader, stray = OneRound(3), sealed(3)
     stray.partials[0].state = WRONG
     assert leader.at(0.5, sealed(1), sealed(2), stray) == ("SUMMING", [1, 2])
 
@@ -44,14 +44,8 @@ def test_nor_does_a_trainer_skip_a_version_that_happens_to_have_its_state():
 
 
 def test_it_cannot_win_a_new_leaders_vote_once_the_digest_is_on_record():
-    assert Vote(0, lost_after_s=5.0).count([status(1, votes={WRONG: 1})], STATE, 0.08, now=0.0) == STATE
-
-
-def test_with_only_one_other_replica_neither_is_trusted_and_the_run_goes_back():
-    with story(homes=(0, 1)) as run:
-        run.spoil_next_update("trainer-0")
-        run.train(1)
-        assert run.restores == [0]
+    dissenter = status(2, working=0, ballots=[Ballot(WRONG, is_repeated=True)])
+    assert Leader(2).at(0.5, sealed(1), dissenter) == ("SUMMING", [1])
 
 
 def test_a_snapshot_that_it_saved_before_the_vote_is_not_given_to_a_joiner():

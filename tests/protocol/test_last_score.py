@@ -1,15 +1,12 @@
 """A trainer is still evaluating when the run closes, or has evaluated a wrong step."""
 
-from unittest.mock import patch
 
 import pytest
 
 from headrace.core.messages import Assignment, EvalLoss
 from headrace.core.metrics import MetricsHistory
 from headrace.core.records import Phase
-from tests.protocol.script import KEEPERS, Run, story
-from tests.protocol.test_late_vote import go_wrong_alone, heal
-from tests.simulator import replicas
+from tests.protocol.script import Run, story
 
 
 @pytest.mark.parametrize("answers", [True, False])
@@ -93,20 +90,3 @@ def test_a_score_whose_stager_missed_the_vote_is_live_only_if_it_is_known_to_be_
             each for each in run.close_and_audit().ledger.held_out_losses() if each.version == every
         )
         assert recorded.samples == sound
-
-
-def test_the_score_of_an_overruled_step_leaves_the_live_figures():
-    waits = {"held_out_share": 0.3, "evaluate_every": (every := 40)}
-    with story(waits=waits) as run, patch.object(replicas, "_check_wrong_state"):
-        run.train(5)
-        for node in "node-1", "node-2":
-            run.cut(node, ["node-0", *KEEPERS])
-        run.wait(6)
-        loop = run.loop("trainer-0")
-        run.until("the next is evaluated", lambda: loop.driver.version % every == every - 1, 20)
-        wrong = go_wrong_alone(run)
-        run.until("it is scored", lambda: all(live_samples(run, wrong)))
-        heal(run, "node-1", "node-2")
-        run.until("it is overruled", lambda: run.restores, 20)
-        run.wait(1)
-        assert run.restores == [wrong] and live_samples(run, wrong) == (0, 0)

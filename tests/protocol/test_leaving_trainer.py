@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
-from headrace.core.messages import Committed, Dismiss, Keep, Leave, Load, WantSnapshot
+from headrace.core.messages import Committed, Dismiss, Gradient, Keep, Leave, LeaveAnswer, Load, WantSnapshot
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine
 from tests.protocol.script import story
@@ -21,16 +21,30 @@ def test_the_only_one_leaves_at_a_restored_version():
         run.loop("trainer-0").skipping = True
         run.next(Leave)
         assert run.restores == [0] and run.pointer.decision.restores == 0
-        run.next(Dismiss, within_s=0.5)
+        assert run.next(LeaveAnswer, within_s=0.5).message.fate == "saved"
 
 
-def test_the_only_one_leaves_just_after_its_replica_has_gone_wrong():
-    """Seed 20147. It has nothing to save."""
-    with story(homes=(0,)) as run:
+def test_one_with_no_copy_leaves_just_after_its_replica_has_gone_wrong():
+    """It has nothing to save."""
+    with story(homes=(0, 1, 2, 3, 4)) as run:
+        run.train(3)
         run.loop("trainer-0").meddling = "during"
         run.leave("trainer-0")
         run.next(Leave)
-        run.next(Dismiss, within_s=0.5)
+        run.next(Dismiss, within_s=0.01)
+
+
+@pytest.mark.parametrize("busy_s", [0.0, 2.0])
+def test_it_goes_no_further_than_its_own_last_gradient_while_others_train_on(busy_s):
+    """(I16) A later version might not be committed when it goes."""
+    with story(compute_s=0.005) as run:
+        loop = run.loop("trainer-0")
+        run.next(Gradient, sender="trainer-0")
+        loop.busy = "after", busy_s
+        run.leave("trainer-0")
+        own = run.next(Leave).message.version
+        assert run.next(LeaveAnswer).message.fate == "saved"
+        assert loop.driver.version == own <= loop.driver.committed and run.version > own + 1
 
 
 def test_trainers_that_leave_together_are_not_asked_for_a_version_that_will_never_come():
@@ -55,18 +69,18 @@ def holding(version: int) -> ReplicaMachine:
     return machine
 
 
-@pytest.mark.parametrize(("version", "is_saved"), [(7, False), (5, True), (2, True)])
+@pytest.mark.parametrize(("version", "is_saved"), [(7, False), (5, True)])
 def test_a_loaded_version_that_is_undone_is_not_saved_unless_it_was_a_restore(version, is_saved):
     machine = holding(version)
     for event in Committed(2, (5, 2)), Committed(12, (9, 2)), ev.Leaving(), Dismiss():
         machine.step(event, 0.0)
-    assert machine.has_left_nothing_unsaved == is_saved
+    assert machine.departure.is_known_saved == is_saved
 
 
 @pytest.mark.parametrize("state", [STATE, STATE + 1])
 def test_word_of_the_commit_is_enough_to_learn_that_it_was_outvoted(state):
     (machine := holding(3)).step(Committed(3, state=state), 0.0)
-    assert machine.is_outvoted == (state != STATE)
+    assert machine.departure.is_outvoted == (state != STATE)
 
 
 @pytest.mark.parametrize(("restore", "is_sure"), [((0, 0), True), ((5, 2), True), ((9, 8), False)])
@@ -74,4 +88,4 @@ def test_a_joiner_that_heard_of_a_later_commit_before_it_loaded_need_not_ask_the
     machine = ReplicaMachine(1, "trainer", STATE)
     for event in Committed(12, restore), ev.DigestRead(Keep(7, STATE), STATE), ev.Leaving():
         machine.step(event, 0.0)
-    assert machine.is_in_doubt != is_sure
+    assert machine.departure.is_known_saved == is_sure

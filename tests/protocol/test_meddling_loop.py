@@ -1,7 +1,7 @@
 """The user's loop changes what its hooks have already sent, or the weights themselves (I3, I6, I7, C1)."""
 
 from headrace.core.chunks import WHOLE
-from headrace.core.messages import Gradient, Reached, Save, Saved, Withdrawn
+from headrace.core.messages import Gradient, Reached, Save, Withdrawn
 from headrace.protocol.effects import Stream
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.round.partial_sums import DraftOpened, DraftWritten, PartialSums
@@ -41,11 +41,11 @@ def test_weights_that_have_changed_are_not_built_on():
     trainer.step(ev.UserCodeRan())
     trainer.state += 100
     trainer.update(2, base_state=STATE)
-    assert trainer.sent[-1] == Reached(-1, STATE + 100, answers=True)
+    assert trainer.sent[-1] == Reached(-1, STATE + 100, answers=False)
 
 
 def test_nor_are_they_saved():
     trainer = Trainer()
     trainer.step(ev.UserCodeRan())
     trainer.state += 100
-    assert trainer.step(Save(False, WHOLE, 0, 1000))[-1] == Saved(-1, STATE + 100, 0, None)
+    assert trainer.step(Save(False, WHOLE, 0, 1000))[-1] == ev.RaiseError("changed")

@@ -215,7 +215,7 @@ def test_a_trainer_that_leaves_is_not_dismissed_before_its_gradient_is_judged(is
         node.step(message)
     if is_blank:
         node.step(Reached(-1, STATE + 1, False))
-    node.step(Leave())
+    node.step(Leave(1, STATE))
     assert not is_dismissed(node)
     node.assign(restored_at_1(2, used=[node.submissions.partials[0].id] * is_applied))
-    assert is_dismissed(node) == (is_blank or not is_applied)  # or it has a version to be committed
+    assert is_dismissed(node) == is_blank  # any other waits for the leader's answer

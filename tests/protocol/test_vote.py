@@ -1,44 +1,84 @@
-"""Which state a version is, when its replicas disagree (I3)."""
+"""Which digest a version gets, from the computations that the leader has heard of (I3)."""
 
-from random import Random
-from types import SimpleNamespace
+import pytest
 
-from headrace.core.config import Config
-from headrace.core.records import CommitPointer, Decision
-from headrace.protocol.effects import RecordState
-from headrace.protocol.log.commit_log_events import RecordDigest
-from headrace.protocol.log.log_state import LogState
-from headrace.protocol.round.coordinator import Coordinator
-from headrace.protocol.round.quorums import Vote
+from headrace.core.messages.rounds import Ballot
+from headrace.protocol.round.vote import Turnout, Vote, Voters
+from tests.protocol.rig import status
 
-RIGHT, WRONG = 11, 22
+A, B = 11, 22
 
 
-def test_a_tie_waits_for_the_replicas_that_lag():
-    commit_log = SimpleNamespace(pointer=CommitPointer(decision=Decision(3)), version=3, log_state=LogState())
-    statuses = [
-        SimpleNamespace(
-            version=3, replicas=1, active=1, blank=0, lacks=0, absent=(), computed=(), votes=votes
-        )
-        for votes in ({WRONG: 1}, {RIGHT: 1}, {})
-    ]
-    membership = SimpleNamespace(
-        seen={n: SimpleNamespace(status=s) for n, s in enumerate(statuses)},
-        members=range(3),
-        answering=lambda now: statuses,
-        patience_s=0.1,
-    )
-    rounds = Coordinator(commit_log, membership, Config(), Random(0), 0.0)
-    assert [rounds.step(RecordState(), now) for now in (0.0, 1.0)] == [[], []]
-    statuses[2].votes = {RIGHT: 1}
-    (record,) = rounds.step(RecordState(), 1.0)
-    assert isinstance(record, RecordDigest) and (record.version, record.state) == (3, RIGHT)
+def once(state: int, may_repeat: bool = False) -> Ballot:
+    return Ballot(state, may_repeat=may_repeat)
 
 
-def test_once_all_have_voted_neither_side_of_a_tie_is_the_version():
-    statuses = [
-        SimpleNamespace(version=3, replicas=2, active=2, blank=0, votes={state: 2})
-        for state in (WRONG, RIGHT)
-    ]
-    vote = Vote(3, lost_after_s=5.0)
-    assert vote.count(statuses, 0, 0.1, 0.0) == 0 and vote.disputed
+def twice(state: int) -> Ballot:
+    return Ballot(state, is_repeated=True)
+
+
+def count(*nodes: list[Ballot], vote: Vote | None = None, is_awaited: bool = True, now: float = 0.0) -> Vote:
+    """A node with no ballot has a replica that is yet to vote."""
+    statuses = [status(n, ballots=each, yet_to_vote=int(not each), holds=0) for n, each in enumerate(nodes)]
+    vote = vote or Vote(0)
+    vote.count(Voters({str(s.stager): s for s in statuses}, statuses, len(nodes)), is_awaited, 0.1, now)
+    return vote
+
+
+@pytest.mark.parametrize(
+    ("nodes", "state", "is_stuck"),
+    [
+        ([[once(A)], [once(A)], [], [], []], A, False),
+        ([[twice(A)], []], A, False),
+        ([[once(A), once(A)]], A, False),
+        ([[once(A), once(A)], []], 0, False),
+        ([[once(A)], []], 0, False),
+        ([[once(A, may_repeat=True)]], 0, False),
+        ([[once(A)]], 0, True),
+        ([[once(A)], [once(B)]], 0, True),
+        ([[twice(A)], [once(B, may_repeat=True)]], 0, False),
+        ([[twice(A)], [once(B)]], A, False),
+        ([[twice(A)], [twice(B)]], 0, True),
+        ([[twice(A)], [twice(B)], []], 0, False),
+        ([[twice(B)], [once(A)], [once(A)]], A, False),
+        ([[twice(B)], [twice(A), once(A)]], A, False),
+    ],
+)
+def test_two_computations_settle_it_unless_another_digest_has_as_many(nodes, state, is_stuck):
+    vote = count(*nodes)
+    assert (vote.state, vote.is_stuck) == (state, is_stuck)
+
+
+def test_a_repeat_alone_settles_nothing_while_a_peer_is_near_and_nothing_waits():
+    assert count([twice(A)], [], is_awaited=False).state == 0
+    assert count([twice(A)], is_awaited=False).state == A
+
+
+def test_repeats_are_asked_for_only_once_the_digest_has_been_awaited_for_a_moment():
+    nodes = [once(A, may_repeat=True)], []
+    vote = count(*nodes, is_awaited=False)
+    asked = [count(*nodes, vote=vote, now=now).terms.wants_repeats for now in (5.0, 5.05, 5.2)]
+    assert asked == [False, False, True]
+
+
+def test_one_side_of_a_split_does_not_win_once_the_other_has_gone_back():
+    vote = count([twice(A)], [twice(B)])
+    vote.is_abandoned = True
+    assert count([twice(A)], [], vote=vote).state == 0
+
+
+@pytest.mark.parametrize(
+    ("turnout", "keeps_copy", "is_lone_step"),
+    [
+        (Turnout(1, 1, 1), True, True),
+        (Turnout(2, 1, 1), True, False),
+        (Turnout(8, 1, 2), True, True),
+        (Turnout(4, 4, 4), True, False),
+        (Turnout(2, 2, 512), True, False),
+        (Turnout(3, 3, 5), False, False),
+        (None, True, False),
+    ],
+)
+def test_only_small_runs_and_thin_rounds_pay(turnout, keeps_copy, is_lone_step):
+    terms = Vote(1, turnout).terms
+    assert (terms.keeps_copy, terms.is_lone_step) == (keeps_copy, is_lone_step)

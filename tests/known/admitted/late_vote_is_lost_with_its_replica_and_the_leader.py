@@ -15,9 +15,10 @@ import _tools as tools
 
 
 def judge(_):
+    from tests.protocol.test_late_vote import heal
+
     from headrace.core.messages import Outvoted
     from tests.protocol.script import KEEPERS, story
-    from tests.protocol.test_late_vote import heal
     from tests.simulator.world import Broken
 
     try:

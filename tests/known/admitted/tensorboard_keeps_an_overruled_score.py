@@ -18,12 +18,13 @@ EVERY = 40
 
 
 def judge(scratch):
+    from tests.protocol.test_late_vote import go_wrong_alone, heal
+
     from headrace.core.metrics import MetricsHistory
     from headrace.watch.panels import curves
     from headrace.watch.scalars import Scalars
     from tests.protocol.script import KEEPERS, story
     from tests.protocol.test_last_score import live_samples
-    from tests.protocol.test_late_vote import go_wrong_alone, heal
     from tests.simulator import replicas
     from tests.watch.test_history import scalars
 
