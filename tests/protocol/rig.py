@@ -9,6 +9,7 @@ import msgspec
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.messages import Announcement, Status
+from headrace.core.messages.rounds import Ballot
 from headrace.core.records import Contribution, Decision, PartialSum
 from headrace.protocol.effects import Propose, Then
 from headrace.protocol.log.log_state import LogState
@@ -31,7 +32,7 @@ def computing(stager: int, due_in_s: float = COMPUTE_S, **fields: Any) -> Status
     usual = {"id": stager, "state": STATE, "trainers": 1, "submitted": 0, "progress": 0.0, "misses": 0}
     announced = Announcement(**usual | fields, due_in_s=due_in_s)
     working = announced.trainers
-    return status(stager, announced=[announced], working=working)
+    return status(stager, announced=[announced], working=working, ballots=[Ballot(announced.state)] * working)
 
 
 def sealed(stager: int, **fields: Any) -> Status:

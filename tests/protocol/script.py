@@ -17,7 +17,7 @@ import msgspec
 
 from headrace.core.config import MB, Config, DropSettings, RunSettings, StagingSettings, TrainingSettings
 from headrace.core.host import Receiver
-from headrace.core.messages import Answer, Assignment, Begin, Message, Stop, WantBatch
+from headrace.core.messages import Answer, Assignment, Begin, Keep, Message, Stop, WantBatch
 from headrace.core.records import CommitPointer, Phase
 from headrace.protocol.log.swap import POINTER_KEY
 from headrace.storage.etcd.checked_store import unseal
@@ -262,6 +262,12 @@ class Run:
         """The trainers restart, once no stager has the snapshot that they began with any more."""
         self.wait(2.0)
         self.restart(*(post.name for post in self.site.of("trainer")))
+
+    def outvote(self, *trainers: str) -> None:
+        """They learn that another digest than theirs is on record, and live on with no version."""
+        for trainer in trainers:
+            driver = self.loop(trainer).driver
+            driver.on_message(Keep(driver.version, state=1), b"")
 
     def spoil_next_update(self, trainer: str) -> None:
         """Its optimizer gets other bits than everybody else's, once."""

@@ -15,7 +15,10 @@ def test_a_round_in_which_only_that_replica_submits_still_ends():
         for idle in "trainer-1", "trainer-2":
             run.withhold_batches(idle)
         run.until("they are out", lambda: run.contributors(run.version) == {"trainer-0"})
-        run.spoil_next_update("trainer-0")
+        replica = run.loop("trainer-0").replica
+        replica.bias = 0.5
+        run.until("it steps wrongly, twice", lambda: run.site.truth.wrong)
+        replica.bias = 0.0
         number = run.next(Gradient, sender="trainer-0").message.number
 
         verdict = run.next(Verdict, to="trainer-0", within_s=1.0).message

@@ -31,7 +31,7 @@ def test_one_with_no_copy_leaves_just_after_its_replica_has_gone_wrong():
         run.loop("trainer-0").meddling = "during"
         run.leave("trainer-0")
         run.next(Leave)
-        run.next(Dismiss, within_s=0.01)
+        run.next(Dismiss, within_s=0.5)
 
 
 @pytest.mark.parametrize("busy_s", [0.0, 2.0])

@@ -33,7 +33,8 @@ def test_after_a_restore_it_is_saved_again_as_the_version_that_restored_it():
     with story(homes=(0, 1), checkpoint_every_s=30.0) as run:
         for trainer in ("trainer-0", "trainer-1"):
             run.withhold_batches(trainer)
-        run.spoil_next_update("trainer-0")
+        run.wait(2.0)
+        run.outvote("trainer-0", "trainer-1")
         run.until("version 0 is restored", lambda: run.restores == [0])
         run.wait(3.0)
         lost, disks = run.pointer.commit, run.site.platters

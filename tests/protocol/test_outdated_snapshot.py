@@ -13,6 +13,7 @@ from headrace.core.messages import (
     Unavailable,
     WantSnapshot,
 )
+from headrace.core.messages.rounds import VoteTerms
 from headrace.protocol.recovery.donor import AnswerReader, ReaderAsked, SnapshotDonor
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import RunFacts
@@ -27,7 +28,7 @@ def test_it_does_not_take_back_a_neighbour_that_has_gone_wrong_since():
         run.add_trainer(stager=0)
         run.until("the joiner's snapshot is on its way", lambda: chunks.caught)
         run.train(3)
-        run.loop("trainer-0").meddling = "during"
+        run.outvote("trainer-0")
         run.next(Reached, lambda reached: reached.version < 0, sender="trainer-0")
 
         before = run.version
@@ -74,7 +75,7 @@ def test_a_joiner_is_not_sent_back_to_a_donor_that_has_nothing_left_to_give():
 def test_nor_does_a_donor_keep_it_waiting_for_an_update_that_a_restore_has_made_impossible():
     """The other half of seed 2188. Its trainer holds version 4, and nobody has an update to version 5."""
     session = TrainerSession(Attach(1, "trainer", MODEL, 4, 7, 0, 4), Random(0), now=0.0)
-    assignment = SimpleNamespace(update_donors={1: 0}, decision=None, keeps_base=False)
+    assignment = SimpleNamespace(update_donors={1: 0}, decision=None, vote=VoteTerms(), restore=(0, 0))
     run = RunFacts(1, 5.0, SimpleNamespace(backlog_updates=4), assignment, MODEL, version=5)
     answers = SnapshotDonor().step(ReaderAsked("joiner", WantSnapshot(5)), run, [session], now=0.0)
     assert answers == [AnswerReader("joiner", Unavailable())]

@@ -18,8 +18,8 @@ def test_they_are_not_replayed_to_the_trainers_that_come_after():
 
 def test_a_batch_that_a_trainer_already_holds_does_not_count_if_it_has_any():
     with story(homes=(0, 1)) as run:
-        run.train(5)
-        run.spoil_next_update("trainer-0")  # two replicas that disagree cannot outvote each other
+        run.wait(2.0)  # until no stager has the snapshot that the run began with
+        run.outvote("trainer-0", "trainer-1")
         run.until("version 0 is restored", lambda: run.restores == [0])
         run.train(5)
         run.close_and_audit()
@@ -28,21 +28,21 @@ def test_a_batch_that_a_trainer_already_holds_does_not_count_if_it_has_any():
 def test_nor_are_they_replayed_by_a_stager_that_slept_through_one_restore_and_wakes_to_a_second():
     """Its assignment names only the second, whose checkpoint is later than all that the first undid."""
     with story(homes=(0, 1, 2, 0), lost_after_s=20.0) as run:
-        run.train(5)
-        run.kill("trainer-2", "trainer-3")  # the vote would wait for a live one, and nothing would be undone
+        run.wait(2.0)
+        run.kill("trainer-2", "trainer-3")  # the run would wait for a live one, and nothing would be undone
         run.next(GroupReport, lambda report: any(not status.trainers for status in report.statuses))
         run.pause("stager-2")
         run.break_links("stager-2")
         run.train(2)
-        run.spoil_next_update("trainer-0")
+        run.outvote("trainer-0", "trainer-1")
         run.until("version 0 is restored", lambda: run.restores == [0])
 
         run.start("trainer-3")
         run.until("it has joined", lambda: "trainer-3" in run.contributors(run.version))
         run.leave("trainer-3")
         run.until("its version is committed", lambda: run.committed > 0)
-        run.train(2)
-        run.spoil_next_update("trainer-0")
+        run.wait(2.5)
+        run.outvote("trainer-0", "trainer-1")
         run.until("that commit is restored", lambda: len(run.restores) == 2)
 
         run.wait(5.5)  # until every link that was dialled meanwhile has timed out

@@ -50,10 +50,10 @@ def test_a_gradient_that_was_called_missed_is_not_planned_when_it_turns_up():
 
 def test_a_wrong_replica_that_begins_first_does_not_win_the_vote():
     leader, others = Leader(8, recorded_state=0), range(2, 9)
-    leader.at(0.0, computing(1, state=666), *(status(stager, votes={}) for stager in others))
+    leader.at(0.0, computing(1, state=666), *(status(stager) for stager in others))
     leader.at(0.3)  # far longer than the leader's patience, while the others are stepping their optimizers
     assert leader.at(0.31, *map(computing, others)) == ("COLLECTING", [*others])
-    assert leader.rounds.round.vote.state == STATE
+    assert leader.rounds.vote.state == STATE
 
 
 def test_a_cutoff_does_not_wait_for_a_paused_stager_that_the_plan_never_needed():

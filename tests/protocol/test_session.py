@@ -196,7 +196,7 @@ def test_a_hung_trainer_is_told_of_the_commit_that_saves_its_version_since_no_la
 
 
 def restored_at_1(version: int = 1, **fields: Any) -> ev.RunFacts:
-    return run_at(version, restore=(1, 0), checked={9: True}, **fields)
+    return run_at(version, restore=(1, 0), **fields)
 
 
 def is_dismissed(node: Node) -> bool:

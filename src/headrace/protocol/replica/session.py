@@ -657,8 +657,9 @@ def _final(run: RunFacts) -> tuple[int, int] | None:
 
 
 def lacking_update(active: Iterable[TrainerSession], run: RunFacts) -> int:
-    """The oldest update that one of these trainers is ready for and has not been sent, or 0."""
-    return min(filter(None, (session.next_update(run) for session in active)), default=0)
+    """The oldest update that one of these trainers is ready for, or 0. One to repeat goes first."""
+    wanted = [(update != s.sent, update) for s in active if (update := s.next_update(run))]
+    return min(wanted)[1] if wanted else 0
 
 
 def _lost_update(active: list[TrainerSession], run: RunFacts) -> int:
@@ -704,9 +705,9 @@ def cast_ballots(
 
 def count_yet_to_vote(active: list[TrainerSession], run: RunFacts) -> int:
     """Those that will compute the run's version. One that is to load a snapshot will not."""
-    stranded = needing_snapshot(active, run)
+    stranded, is_lost = needing_snapshot(active, run), _lost_update(active, run) == run.version
     return sum(
         0 <= each.version < run.version and (each.leaver is None or each.leaving == run.version)
         for each in active
-        if each not in stranded
+        if each not in stranded and (each.sent == run.version or not is_lost)
     )

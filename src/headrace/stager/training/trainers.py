@@ -119,7 +119,7 @@ class Trainers(Receiver):
 
     def lacks(self) -> int:
         run = self._view.facts
-        if all(session.sent >= run.version for session in self.sessions.values()):
+        if not any(session.next_update(run) for session in self.sessions.values()):
             return 0  # the usual answer, which every assignment and status asks for
         return lacking_update(self.active(), run)
 
