@@ -107,3 +107,22 @@ def test_an_intake_that_was_measured_too_low_does_not_starve_the_trainers_for_go
         if stock > 0.5 * INTAKE:
             break
     assert starved_s < 8 and horizon.rate < 0.3
+
+
+@pytest.mark.parametrize("horizon", [Horizon(0.3, 0.0), overloaded()], ids=["new leader", "new feeders"])
+def test_nothing_is_thinned_while_no_feeder_knows_the_length_of_a_step(horizon):
+    for now in range(20, 60):
+        horizon.update(now, Flows(**HEAVY, demand=0, latest_demand=0, step_s=0))
+        assert horizon.rate < 1 and not horizon.stocking.limit_s
+    horizon.update(60, Flows(**HEAVY, demand=DEMAND, latest_demand=DEMAND, step_s=20))
+    assert horizon.stocking.limit_s == pytest.approx(54)
+
+
+def test_a_drain_thins_by_the_last_step_that_was_measured_and_a_new_leader_by_none():
+    horizon, new = Horizon(1.0, 0.0), Horizon(1.0, 0.0, DEMAND)
+    for now in range(40):
+        horizon.update(now, Flows(**HEAVY, demand=DEMAND, latest_demand=DEMAND, step_s=20))
+    horizon.update(40, Flows(**HEAVY, demand=0, latest_demand=0, step_s=0))  # the ranks have finished
+    for now in range(41, 100):
+        horizon.drain(now, INTAKE), new.drain(now, INTAKE)
+    assert (horizon.stocking.limit_s, new.stocking.limit_s) == (34, 0)

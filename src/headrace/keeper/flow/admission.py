@@ -258,7 +258,7 @@ class Admission:
         self._steered_in = self._commit_log.pointer.phase
         if self._steered_in is not Phase.RUNNING:
             self._horizon.drain(self._clock(), sum(self.stocks.intakes.values()))
-        else:
+        elif len(self.reports) == len(self._heard_at):  # a new leader steers once it has heard every feeder
             flows = [(report.cycle_s, report.demand) for report in reports]
             held_out = self._config.training.held_out_share  # fills no buffer
             demand = (1 - held_out) * sum(rate for _, rate in flows)

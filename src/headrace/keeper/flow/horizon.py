@@ -10,6 +10,7 @@ admission.py). Meanwhile nothing is dropped, and stagers serve the newest steps 
 training catches up on the backlog. If it lasts, the backlog is thinned, and every step has had its share.
 
 A *period* is a step of the simulation, but at least long enough to ride out a pause or a few batches.
+Nothing is thinned while the length of a step is unknown, as when the leader or the feeders are new.
 """
 
 import logging
@@ -44,7 +45,6 @@ SHORT, DRY = 0.6, 0.1  # of the reserve
 DRY_GROWTH = 1.25  # of the supply, for each step in which the stock runs dry
 FALLEN = 0.85  # of the average demand
 LONGEST_S = 1e6  # of a step or a batch, whatever is reported
-TAKEOVER_S = 2.0  # a new keeper keeps the old one's rate until the feeders have found it
 
 
 class Flows(NamedTuple):
@@ -98,7 +98,7 @@ class Horizon:
         self.rate = rate  # the highest keep rate that it allows; below 1 means overload
         self.period_s = LEAST_PERIOD_S
         self.stocking = Stocking()  # what it asks of the stagers
-        self._steer_from = now + TAKEOVER_S if rate < 1 else now
+        self._known_period_s = 0.0  # the last that rested on a measured step
         self._trainers, self._joined_at = 0, now
         self._patience, self._updated_at = Patience(doubted_load), now
         self._doubted_at = float("-inf")  # when the load was last above the intake, with nothing shed
@@ -128,7 +128,9 @@ class Horizon:
         least_s = max(LEAST_PERIOD_S, LEAST_PERIOD_BATCHES * min(batch_s, LONGEST_S))
         period_s = max(step_s, least_s)
         self.period_s, limit_s = period_s, step_s + (RESERVE + EXCESS) * period_s
-        if flows.demand > 0 and now >= self._steer_from:
+        if step_s:
+            self._known_period_s = period_s
+        if flows.demand > 0:
             self._steer(now, tick_s, flows, excessive=flows.stock > limit_s * flows.intake > 0)
         if self.rate < 1:
             self._patience.note_shedding(now)
@@ -136,7 +138,7 @@ class Horizon:
             self._patience.note_light(tick_s)
         self.stocking = Stocking(
             overdue_s=OVERDUE * max(usual_s, least_s) if step_s else 0.0,
-            limit_s=limit_s if self.rate < 1 else 0.0,
+            limit_s=limit_s if self.rate < 1 and step_s else 0.0,
             reserve_s=THINNED_RESERVE * period_s,
             step_s=step_s,
             # This outlasts the doubt, so that stagers can still tell the backlog when they come to thin it.
@@ -152,12 +154,13 @@ class Horizon:
         if patience.load > intake > 0:
             patience.note_heavy(tick_s, patience.load)
         self.stocking = replace(self.stocking, limit_s=0.0)
-        if patience.load and patience.is_spent(now, self.period_s):
+        period_s = self._known_period_s  # ranks that have finished report no step
+        if period_s and patience.load and patience.is_spent(now, period_s):
             self.stocking = replace(
                 self.stocking,
-                limit_s=(RESERVE + EXCESS) * self.period_s,
-                reserve_s=THINNED_RESERVE * self.period_s,
-                backlog_after_s=BACKLOG_AFTER * self.period_s,
+                limit_s=(RESERVE + EXCESS) * period_s,
+                reserve_s=THINNED_RESERVE * period_s,
+                backlog_after_s=BACKLOG_AFTER * period_s,
             )
 
     def _usual_step_s(self, now: float, step_s: float) -> float:
