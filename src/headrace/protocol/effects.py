@@ -3,10 +3,9 @@
 from dataclasses import dataclass
 from typing import Any, Generic, NamedTuple, TypeVar
 
-from pyroaring import BitMap
-
 from headrace.core.messages import Message
 from headrace.core.records import Decision, PartialSum
+from headrace.core.stretches import Stretches
 
 Buffer = Any
 E = TypeVar("E", covariant=True)
@@ -92,7 +91,7 @@ class Stream:
     partial: int
     slots: list[Buffer]
     samples: int
-    written: BitMap
+    written: Stretches
 
 
 @dataclass(slots=True)

@@ -7,12 +7,11 @@ to the members that stand in for it.
 
 from dataclasses import dataclass, field
 
-from pyroaring import BitMap
-
 from headrace.core.columns import checksum
 from headrace.core.layout import Routes
 from headrace.core.messages import Assignment, Message, Slice, WantSlices, Withdrawn
 from headrace.core.records import Decision
+from headrace.core.stretches import Stretches
 from headrace.protocol.effects import (
     Buffer,
     CancelStale,
@@ -72,7 +71,7 @@ class _Own:
 
     slots: list[Buffer]
     samples: int
-    written: BitMap
+    written: Stretches
     unstarted: list[tuple[int, int]]  # the bounds of slices under the present routes, in the order of sending
     slices: dict[tuple[int, int], HeldSlice | None] = field(default_factory=dict)  # None while being summed
     sent: dict[tuple[int, int, int], Send] = field(default_factory=dict)  # by bounds and owner
@@ -236,7 +235,7 @@ class AllReduce:
     def _scatter(self, partial: int, own: _Own, effects: Effects) -> None:
         unstarted, own.unstarted = own.unstarted, []
         for lo, hi in unstarted:
-            if not own.written.contains_range(lo, hi):
+            if not own.written.covers(lo, hi):
                 own.unstarted.append((lo, hi))
             elif (lo, hi) not in own.slices:
                 own.slices[lo, hi] = None

@@ -12,9 +12,8 @@ announced to the leader before any of it exists, so that the plan is there when 
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
-from pyroaring import BitMap
-
 from headrace.core.messages import Announcement
+from headrace.core.stretches import Stretches
 from headrace.protocol.effects import Buffer, PartialSumEffect, Seal, Stream, Wake, Withdraw
 
 LEAST_WAIT_S, WAIT_SHARE = 0.005, 0.1  # of a gradient's usual time: how long to wait for a trainer to start
@@ -79,7 +78,7 @@ class _Draft:
     opened: DraftOpened
     due_at: float
     samples: int = 0
-    written: BitMap = field(default_factory=BitMap)
+    written: Stretches = field(default_factory=Stretches)
     submitted: bool = False
 
 
@@ -109,7 +108,7 @@ class PartialSums:
                 draft = self._drafts[trainer]
                 draft.samples = draft.samples or samples
                 for lo, hi in ranges:
-                    draft.written.add_range(lo, hi)
+                    draft.written.add(lo, hi)
             case DraftSubmitted(trainer):
                 draft = self._drafts[trainer]
                 draft.submitted = True
@@ -131,7 +130,7 @@ class PartialSums:
     def is_whole(self, trainer: int, samples: int, elements: int) -> bool:
         """Whether this trainer's draft is all there, weighted by that many samples."""
         draft = self._drafts.get(trainer)
-        return draft is not None and draft.samples == samples and draft.written.contains_range(0, elements)
+        return draft is not None and draft.samples == samples and draft.written.covers(0, elements)
 
     def announcements(self, now: float, elements: int) -> list[Announcement]:
         return [
@@ -186,11 +185,11 @@ class PartialSums:
 
     def _advance(self, partial: _Partial, now: float, effects: list[PartialSumEffect]) -> None:
         members = partial.members
-        written = BitMap.intersection(*(draft.written for draft in members))
-        if len(written) > partial.streamed:
+        written = Stretches.common([draft.written for draft in members])
+        if written.elements > partial.streamed:
             if partial.phase is SumPhase.FORMING and now < partial.hold_until:
                 return effects.append(Wake(partial.hold_until))
-            partial.phase, partial.streamed = SumPhase.STREAMING, len(written)
+            partial.phase, partial.streamed = SumPhase.STREAMING, written.elements
             slots, samples = [draft.opened.slot for draft in members], sum(draft.samples for draft in members)
             effects.append(Stream(partial.id, slots, samples, written))
         if all(draft.submitted for draft in members):
