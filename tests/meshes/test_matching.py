@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.meshes import reference
-from tests.meshes.bench import MB, Bench, expected
+from tests.meshes.bench import MB, Bench, exact, expected
 from tests.meshes.stream import swarm
 
 
@@ -14,6 +14,7 @@ def check_pair(now, later, bench=None, **how):
     bench = bench or Bench()
     bench.declare("k", **how, target_after=1, match="id")
     receipt, _ = bench.put(0, "k", **now), bench.put(1, "k", **later)
+    bench.rank.close("finished")
     bench.drain()
     assert bench.delivered(receipt) == expected(reference.matched(now, later, "id", **how), receipt)
     assert receipt.kept == receipt.offered and receipt.staged and not bench.dropped(receipt)
@@ -63,6 +64,7 @@ def test_matching_takes_many_turns_and_an_heir_begins_it_again():
     receipt = bench.put(0, "k", **steps[0])
     bench.declare("k", bunch=1024, target_after=1, match="id", origin=99)  # rows before these came and went
     bench.put(1, "k", **steps[1])
+    bench.rank.close("finished")
     bench.drain(blocks=20)
     assert not bench.delivered(receipt)
     bench.new_feeder()
@@ -82,6 +84,7 @@ def test_a_pair_is_counted_at_the_size_that_it_is_sent(bunch):
     bench.drain()
     offered_bytes = bench.counts["offered_bytes"]
     bench.put(1, "k", **swarm(0, 1, 300))
+    bench.rank.close("finished")
     bench.drain()
     fields = [field for _, sample in bench.delivered(receipt).values() for field in sample.values()]
     lengths = 4 * len(fields) if bunch else 0
@@ -92,6 +95,7 @@ def test_a_later_step_with_no_particles_is_no_target():
     bench = Bench()
     bench.declare("k", bunch=4, target_after=1, match="id")
     receipt, _ = (bench.put(step, "k", id=np.arange(count)) for step, count in enumerate([10, 0]))
+    bench.rank.close("finished")
     bench.drain()
     assert bench.dropped(receipt) == {"no_target": 3}
 
@@ -109,3 +113,44 @@ def test_a_ring_that_claims_more_ids_than_it_holds_is_corrupt():
     bench.put(1, "k", id=np.arange(1))
     bench.drain()
     assert bench.dropped(receipt) == {"corrupt": 1}
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_particle_is_found_in_whichever_box_it_has_moved_to(seed):
+    random, bench = np.random.default_rng(seed), Bench()
+    how = {"bunch": [None, 3, 50][seed % 3]}
+    bench.declare("k", **how, target_after=1, match="id")
+    steps, puts = [], []
+    for step in range(5):
+        ids = random.choice(70, 60, replace=seed % 4 == 0)
+        steps.append({"id": ids, "x": random.random((60, 2))})
+        for rows in np.split(np.arange(60), np.sort(random.integers(0, 61, random.integers(5)))):
+            box = {name: values[rows] for name, values in steps[-1].items()}
+            puts.append((box, bench.put(step, "k", **box)))
+            if random.random() < 0.5:
+                bench.drain()
+            if random.random() < 0.2:
+                bench.new_feeder()
+    bench.rank.close("finished")
+    bench.drain()
+    for box, receipt in puts:
+        if receipt.step < 4 and receipt.offered:
+            pairs = reference.matched(box, steps[receipt.step + 1], "id", **how)
+            delivered = [bench.delivered(receipt)[receipt.first + index] for index in range(len(pairs))]
+            assert delivered == [exact(*pair) for pair in pairs]
+    bench.rank.writer.reclaim()
+    assert bench.rank.writer.extents.in_use == 0
+
+
+@pytest.mark.parametrize(
+    ("later_rows", "ending", "reason"), [(MB, "finished", "target_dropped"), (0, "aborted", "no_target")]
+)
+def test_a_step_that_may_lack_a_box_is_no_target(later_rows, ending, reason):
+    bench = Bench()
+    bench.declare("k", bunch=4, target_after=1, match="id")
+    receipt = bench.put(0, "k", id=np.arange(8))
+    bench.put(1, "k", id=np.arange(4))
+    bench.put(1, "k", id=4 + np.arange(later_rows))
+    bench.rank.close(ending)
+    bench.drain()
+    assert bench.dropped(receipt) == {reason: 2}

@@ -66,7 +66,7 @@ def test_boxes_find_their_targets_by_origin_in_any_order(world):
     assert len(world.keeper.of(Offered)) == 6
 
 
-def test_boxes_of_particles_are_paired_by_their_place_in_the_step(world):
+def test_boxes_of_particles_are_paired_once_the_later_step_is_over(world):
     now, later = (
         [{"id": 100 * box + ids} for box in range(3)] for ids in (np.arange(5), np.arange(6, 1, -1))
     )
@@ -76,6 +76,7 @@ def test_boxes_of_particles_are_paired_by_their_place_in_the_step(world):
     receipts = [out.put(0, kind="ions", **box, charge=np.int8(2)) for box in now]
     for box in later:
         out.put(1, kind="ions", **box, charge=np.int8(3))
+    out.put(2, kind="ions", **later[0], charge=np.int8(4))
     world.until(lambda: all(receipt.staged for receipt in receipts))
     for receipt, *steps in zip(receipts, now, later, strict=True):
         pairs = as_delivered(reference.matched(*steps, "id", bunch=2), ragged=True)

@@ -13,8 +13,8 @@ import numpy as np
 
 from headrace.core.columns import LENGTH, Bytes
 from headrace.core.samples import Permutation
-from headrace.feeder.matching import NO_ROW, later_rows
-from headrace.feeder.slabs import Reach, cut_out, interleave, take_rows
+from headrace.feeder.matching import NO_ROW, Population
+from headrace.feeder.slabs import Reach, cut_out, interleave
 from headrace.producer.gather import Array, Indices, as_raw
 from headrace.ring.declaration import MAX_NUMBER, Cut, Recipe
 
@@ -63,8 +63,17 @@ class Arrays:
 class Cutter:
     """Stands in for a chunk's `Columns`."""
 
-    def __init__(self, cut: Cut, permutation: Permutation, own: Arrays, targets: Sequence[Arrays]) -> None:
+    def __init__(
+        self,
+        cut: Cut,
+        permutation: Permutation,
+        own: Arrays,
+        targets: Sequence[Arrays],
+        populations: Sequence[Population],
+    ) -> None:
+        """If rows are matched by id, each target has a population for its rows, and gives only scalars."""
         self._cut, self._permutation, self._own, self._targets = cut, permutation, own, targets
+        self._populations = populations
         self._later_rows: list[Array] = []  # for each target that is matched by id
         leading = cut.padded_tile or (cut.bunch or 1,)
         shapes = [((*leading, *array.shape[cut.axes :]), array.itemsize) for array, _ in own.fields]
@@ -88,9 +97,10 @@ class Cutter:
         for number in range(len(own.fields) if self._targets else 0):
             by_target: list[list[Array]] = []
             for later, target in enumerate(self._targets):
-                array, data = target.fields[number]
-                pieces = yield from (_by_rows(array, rows[later]) if rows else pieces_of(array, data))
-                by_target.append(pieces)
+                if rows:
+                    by_target.append((yield from _by_rows(self._populations[later], number, rows[later])))
+                else:
+                    by_target.append((yield from pieces_of(*target.fields[number])))
                 if not (later + 1) % TARGETS_AT_ONCE:
                     yield
             columns += yield from _by_sample(by_target)
@@ -142,9 +152,9 @@ class Cutter:
     def _matched_rows(self, indices: Indices) -> Generator[None, None, list[list[Array]]]:
         """For each target, the rows of these samples' particles in it. The first block pays for all."""
         own, bunch = self._own, self._cut.bunch or 1
-        for target in self._targets[len(self._later_rows) :]:
-            assert own.ids is not None and target.ids is not None
-            self._later_rows.append((yield from later_rows(own.ids, target.ids)))
+        for population in self._populations[len(self._later_rows) :]:
+            assert own.ids is not None
+            self._later_rows.append((yield from population.rows_of(own.ids)))
         if self._by_slabs:
             return [[rows[at : at + bunch] for at in (indices * bunch).tolist()] for rows in self._later_rows]
         return [[_bunches(rows, bunch, indices)] for rows in self._later_rows]
@@ -176,10 +186,10 @@ class Cutter:
         ]
 
 
-def _by_rows(array: Array, rows: list[Array]) -> Pieces:
+def _by_rows(population: Population, field: int, rows: list[Array]) -> Pieces:
     pieces = []
     for its_rows in rows:
-        pieces.append((yield from take_rows(array, its_rows)))
+        pieces.append((yield from population.take(field, its_rows)))
     return pieces
 
 

@@ -1,15 +1,16 @@
-"""Finds each particle's row in a later step, by its id.
+"""Finds each particle's row in a later step, by its id, in whichever of that step's puts it lies.
 
 A sort of tens of millions of ids is one call of seconds, and a feeder that is silent so long is taken for
 lost. A hash table can be filled and read a slice at a time, so this is a generator, as those in slabs.py are.
-The table holds only rows of the later step; the ids stay in the ring.
+The table holds only rows of the later step. The ids stay in the ring, unless several puts' must be joined.
 """
 
 import secrets
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterator, Sequence
 
 import numpy as np
 
+from headrace.feeder.slabs import take_rows
 from headrace.producer.gather import Array, Indices
 
 NO_ROW = -1
@@ -19,32 +20,76 @@ SALT = np.uint64(secrets.randbits(64))  # so that no pattern of ids is always sl
 MIXER = np.uint64(0x9E3779B97F4A7C15)
 
 
-def later_rows(ids: Array, later_ids: Array) -> Generator[None, None, Array]:
-    """For each of `ids`, its row in `later_ids`; or NO_ROW, unless it occurs just once in both."""
-    dtype = np.min_scalar_type(-max(len(ids), len(later_ids)))
-    table = yield from _filled(2 << (len(later_ids) - 1).bit_length(), NO_ROW, dtype)
-    ambiguous = yield from _filled(len(later_ids), False, np.dtype(bool))
-    for part in _parts(len(later_ids)):
-        rows = np.arange(part.start, part.stop)
-        first = _probe(table, later_ids, later_ids[part], insert=rows)
-        ambiguous[first[first != rows]] = True
-        yield
+class Population:
+    """All of a rank's particles of one kind in one step. Its rows are those of the puts, end to end.
 
-    found = np.empty(len(ids), dtype)
-    claimant = yield from _filled(len(later_ids), NO_ROW, dtype)
-    for part in _parts(len(ids)):
-        found[part] = _probe(table, later_ids, ids[part])
-        rows = part.start + np.flatnonzero(found[part] != NO_ROW)
-        claimed = found[rows]
-        taken = claimant[claimed] != NO_ROW
-        claimant[claimed] = rows
-        ambiguous[claimed[taken | (claimant[claimed] != rows)]] = True
-        yield
+    Every window that has this step as a target shares it, and the first to ask pays for the table.
+    """
 
-    for part in _parts(len(ids), 8 * IDS_AT_ONCE):
-        found[part][ambiguous[found[part]]] = NO_ROW
-        yield
-    return found
+    def __init__(self, ids: Sequence[Array], fields: Sequence[Sequence[Array]]) -> None:
+        """Both have an entry for each put that has rows."""
+        self._fields, self._starts = fields, np.cumsum([0, *map(len, ids)])
+        self._count = int(self._starts[-1])
+        self._indexing = self._index(ids)
+
+    def rows_of(self, ids: Array) -> Generator[None, None, Array]:
+        """For each of `ids`, its row; or NO_ROW, unless it occurs just once there and here."""
+        for _ in self._indexing:  # `yield from` would close it for all, if this window is dropped
+            yield
+        dtype = np.min_scalar_type(-max(len(ids), self._count))
+        found = np.empty(len(ids), dtype)
+        # For each row that is asked for, who asks. Many small puts must not each pay for all the rows.
+        if len(ids) > FILLED_AT_ONCE:
+            claimant = yield from _filled(self._count, NO_ROW, dtype)
+        else:
+            claimant = np.empty(self._count, dtype)
+
+        def claims(part: slice) -> tuple[Indices, Array]:
+            rows = part.start + np.flatnonzero(found[part] != NO_ROW)
+            return rows, found[rows]
+
+        for part in _parts(len(ids)):
+            found[part] = _probe(self._table, self._ids, ids[part])
+            rows, claimed = claims(part)
+            claimant[claimed] = np.where(self._is_repeated[claimed], NO_ROW, rows)
+            yield
+        # Of the rows that share an id, all but one have lost their claim. They take that one's away too.
+        for part in _parts(len(ids), 4 * IDS_AT_ONCE):
+            rows, claimed = claims(part)
+            winners = claimant[claimed]
+            lost = winners != rows
+            found[rows[lost]] = found[winners[lost & (winners != NO_ROW)]] = NO_ROW
+            yield
+        return found
+
+    def take(self, field: int, rows: Array) -> Generator[None, None, Array]:
+        """Those rows of one field, with zeros for NO_ROW."""
+        if len(self._fields) == 1:
+            return (yield from take_rows(self._fields[0][field], rows))
+        out = yield from take_rows(self._fields[0][field], np.broadcast_to(NO_ROW, len(rows)))
+        for part in _parts(len(rows), max(1, min(IDS_AT_ONCE, FILLED_AT_ONCE // max(1, out[:1].nbytes)))):
+            puts = np.searchsorted(self._starts, rows[part], "right") - 1
+            for put in np.unique(puts[puts >= 0]).tolist():
+                places = part.start + np.flatnonzero(puts == put)
+                out[places] = self._fields[put][field][rows[places] - self._starts[put]]
+            yield
+        return out
+
+    def _index(self, ids: Sequence[Array]) -> Iterator[None]:
+        count, self._ids = self._count, ids[0]
+        if len(ids) > 1:
+            self._ids = np.empty(count, ids[0].dtype)
+            for start, own in zip(self._starts, ids, strict=False):
+                for part in _parts(len(own), FILLED_AT_ONCE):
+                    self._ids[start:][part] = own[part]
+                    yield
+        self._table = yield from _filled(2 << (count - 1).bit_length(), NO_ROW, np.min_scalar_type(-count))
+        self._is_repeated = yield from _filled(count, False, np.dtype(bool))
+        for part in _parts(count):
+            rows = np.arange(part.start, part.stop)
+            first = _probe(self._table, self._ids, self._ids[part], insert=rows)
+            self._is_repeated[first[first != rows]] = True
+            yield
 
 
 def _probe(table: Array, ids: Array, wanted: Array, insert: Indices | None = None) -> Indices:

@@ -142,6 +142,8 @@ class RingSource:
             self.ended = True
             if tally := reader.last_tally(self._incarnation):
                 self._write_tally(tally, reader.serial_of(tally))
+            if ending in ("finished", "unknown"):  # any other end may have come in the middle of a step
+                self._windows.end_step()
             self._windows.give_up()
             self._write_unopened(counted=tally is not None)
             if reader.complete and self._opened:

@@ -4,6 +4,9 @@ A *window* is a put's samples with their K targets, and a pair is the case K = 1
 which bounds the memory and outlives the feeder. Overlapping windows share one copy of each step, and that is
 freed when the last of them is sent or dropped. Nothing else is kept: a feeder that inherits the ring reads
 the unsettled entries in order, and makes the same windows again.
+
+A target is the later put of the same box. But a particle that is matched by its id may have moved to any box,
+so its target is all of the kind's later puts, and is complete only once the rank has left that step.
 """
 
 from collections import defaultdict, deque
@@ -19,8 +22,11 @@ from headrace.core.samples import Holdout, Permutation, PutId
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.cutter import Arrays, Cutter
 from headrace.feeder.held_put import HeldPut
+from headrace.feeder.matching import Population
 from headrace.ring.declaration import Recipe
 from headrace.ring.layout import TallyEntry
+
+ANY_BOX = -1
 
 
 class WholeCopy:
@@ -40,7 +46,7 @@ class WholeCopy:
         self.box = put.kind, box  # what it shares with its targets, and with no other put of its step
         self._data, self._on_unused = data, on_unused
         self._users, self._staged = 1, True  # the first user is the put itself
-        self.targets: list[WholeCopy] = []  # those that have come so far
+        self.targets: list[WholeCopy | WholeStep] = []  # those that have come so far
 
     @cached_property
     def arrays(self) -> Arrays | Reason:
@@ -52,7 +58,11 @@ class WholeCopy:
         except ValueError:
             return Reason.CORRUPT
 
-    def add_target(self, target: "WholeCopy") -> None:
+    def counterpart(self, first: "WholeCopy") -> "WholeCopy":
+        """As a target of `first`. See `WholeStep`."""
+        return self
+
+    def add_target(self, target: "WholeCopy | WholeStep") -> None:
         self.targets.append(target)
         target._users += 1
 
@@ -70,20 +80,44 @@ class WholeCopy:
             self._on_unused(self._staged)
 
 
+class WholeStep:
+    """All of a kind's puts in one step, as the target of windows whose rows are matched by id."""
+
+    def __init__(self) -> None:
+        self.copies: dict[tuple[str, int], WholeCopy] = {}  # those that have rows, by box
+        self.put_at = 0.0
+        self._users = 1  # the first user is whoever gathers it
+
+    def gather(self, copy: WholeCopy) -> None:
+        self.copies[copy.box], self.put_at = copy, copy.put_at
+        copy._users += 1
+
+    def counterpart(self, first: WholeCopy) -> WholeCopy:
+        """The put whose scalars are the targets of `first`: that of the same box, or else the first."""
+        return self.copies.get(first.box) or next(iter(self.copies.values()))
+
+    @cached_property
+    def population(self) -> Population:
+        puts = [copy.arrays for copy in self.copies.values() if isinstance(copy.arrays, Arrays)]
+        ids = [put.ids for put in puts if put.ids is not None]
+        return Population(ids, [[array for array, _ in put.fields] for put in puts])
+
+    def _let_go(self) -> None:
+        self._users -= 1
+        for copy in () if self._users else self.copies.values():
+            copy._let_go()
+
+
 class _Window(NamedTuple):
     first: WholeCopy
     held: HeldPut  # the samples of `first`
 
 
 class _WaitingWindows(NamedTuple):
-    """The unfinished windows that wait for one put, oldest first."""
+    """The unfinished windows that wait for one target."""
 
     target_step: int
     windows: list[_Window]
-
-    def drop(self, reason: Reason) -> None:
-        for window in self.windows:
-            window.held.drop_unsent(reason)
 
 
 class Windows:
@@ -92,21 +126,37 @@ class Windows:
     def __init__(self, backlog: Backlog, config: Config, holdout: Holdout) -> None:
         self._backlog, self._seed, self._holdout = backlog, config.run.seed, holdout
         self._waiting: defaultdict[tuple[str, int], deque[_WaitingWindows]] = defaultdict(deque)  # by box
+        self._arriving: dict[tuple[str, int], WholeStep] = {}  # in the present step, likewise
         self._incarnation = self._step = 0
         self._tallied = range(0)  # the last steps for which the rank had no slot
 
     def reach(self, incarnation: int, step: int) -> None:
         """The rank has come this far, so earlier targets will never be put."""
         if incarnation != self._incarnation:
+            self.end_step()
             self.give_up()
-            self._incarnation, self._tallied = incarnation, range(0)
-        elif step != self._step:  # a step may have thousands of kinds
+            self._incarnation, self._step, self._tallied = incarnation, step, range(0)
+        elif step > self._step:  # a step may have thousands of puts
+            self.end_step()
             self.give_up(before=step)
-        self._step = step
+            self._step = step
+
+    def end_step(self) -> None:
+        """The rank has put all that it will in the present step."""
+        while self._arriving:
+            box, target = self._arriving.popitem()
+            waiting = self._waiting[box]
+            if unfinished := self._extend(waiting.popleft(), target):
+                _queue(waiting, self._step + unfinished[0].first.recipe.cut.target_after, unfinished)
+            target._let_go()
 
     def skip(self, tally: TallyEntry) -> None:
         # The header's tally is read before the entries, which may have a later one.
         if tally.incarnation == self._incarnation and tally.last_step + 1 >= self._tallied.stop:
+            if tally.first_step > self._step:
+                self.end_step()
+            for box in list(self._arriving):  # some of its puts may be among those that had no slot
+                self._drop_oldest(box, Reason.TARGET_DROPPED)
             self.give_up(before=tally.first_step)  # some may have waited for the last tally's last step
             self._tallied = range(tally.first_step, tally.last_step + 1)
             self.give_up(before=tally.last_step)
@@ -114,8 +164,8 @@ class Windows:
     def give_up(self, reason: Reason = Reason.NO_TARGET, before: float = inf) -> None:
         for box, waiting in list(self._waiting.items()):
             while waiting and waiting[0].target_step < before:
-                chain = waiting.popleft()
-                chain.drop(Reason.TARGET_DROPPED if chain.target_step in self._tallied else reason)
+                was_tallied = waiting[0].target_step in self._tallied
+                self._drop_oldest(box, Reason.TARGET_DROPPED if was_tallied else reason)
             if not waiting:  # boxes come and go
                 del self._waiting[box]
 
@@ -124,21 +174,45 @@ class Windows:
         put, cut = copy.put, copy.recipe.cut
         if not cut.target_after:
             return self._send(_Window(copy, held)) if held else None
-        waiting = self._waiting[copy.box]
-        is_target = waiting and waiting[0].target_step == put.step
-        windows = self._extend(waiting.popleft(), copy) if is_target else []
+        box = (put.kind, ANY_BOX) if cut.id_field else copy.box
+        waiting, windows = self._waiting[box], []
+        if waiting and waiting[0].target_step == put.step:
+            if cut.id_field:
+                self._gather(box, copy)
+            else:
+                windows = self._extend(waiting.popleft(), copy)
         if held and self._holdout.leaks(put, cut.target_after, cut.targets):
             held.drop_unsent(Reason.HELD_OUT_OVERLAP)
         elif held:
             windows.append(_Window(copy, held))
         if windows:
-            waiting.append(_WaitingWindows(put.step + cut.target_after, windows))
+            _queue(waiting, put.step + cut.target_after, windows)
 
-    def _extend(self, chain: _WaitingWindows, target: WholeCopy) -> list[_Window]:
+    def _gather(self, box: tuple[str, int], copy: WholeCopy) -> None:
+        """Without one of the puts, the particles that moved to it would seem to have left the rank."""
+        if not copy.put.count:
+            return
+        target = self._arriving.setdefault(box, WholeStep())
+        if copy.put.step in self._tallied:
+            self._drop_oldest(box, Reason.TARGET_DROPPED)
+        elif copy.box in target.copies or (target.copies and copy.recipe != target.counterpart(copy).recipe):
+            self._drop_oldest(box, Reason.NO_TARGET)
+        elif isinstance(copy.arrays, Reason):
+            self._drop_oldest(box, copy.arrays)
+        else:
+            target.gather(copy)
+
+    def _drop_oldest(self, box: tuple[str, int], reason: Reason) -> None:
+        for window in self._waiting[box].popleft().windows:
+            window.held.drop_unsent(reason)
+        if target := self._arriving.pop(box, None):
+            target._let_go()
+
+    def _extend(self, chain: _WaitingWindows, target: WholeCopy | WholeStep) -> list[_Window]:
         """Gives each window its next target. Returns those that need more."""
         unfinished = []
         for window in chain.windows:
-            if reason := _why_no_target(window.first, target):
+            if reason := _why_no_target(window.first, target.counterpart(window.first)):
                 window.held.drop_unsent(reason)
                 continue
             window.first.add_target(target)
@@ -154,13 +228,21 @@ class Windows:
         cut, states = first.recipe.cut, []
         if self._holdout.leaks(first.put, cut.target_after, cut.targets):  # other kinds may have come since
             return held.drop_unsent(Reason.HELD_OUT_OVERLAP)
-        for copy in (first, *first.targets):
+        for copy in (first, *(target.counterpart(first) for target in first.targets)):
             if isinstance(copy.arrays, Reason):
                 return held.drop_unsent(copy.arrays)
             states.append(copy.arrays)
-        held.cut_with(Cutter(cut, Permutation(self._seed, first.put), states[0], states[1:]))
+        populations = [target.population for target in first.targets if isinstance(target, WholeStep)]
+        held.cut_with(Cutter(cut, Permutation(self._seed, first.put), states[0], states[1:], populations))
         held.later_steps = cut.target_after, cut.targets
         self._backlog.add(held)
+
+
+def _queue(waiting: deque[_WaitingWindows], target_step: int, windows: list[_Window]) -> None:
+    if waiting and waiting[-1].target_step == target_step:
+        waiting[-1].windows.extend(windows)
+    else:
+        waiting.append(_WaitingWindows(target_step, windows))
 
 
 def _why_no_target(first: WholeCopy, later: WholeCopy) -> Reason | None:
