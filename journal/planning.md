@@ -67,3 +67,9 @@ which took half of the window at 508 nodes and 10 M parameters.
 | Memory of the leader's node, MB | 482, fitted; 94 before | 479 |
 
 The keeper's memory was refitted. It no longer holds whole checkpoints, and the leader has a compactor, which a small run does not start within such a window.
+
+## The rings of whole arrays
+
+`plan` gave 138 MB for a simulation node whose ring took 1,007. It assumed that a rank copies only what is kept, which holds only for samples that are put ready cut.
+A declared kind is copied whole, and that one waited for four targets. Whole arrays are now the default, `plan` is told of targets, and it prints what it assumed.
+It allows one step more than the five that were measured, for a feeder that is still sending, and gives 1,236 MB.

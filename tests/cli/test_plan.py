@@ -111,3 +111,15 @@ def test_the_command_reads_the_run_and_its_options(tmp_path):
     found = json.loads(subprocess.check_output([*command, "--json"]))
     assert (found["groups"], found["width"], found["limit"]) == (4, 5, "staging.unseen_mb")
     assert found["warnings"][0] in subprocess.check_output(command, text=True)
+
+
+def test_a_simulation_node_holds_whole_steps_until_their_last_target_however_little_is_kept():
+    """Such a rank's ring was measured at 1,007 MB."""
+    job = Job(1, 1, 201e6, 4.0, 1966e3, 1, 12, 1, 0.1, targets=4)
+    assert 1007 <= predict(Config(), job, FAST).memory_mb["simulation"] <= 1.25 * 1007
+    assert predict(Config(), replace(job, targets=0), FAST).memory_mb["simulation"] > 201
+    assert predict(Config(), replace(job, targets=0, is_whole=False), FAST).memory_mb["simulation"] < 201
+    assert any(
+        "simulation.memory_mb" in text
+        for text in predict(Config(), replace(job, node_bytes=3e9), FAST).warnings
+    )

@@ -61,6 +61,9 @@ class Job(Struct, frozen=True):
     layers: int = 24
     step_ahead: bool = False
     node_bytes: float = 256e9
+    is_whole: bool = True  # ranks put whole arrays, and the feeder cuts them
+    targets: int = 0
+    target_after: int = 1  # in steps that are put
 
 
 class Network(Struct, frozen=True):
@@ -102,7 +105,7 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
     ring = ring_bytes(config, job.node_bytes, job.ranks)
 
     # All in bytes a step, over the whole run.
-    offered = job.feeders * job.step_bytes
+    offered = job.feeders * job.step_bytes * (1 + job.targets)
     trained = job.trainers * job.batch * (1 - config.training.replay_share) * job.sample_bytes
     intake_bytes_s = min(network.link_bytes_s * (1 - exchange_s / cycle_s), STAGER_BYTES_S)
     rates = {
@@ -116,19 +119,22 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
     burst_s = wanted / min(job.trainers * intake_bytes_s, job.feeders * network.link_bytes_s)
     waiting_share = max(1 - burst_s / job.step_s, 0.01)
     buffered = job.trainers * budget.unseen_bytes * TARGET_FILL / waiting_share
-    rooms = {"staging": buffered, "simulation": ranks * ring}
+    # A rank copies whole arrays however few samples are kept, and holds them until their last target.
+    copied = job.step_bytes / job.ranks if job.is_whole else wanted / ranks
+    held_steps = 1 + job.targets * job.target_after
+    rooms = {"staging": buffered, "simulation": wanted * ring / (held_steps * copied)}
     settings = {section: _setting(config, section) for section in rooms}
     ceilings = rates | {settings[section]: room for section, room in rooms.items()}
-    ceilings["the ranks' deadline"] = ranks * COPY_BYTES_S * config.simulation.deadline_ms / 1000
+    ceilings["the ranks' deadline"] = wanted / copied * COPY_BYTES_S * config.simulation.deadline_ms / 1000
     limit, kept = min(ceilings.items(), key=lambda ceiling: ceiling[1])
+    # One step more is in the ring while the feeder still sends the last.
+    used = (held_steps + 1) * copied if job.is_whole else STEPS_OF_ROOM * kept / ranks
     return Prediction(
         groups=len(layout.groups),
         width=max(map(len, layout.groups)),
         slices=routes.slices,
         sockets=_sockets(config, job, routes, stages),
-        memory_mb=_memory_mb(
-            config, job, models, budget, min(ring, max(MIN_CAPACITY_BYTES, STEPS_OF_ROOM * kept / ranks))
-        ),
+        memory_mb=_memory_mb(config, job, models, budget, min(ring, max(MIN_CAPACITY_BYTES, used))),
         model_copies=round(_calm_bytes(models) / (4 * job.parameters), 1),
         peak_model_copies=round(models.nbytes / (4 * job.parameters), 1),
         round_ms=round(1000 * round_s, 1),
@@ -146,12 +152,14 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
     )
 
 
-def describe(prediction: Prediction) -> str:
+def describe(prediction: Prediction, job: Job) -> str:
     p = prediction
     rows = {
         "layout": f"{p.groups} group(s) of up to {p.width}; {p.slices} slice(s)",
         "sockets": ", ".join(f"{role} {count}" for role, count in p.sockets.items()),
         "memory": ", ".join(f"{node} node {mb:,} MB" for node, mb in p.memory_mb.items()),
+        "rings": f"hold {job.targets * job.target_after} step(s) that wait for their targets"
+        + ("" if job.targets else ": if a kind has targets, give --target-after and --targets"),
         "model": f"{p.model_copies:g} copies on a trainer node beside the plain loop's and the log; "
         f"up to {p.peak_model_copies:g} around a checkpoint",
         "round": f"{p.round_ms:,.0f} ms after the backward pass, so a version every {p.cycle_ms:,.0f} ms",
