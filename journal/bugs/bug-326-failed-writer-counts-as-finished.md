@@ -45,3 +45,5 @@ and names `exit_s` and `headrace stop`. And a writer with one stream after anoth
 After the 10 s, a bridge now leaves once its writer listens on a new port that a contact file in the same directory names. The exit status is then left to that stream's bridge, and is missed if there is none.
 A next stream in another directory, or a writer that waits for the run in some other way, still needs `exit_s`, as status says.
 The tests are `test_status_says_that_a_writer_is_waited_for_and_a_stop_ends_that_well` and `test_a_writers_next_stream_may_have_its_bridge_after_the_first`.
+
+Ended by [the bridge's `--writer`](../bridge-ending.md).

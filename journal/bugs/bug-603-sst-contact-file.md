@@ -17,3 +17,5 @@ For the same reason its port stays open to all.
 
 **Tried by a second tester.** Where each user has a group of their own, the usual umask is 002, so the bridge refused a stream in any new directory. A group that is the user's primary one, bears their name and lists nobody else now counts as the user,
 unless the directory has an access list. `test_a_directory_in_which_only_the_users_own_group_may_write_is_not_refused` shows it.
+
+Ended by [the bridge's `--writer`](../bridge-ending.md).

@@ -16,3 +16,5 @@ If the launcher is killed, its guard spares the bridge too, and the bridge has m
 **Test.** `test_a_launcher_that_ends_never_takes_a_joining_bridge_from_its_writer` in `tests/bridge/test_harm.py`: a close, an end and a killed launcher, with and without a shell in between.
 
 **What is left.** A SIGKILL from elsewhere, such as `srun`'s or `mpirun`'s, still crashes the writer. That fault is inside ADIOS2.
+
+It is now documented as a limit of SST, beside the first promise: none of our code runs in the writer.

@@ -10,3 +10,5 @@
 Nor is cutting safe: a writer whose reader was paused as it joined, and then killed, went on waiting for good. The bound must be inside the writer, which is where [the plugin](../adios2-plugin.md) is.
 
 **Cost.** None. **Test.** Only the known issue's.
+
+It is now documented as a limit of SST, beside the first promise: none of our code runs in the writer.

@@ -105,7 +105,7 @@ def test_three_bridges_share_global_arrays_and_local_blocks(rig):
     )
     assert {sample.rank for sample in rig.samples("fields")} == {0, 1, 2}
     assert ledger.totals()["dropped"] == {"no_target": 2 * len(CORNERS)}
-    assert (ledger.skipped_steps(), list(ledger.endings().values())) == ([], ["finished"] * 3)
+    assert (ledger.skipped_steps(), list(ledger.endings().values())) == ([], ["unknown"] * 3)
 
 
 def test_each_bridge_of_an_ensemble_reads_its_own_stream_whole(rig):

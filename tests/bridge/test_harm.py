@@ -6,18 +6,19 @@ import os
 import pwd
 import shlex
 import signal
-import stat
 import subprocess
 import sys
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psutil
 import pytest
 
 import headrace
 from headrace.bridge import join_watch
-from headrace.bridge.stream import keep_private
+from headrace.bridge.stream import check_private
 from headrace.core.joining import JOINING
 from headrace.launch import process_tree
 from headrace.launch.supervisor import Child, Supervisor
@@ -34,26 +35,11 @@ supervisor = Supervisor()
 supervisor.add(Child("rank-0", sys.argv[2:], os.environ | {"HEADRACE_RANKS": "1"}, Path(sys.argv[1])))
 input()
 """
-# A bridge to which any writer that outlives its stream is slow to exit.
-HASTY = """
-import sys
-sys.modules["torch"] = None
-from headrace.bridge import stream
-from headrace.cli.main import main
-stream.EXIT_S = 0
-sys.exit(main())
-"""
-STARTS_ITS_BRIDGE = """
-import subprocess, sys
-bridge = subprocess.Popen(sys.argv[3:])
-import tests.bridge.adios_writer
-sys.exit(bridge.wait())
-"""
 ONE_STREAM_AFTER_ANOTHER = """
 import io, runpy, sys
-parameters, *names = sys.argv[1:]
-for name in names:
-    sys.argv[1:], sys.stdin = [name, parameters], io.StringIO("\\n")
+name, parameters, *inputs = sys.argv[1:]
+for lines in inputs:
+    sys.argv[1:], sys.stdin = [name, parameters], io.StringIO(lines)
     runpy.run_module("tests.bridge.adios_writer")
 """
 
@@ -134,82 +120,79 @@ def test_a_bridge_that_cannot_read_its_writers_answer_says_so_and_ends(rig):
     assert "install the writer's version of adios2" in watch.stdout.read()
 
 
-@pytest.mark.parametrize("is_collected", [False, True])
-def test_a_writer_that_closes_its_stream_as_it_fails_has_not_finished(rig, is_collected):
-    if is_collected and tuple(map(int, os.uname().release.split(".")[:2])) < (6, 15):
-        pytest.skip("older kernels tell only the parent")
-    rig.launch(training=False)
-    command = [*rig.bridge(KINDS), "--run", rig.directory, "--node", "feeder-0"]
-    bridge, writer = rig.start(command, stderr=subprocess.PIPE), rig.writer()
+def with_writer(rig, *inputs, then="exit", kinds=KINDS):
+    """A bridge's command. Its writer opens a stream for each input, and `then` is a shell's command."""
+    program = [sys.executable, "-c", ONE_STREAM_AFTER_ANOTHER, str(rig.root / "stream"), json.dumps(LOOPBACK)]
+    return [
+        *rig.bridge(kinds),
+        "--writer",
+        shlex.join(["sh", "-c", f'"$@"; {then}', "sh", *program, *inputs]),
+    ]
+
+
+def endings(rig):
+    return list(headrace.Ledger.open(rig.directory).endings().values())
+
+
+def test_a_writer_that_closes_its_stream_as_it_fails_has_not_finished(rig):
+    run = rig.launch(with_writer(rig, "\ndiverge\n"))
+    run.wait(PATIENCE_S)
+    assert "exited with 1: see its output" in (rig.directory / "logs/rank-0.log").read_text()
+    assert endings(rig) == ["aborted"]
+
+
+def test_the_end_of_a_writer_that_no_bridge_started_is_unknown(rig):
+    writer, run = rig.writer(), rig.launch(rig.bridge(KINDS))
     writer.write()
-    until(lambda: headrace.status(rig.directory).get("samples", {}).get("offered"))
     print("diverge", file=writer.process.stdin, flush=True)
-    if is_collected:
-        assert writer.process.wait(PATIENCE_S) == 1
-    assert bridge.wait(PATIENCE_S) == 2
-    assert "closed it, and then exited with 1" in bridge.stderr.read()
-    assert list(until(lambda: headrace.Ledger.open(rig.directory).endings()).values()) == ["aborted"]
-
-
-def behind_a_lingering_writer(rig, kinds):
-    """A bridge whose writer has closed as it failed, and exits once its input ends."""
-    rig.launch(training=False)
-    options = [*rig.bridge(kinds)[len(HEADRACE) :], "--run", rig.directory, "--node", "feeder-0"]
-    bridge, writer = rig.start([sys.executable, "-c", HASTY, *options], stderr=subprocess.PIPE), rig.writer()
-    writer.write()
-    until(lambda: headrace.status(rig.directory).get("samples", {}).get("offered"))
-    print("diverge slowly", file=writer.process.stdin, flush=True)
-    return bridge, writer
-
-
-def test_a_writer_that_fails_long_after_its_close_has_not_finished(rig):
-    bridge, writer = behind_a_lingering_writer(rig, KINDS)
-    assert any("set `exit_s`" in line for line in bridge.stderr)
-    writer.process.stdin.close()
-    assert bridge.wait(PATIENCE_S) == 2
-    assert "closed it, and then exited with 1" in bridge.stderr.read()
+    run.wait(PATIENCE_S)
+    rig.close()
+    assert "--writer" in headrace.overview(rig.directory)["verdict"]["sentence"]
+    assert endings(rig) == ["unknown"] and headrace.Ledger.open(rig.directory).totals()["used"]
 
 
 def test_status_says_that_a_writer_is_waited_for_and_a_stop_ends_that_well(rig):
-    writer, run = rig.writer(), rig.launch(rig.bridge(KINDS))
-    writer.write()
-    print("diverge slowly", file=writer.process.stdin, flush=True)
-    until(lambda: "`exit_s`" in headrace.overview(rig.directory)["verdict"]["sentence"])
+    run = rig.launch(with_writer(rig, "\n", then=f"sleep {PATIENCE_S}"))
+    until(lambda: "writer to exit" in headrace.overview(rig.directory)["verdict"]["sentence"])
     assert rig.start([*HEADRACE, "stop", rig.directory]).wait(PATIENCE_S) == 0
-    assert rig.finish(run).totals()["used"]
+    run.wait(PATIENCE_S)
+    assert headrace.Ledger.open(rig.directory).totals()["used"]
 
 
-def test_the_wait_for_a_writers_exit_can_be_bounded(rig):
-    bridge, writer = behind_a_lingering_writer(rig, f"exit_s = 0.2\n{KINDS}")
-    assert (bridge.wait(PATIENCE_S), writer.process.poll()) == (0, None)
+def test_a_writer_runs_under_a_private_umask_and_may_open_its_stream_again(rig):
+    rig.launch(with_writer(rig, "\n\n", "\n", then='test "$(umask)" = 0077')).wait(PATIENCE_S)
+    assert sorted(endings(rig)) == ["finished", "rewound"]
+    assert len(headrace.Ledger.open(rig.directory).lots()) == 3
 
 
-def test_a_writer_that_started_its_bridge_may_wait_for_it(rig):
-    rig.launch(training=False)
-    options = [*rig.bridge(KINDS)[len(HEADRACE) :], "--run", rig.directory, "--node", "feeder-0"]
-    bridge = ["sh", "-c", '"$@"; exit', "sh", sys.executable, "-c", HASTY, *options]
-    program = [sys.executable, "-c", STARTS_ITS_BRIDGE, rig.root / "stream", json.dumps(LOOPBACK), *bridge]
-    assert rig.start(program, stdin=subprocess.DEVNULL).wait(PATIENCE_S) == 0
+def test_a_mistake_in_the_bridges_file_does_not_end_its_simulation(rig):
+    alone(rig)
+    command = with_writer(
+        rig, "\n\n\n", then=f"echo $? > {rig.root}/code", kinds="[kinds.k]\ntake = ['absent']"
+    )
+    assert rig.start([*command, "--run", rig.directory]).wait(PATIENCE_S) == 2
+    assert (rig.root / "code").read_text() == "0\n"
 
 
-@pytest.mark.parametrize("second", ["stream", "other"])
-def test_a_writers_next_stream_may_have_its_bridge_after_the_first(rig, second):
-    names = "stream", second
-    bridges = [[sys.executable, "-c", HASTY, *rig.bridge(KINDS, name)[len(HEADRACE) :]] for name in names]
-    paths = [rig.root / name for name in names]
-    writer = rig.start([sys.executable, "-c", ONE_STREAM_AFTER_ANOTHER, json.dumps(LOOPBACK), *paths])
-    run = rig.launch(["sh", "-c", " && ".join(map(shlex.join, bridges))])
-    assert writer.wait(PATIENCE_S) == 0
-    assert list(rig.finish(run).endings().values()) == ["finished"] * 2
+@pytest.mark.parametrize(
+    ("command", "words"),
+    [("true", "stay in the foreground"), ("false", "exited with 1"), ("./absent", "correct --writer")],
+)
+def test_a_bridge_does_not_wait_for_a_writer_that_is_gone(rig, command, words):
+    bridge = rig.start([*alone(rig), "--writer", command], stderr=subprocess.PIPE)
+    assert bridge.wait(PATIENCE_S) == 2 and words in bridge.stderr.read()
 
 
-def test_the_contact_file_is_private_before_the_bridge_calls(rig):
-    writer, contact = rig.writer(**NEVER_WAIT), rig.root / "stream.sst"
-    writer.write()
-    contact.chmod(0o644)
-    rig.start(alone(rig))
-    until(lambda: has_called(writer))
-    assert stat.S_IMODE(contact.stat().st_mode) == 0o600
+def test_a_contact_file_that_others_can_reach_and_read_is_refused():
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
+        (contact := Path(directory, "sim.sst")).touch()
+        contact.chmod(0o644)
+        check_private(contact)
+        contact.parent.chmod(0o755)
+        with pytest.raises(headrace.HeadraceError, match="umask 077"):
+            check_private(contact)
+        contact.chmod(0o600)
+        check_private(contact)
 
 
 def pretend_group(monkeypatch, directory, name, members):
@@ -223,21 +206,21 @@ def test_a_directory_in_which_only_the_users_own_group_may_write_is_not_refused(
     (contact := tmp_path / "sim.sst").touch()
     pretend_group(monkeypatch, tmp_path, "ada", [])
     tmp_path.chmod(0o775)
-    keep_private(contact)
+    check_private(contact)
     tmp_path.chmod(0o777)
     with pytest.raises(headrace.HeadraceError, match="chmod go-w"):
-        keep_private(contact)
+        check_private(contact)
 
 
 def test_a_contact_file_that_another_user_made_or_could_replace_is_refused(tmp_path, monkeypatch):
     (contact := tmp_path / "sim.sst").touch()
     tmp_path.chmod(0o1777)
-    keep_private(contact)
+    check_private(contact)
     tmp_path.chmod(0o775)
     for name, members in ("staff", []), ("ada", ["bob"]):
         pretend_group(monkeypatch, tmp_path, name, members)
         with pytest.raises(headrace.HeadraceError, match="chmod go-w"):
-            keep_private(contact)
+            check_private(contact)
     monkeypatch.setattr(os, "geteuid", lambda: contact.stat().st_uid + 1)
     with pytest.raises(headrace.HeadraceError, match="belongs to another user"):
-        keep_private(contact)
+        check_private(contact)

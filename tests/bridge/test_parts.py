@@ -10,8 +10,9 @@ from hypothesis import strategies as st
 from headrace import HeadraceError
 from headrace.bridge import long_double
 from headrace.bridge.bridge import Reservation
-from headrace.bridge.settings import RowShare
-from headrace.bridge.step import Step, WriterBlock, fill
+from headrace.bridge.intake import _differ
+from headrace.bridge.settings import BridgeSettings, RowShare
+from headrace.bridge.step import Step, WriterBlock, fill, requests
 from headrace.bridge.stream import claim_name
 from headrace.ring.layout import Geometry, RelayedEntry
 from headrace.ring.reader import RingReader
@@ -87,3 +88,28 @@ def test_a_long_double_attribute_keeps_all_the_digits_of_a_double(tmp_path):
     with pytest.raises(HeadraceError, match="write it as a double"):  # not what the pointer should lead to
         long_double.read(io.InquireAttribute("/openPMD"))
     engine.Close()
+
+
+@pytest.mark.parametrize("most_bytes", [8, 20, 56, 100, 280, 700, 840])
+def test_a_large_read_is_made_in_requests_that_sst_can_answer(monkeypatch, most_bytes):
+    monkeypatch.setattr("headrace.bridge.step.MOST_REQUEST_BYTES", most_bytes)
+    whole, out = np.random.rand(6, 5, 7), np.zeros((3, 5, 7))
+    for corner, part in requests(out, [2, 0, 0]):
+        assert part.nbytes <= most_bytes and part.flags.c_contiguous
+        part += whole[tuple(slice(at, at + size) for at, size in zip(corner, part.shape, strict=True))]
+    assert (out == whole[2:5]).all()
+
+
+def test_a_unit_may_change_by_rounding_and_by_no_more():
+    single = np.float32(5e-7)
+    assert not _differ([5e-07, 1.0], [5.000000000000002e-07, 1.0], "gridSpacing", {})
+    assert not _differ(float(single), float(np.nextafter(single, 1)), "unitSI", {})
+    assert not _differ([0.0], [3e-21], "gridGlobalOffset", {"gridSpacing": [5e-7]})
+    assert _differ([1e9], [1e9 + 0.1], "gridGlobalOffset", {"gridSpacing": [1.0]})
+    for was, now in (5e-7, 5.0001e-7), (1e-30, 2e-30), ("m", "cm"), (10**9, 10**9 + 1), ([1.0], [1.0, 1.0]):
+        assert _differ(was, now, "unitSI", {})
+
+
+def test_a_file_with_a_byte_order_mark_reads_like_one_without(tmp_path):
+    (path := tmp_path / "bridge.toml").write_text("[kinds.k]\r\n", "utf-8-sig")
+    assert list(BridgeSettings.load(path).kinds) == ["k"]

@@ -78,7 +78,7 @@ def test_a_late_paused_and_restarted_bridge_reports_every_step_that_it_missed(ri
     assert (skips[0].first, skips[0].reason, skips[-1].last) == (0, "late", len(written) - 1)
     for skip in skips[1:-1]:
         assert (skip.after_step, skip.before_step) == (written[skip.first - 1], written[skip.last + 1])
-    assert sorted(ledger.endings().values()) == ["died", "finished"]
+    assert sorted(ledger.endings().values()) == ["died", "unknown"]
 
     name = "n" if format == "adios" else "rho"
     samples = rig.samples("mesh")
@@ -155,7 +155,7 @@ def test_a_bridge_whose_writer_dies_has_not_finished_and_a_new_pair_goes_on(rig,
     writer.write(2)
     writer.close()
     assert bridge.wait(PATIENCE_S) == 0
-    until(lambda: run.status()["phase"] == "draining")
+    until(lambda: "unknown" in headrace.Ledger.open(rig.directory).endings().values())
     after = headrace.Ledger.open(rig.directory)
     assert (len(after.lots()), after.skipped_steps()) == (5, ledger.skipped_steps())
 

@@ -44,3 +44,7 @@ def test_given_settings_come_back():
 def test_a_wrong_setting_is_named(settings, named):
     with pytest.raises(headrace.HeadraceError, match=named):
         render(settings)
+
+
+def test_a_byte_order_mark_changes_nothing():
+    assert parse_config("# a note\r\n[run]\r\nseed = 7".encode("utf-8-sig")).run.seed == 7

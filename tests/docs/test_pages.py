@@ -172,7 +172,7 @@ def bridge(here):
     page = Page("docs/guides/adios2-and-openpmd.md")
     for name in ("sim.py", "openpmd.toml", "bridge.toml", "train.py"):
         (here / name).write_text(re.search(rf"(?ms)^`{name}`.*?```\w+\n(.*?)```", page.text)[1])
-    assert "1e+19 [0.5, 0.5]" in shell(page.block_with("python sim.py &"), here)
+    assert "1e+19 [0.5, 0.5]" in shell(page.block_with("runs/first --ranks"), here)
     assert totals(here / "runs/first")["used"] == 20 * 16
 
 

@@ -1,8 +1,7 @@
 """The bridge's main loop. A bridge is a rank whose arrays come from an ADIOS2 stream.
 
 For each step it reads its share, lets the writer go, and only then puts. It records the step once every kind
-is in, and the ledger concludes which were skipped. It finishes only if the writer closed the stream and was
-not then seen to fail: any error leaves the `with` block as an abort, and the feeder sees a death for itself.
+is in, and the ledger concludes which were skipped. service.py decides how the rank has ended.
 """
 
 import logging

@@ -25,6 +25,8 @@ STREAM_KEY = "/"  # in `samples.attributes`, for those that belong to no field
 MOST_STREAM_BYTES = 4096  # of those attributes, which travel with every block
 MOST_FIELD_BYTES = declaration.MAX_ATTRIBUTES_BYTES - 2 * MOST_STREAM_BYTES
 RESERVED = ("self", "step", "kind", POSITION, MISSED, STREAM_KEY)
+# A difference of two large numbers may keep only half of their digits.
+SINGLE_ROUNDING, ROUNDING = (float(np.finfo(dtype).eps) ** 0.5 for dtype in ("f4", "f8"))
 GIVES_MEANING = re.compile("unit(?!y)|^grid|^position$", re.IGNORECASE)  # `immunity` is no unit
 
 
@@ -181,12 +183,28 @@ class Intake:
             self._attributes = _shortest(own, MOST_FIELD_BYTES) | _shortest(streams, MOST_STREAM_BYTES)
         for name, attributes in (own | streams).items():
             for key, now in attributes.items():
-                if GIVES_MEANING.search(key) and (was := self._units.setdefault((name, key), now)) != now:
+                if GIVES_MEANING.search(key) and _differ(
+                    was := self._units.setdefault((name, key), now), now, key, attributes
+                ):
                     has_moved = key == "gridGlobalOffset" and name != STREAM_KEY
                     fix = "Set `moving = true` for" if has_moved else "Keep steady"
                     owner = "the stream" if name == STREAM_KEY else repr(name)
                     raise ValueError(f"{fix} the {key} of {owner}: it was {was}, and is now {now}.")
         return self._attributes
+
+
+def _differ(was: Any, now: Any, key: str, beside: Attributes) -> bool:
+    """By more than rounding. Codes work a spacing out again, from the ends of a window that has moved."""
+    old, new = np.asarray(was), np.asarray(now)
+    if old.shape != new.shape or old.dtype.kind != "f" or new.dtype.kind != "f":
+        return bool(was != now)
+    scale, spacing = abs(old), np.asarray(beside.get("gridSpacing"))
+    if key == "gridGlobalOffset" and spacing.shape == old.shape and spacing.dtype.kind == "f":
+        scale = abs(spacing)  # an offset may be zero, or many cells
+    is_single = all(
+        abs(each).max(initial=0) < 1e38 and (each == each.astype("f4")).all() for each in (old, new)
+    )
+    return bool((abs(new - old) > scale * (SINGLE_ROUNDING if is_single else ROUNDING)).any())
 
 
 def _describe(field: tuple[str, tuple[int, ...]] | None) -> str:

@@ -1,5 +1,6 @@
 """`headrace bridge` as a process: checks the version of ADIOS2, works out its rank, and runs the bridge."""
 
+import logging
 import os
 import signal
 import sys
@@ -7,11 +8,14 @@ from pathlib import Path
 
 from headrace.bridge.settings import BridgeSettings, RowShare
 from headrace.bridge.verbose_log import VerboseLog
+from headrace.bridge.writer import StreamWriter
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
 from headrace.producer.producer import Producer
 from headrace.transport.logs import start_logging
+
+log = logging.getLogger(__name__)
 
 RANKS_VARIABLES = ("HEADRACE_RANKS", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS")
 RANK_MARK = "{rank}"
@@ -19,9 +23,15 @@ OLDEST_ADIOS, NEXT_MAJOR = (2, 12), (3,)
 
 
 def run_bridge(
-    stream: str, file: Path, run: Path | None, rank: int | None, ranks: int | None, node: str | None
+    stream: str,
+    file: Path,
+    run: Path | None,
+    rank: int | None,
+    ranks: int | None,
+    node: str | None,
+    command: str | None,
 ) -> None:
-    """Run a bridge until the writer has closed the stream."""
+    """Run a bridge until the writer has closed the stream. `command` starts that writer."""
     settings = BridgeSettings.load(file)
     _check_adios()
     from headrace.bridge.bridge import Bridge
@@ -31,7 +41,7 @@ def run_bridge(
 
     # ADIOS2 waits with the interpreter held, so Python would never see Ctrl-C.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    with VerboseLog() as verbose_log, Producer(run, rank=rank, node=node) as out:
+    with Producer(run, rank=rank, node=node) as out:
         start_logging("bridge", str(out.rank))
         opened_run = Run.open(run)
         per_member = opened_run.config.simulation.ranks_per_member
@@ -43,16 +53,41 @@ def run_bridge(
         # Through all of an ensemble's members, or each would read the streams of the first.
         number = out._rank.rank
         notes = opened_run.directory / "logs" / f"bridge-{number}"
-        with SstStream(stream.replace(RANK_MARK, str(number)), settings, verbose_log) as opened:
-            remembered = RememberedAttributes(
-                notes.with_suffix(".attributes"),
-                opened.id,
-                fixed_units=settings.fixed_units,
-                keeps_first_step=verbose_log.keeps_first_step,
-            )
-            beside = Path(f"{opened.contact}.{opened_run.config.run.id}-{number}.progress")
-            progress = Progress([beside, notes.with_suffix(".progress")], opened.id)
-            Bridge(out, settings, share, remembered, progress).relay(opened)
+        writer, was_joined = None, False
+        # The first bridge answers for a writer that all share, so the others finish with the stream.
+        if command is not None and (
+            RANK_MARK in command or not (out.rank if RANK_MARK in stream else share.rank)
+        ):
+            writer = StreamWriter(command.replace(RANK_MARK, str(number)))
+
+        def relay_one_stream() -> SstStream:
+            nonlocal was_joined
+            name = stream.replace(RANK_MARK, str(number))
+            with VerboseLog() as verbose_log, SstStream(name, settings, verbose_log, writer) as opened:
+                was_joined = True
+                remembered = RememberedAttributes(
+                    notes.with_suffix(".attributes"),
+                    opened.id,
+                    fixed_units=settings.fixed_units,
+                    keeps_first_step=verbose_log.keeps_first_step,
+                )
+                beside = Path(f"{opened.contact}.{opened_run.config.run.id}-{number}.progress")
+                progress = Progress([beside, notes.with_suffix(".progress")], opened.id)
+                Bridge(out, settings, share, remembered, progress).relay(opened)
+            return opened
+
+        try:
+            while relay_one_stream().is_opened_again():
+                pass
+        except Exception as error:
+            if writer:
+                log.error("%s", error)
+                out._end("aborted")
+                writer.abandon(was_joined)
+            raise
+        if command is None:
+            log.warning("Nobody knows whether the writer ended well: have the bridge start it, by --writer.")
+            out._end("unknown")
 
 
 def _share(rank: int, given: int | None, per_member: int) -> RowShare:

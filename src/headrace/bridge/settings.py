@@ -63,7 +63,6 @@ class BridgeSettings(Struct, forbid_unknown_fields=True, frozen=True):
     step: str | None = None  # the variable that holds the simulation's step
     wait_s: Annotated[float, Meta(gt=0)] = 600
     silence_s: Annotated[float, Meta(ge=0, le=1e8)] = 0  # 0 waits for ever
-    exit_s: Annotated[float, Meta(ge=0, le=1e8)] = 0  # for a writer that has closed its stream; likewise
     # What the user vouches for, since a bridge cannot see it in the steps that it misses.
     fixed_units: bool = False
     fixed_pace: bool = False
@@ -72,7 +71,7 @@ class BridgeSettings(Struct, forbid_unknown_fields=True, frozen=True):
     @staticmethod
     def load(path: Path) -> "BridgeSettings":
         try:
-            return msgspec.convert(tomllib.loads(path.read_text()), BridgeSettings)
+            return msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), BridgeSettings)
         except OSError as error:
             raise HeadraceError(f"Cannot read {path} ({error.strerror}): name the bridge's file.") from None
         except (ValueError, msgspec.ValidationError) as error:

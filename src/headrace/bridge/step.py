@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import count
 from typing import Any, NamedTuple
@@ -22,6 +22,7 @@ DTYPES: dict[str, np.dtype[Any]] = {
     "double complex": np.dtype("c16"),
     **{f"{sign}int{bits}_t": np.dtype(f"{sign}int{bits}") for sign in ("", "u") for bits in (8, 16, 32, 64)},
 }
+MOST_REQUEST_BYTES = (2 << 30) - (1 << 20)  # SST never answers a larger one
 MARK = 0xA5  # any byte would do, and a rare one saves a second read
 
 
@@ -144,6 +145,11 @@ class Step:
             rests = {count[1:] for count in counts if count[0]} or {max(counts)[1:]}
             if len(rests) != 1:
                 raise HeadraceError(f"The blocks of {where} differ after their first axis: write them alike.")
+            if max(map(math.prod, counts)) * dtype.itemsize > MOST_REQUEST_BYTES:
+                raise HeadraceError(
+                    f"A block of {where} has 2 GiB or more, which SST cannot send: "
+                    "write smaller blocks, or a global array."
+                )
             rows = tuple(count[0] for count in counts)
             read = partial(self._fill_from_blocks, variable, rows)
             return Array((sum(rows), *rests.pop()), dtype, read, self.attributes(name), rows)
@@ -157,8 +163,9 @@ class Step:
         return Array(shape, dtype, read, self.attributes(name))
 
     def _fill(self, variable: Any, row: int, out: Values) -> None:
-        variable.SetSelection(([row] + [0] * (out.ndim - 1), list(out.shape)))
-        self._engine.Get(variable, out.ctypes.data, adios.Mode.Sync)
+        for corner, part in requests(out, [row] + [0] * (out.ndim - 1)):
+            variable.SetSelection((corner, list(part.shape)))
+            self._engine.Get(variable, part.ctypes.data, adios.Mode.Sync)
 
     def _fill_from_blocks(self, variable: Any, blocks: tuple[int, ...], row: int, out: Values) -> None:
         start, spilled = -row, []
@@ -175,6 +182,17 @@ class Step:
         self._engine.PerformGets()
         for target, source in spilled:
             target[...] = source
+
+
+def requests(out: Values, corner: list[int], axis: int = 0) -> Iterator[tuple[list[int], Values]]:
+    """Contiguous parts of `out` that SST can send, each with its corner in the global array."""
+    if out.nbytes <= MOST_REQUEST_BYTES:
+        yield corner, out
+        return
+    each = max(1, MOST_REQUEST_BYTES * out.shape[axis] // out.nbytes)
+    for at in range(0, out.shape[axis], each):
+        part = out[(slice(None),) * axis + (slice(at, at + each),)]
+        yield from requests(part, [*corner[:axis], corner[axis] + at, *corner[axis + 1 :]], axis + 1)
 
 
 def _fill_whole(read: Callable[[int, Values], None], holed: str, row: int, out: Values) -> None:

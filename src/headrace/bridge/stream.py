@@ -3,7 +3,6 @@
 import fcntl
 import grp
 import logging
-import math
 import os
 import pwd
 import re
@@ -15,7 +14,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any, BinaryIO, Self
 
@@ -25,11 +24,10 @@ from headrace.bridge import join_watch
 from headrace.bridge.settings import BridgeSettings
 from headrace.bridge.step import Step
 from headrace.bridge.verbose_log import VerboseLog
-from headrace.bridge.writer_process import WriterProcess, sockets_of
+from headrace.bridge.writer import StreamWriter
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.joining import joining
-from headrace.core.privacy import OPEN_TO_OTHERS
 from headrace.ring.layout import MAX_RELAYED
 
 log = logging.getLogger(__name__)
@@ -38,13 +36,12 @@ POLL_S = 0.1
 REDIAL_S = 1.0
 # Preloading has the writer send a reader whole blocks unasked, and wait for one that is not listening.
 PARAMETERS = {"SpeculativePreloadMode": "OFF", "OpenTimeoutSecs": "1"}
-EXIT_S = 10.0  # by when most writers that have closed their stream are gone
-LOOK_S = 1.0  # between looks at one that is not
 COLOURS = re.compile(r"\x1b\[[\d;]*m")
 
 
 # A stream's contact file, STREAM.sst, in which its writer says where it listens.
 
+OTHERS_ENTER, OTHERS_READ = stat.S_IXGRP | stat.S_IXOTH, stat.S_IRGRP | stat.S_IROTH
 FILE_LOCK = struct.Struct("hhqqi4x")
 # SST reads a coarse clock, a moment after we do.
 EARLIEST_S, LATEST_S = 0.05, 0.5
@@ -61,7 +58,7 @@ def stream_id(path: Path) -> int | None:
     return checksum(text, b"%d" % written_at) % MAX_RELAYED if text else None
 
 
-def keep_private(path: Path) -> None:
+def check_private(path: Path) -> None:
     """SST asks a reader for nothing but what is in this file, and makes it with the simulation's umask.
 
     And whoever can put another in its place can feed the run.
@@ -71,14 +68,16 @@ def keep_private(path: Path) -> None:
         facts, mode = path.stat(), directory.stat().st_mode
         if facts.st_uid != os.geteuid():
             raise HeadraceError(f"{path} belongs to another user: run the bridge and its writer as one user.")
-        if facts.st_mode & OPEN_TO_OTHERS:
-            path.chmod(stat.S_IMODE(facts.st_mode) & ~OPEN_TO_OTHERS)
-            if mode & (stat.S_IXGRP | stat.S_IXOTH):
-                log.warning("Others could read %s until now: start its writer under `umask 077`.", path)
+        is_in_reach = all(above.stat().st_mode & OTHERS_ENTER for above in path.resolve().parents)
     except FileNotFoundError:  # its writer has just closed
         return
     except OSError as error:
-        raise HeadraceError(f"Cannot make {path} private ({error.strerror}): choose another path.") from None
+        raise HeadraceError(f"Cannot look at {path} ({error.strerror}): choose another path.") from None
+    if is_in_reach and facts.st_mode & OTHERS_READ:
+        raise HeadraceError(
+            f"Other users can read {path}, and so the stream: start its writer again, "
+            "through --writer or after `umask 077`."
+        )
     is_shared = mode & stat.S_IWOTH or (mode & stat.S_IWGRP and not _has_private_group(directory))
     if is_shared and not mode & stat.S_ISVTX:
         raise HeadraceError(
@@ -130,7 +129,10 @@ def _lock_name(file: BinaryIO) -> bool:
 class SstStream:
     """An open SST stream. A process can have only one, since it uses the process's alarm signal."""
 
-    def __init__(self, name: str, settings: BridgeSettings, verbose_log: VerboseLog) -> None:
+    def __init__(
+        self, name: str, settings: BridgeSettings, verbose_log: VerboseLog, writer: StreamWriter | None
+    ) -> None:
+        self._writer = writer
         self._name, self._settings, self._verbose_log = name.removesuffix(".sst"), settings, verbose_log
         self.contact = Path(f"{self._name}.sst")
         self.length: int | None = None  # how many steps the writer made, once it has closed
@@ -143,20 +145,13 @@ class SstStream:
             for key, value in (PARAMETERS | self._settings.sst).items():
                 self._io.SetParameter(key, str(value))
             exits.callback(signal.setitimer, signal.ITIMER_REAL, 0)
-            earlier = sockets_of("self")
             self.id, self._engine = self._open(exits)
-            self._writer = WriterProcess(sockets_of("self") - earlier)
             exits.callback(self._engine.Close)
             self._exits = exits.pop_all()
         return self
 
-    def __exit__(self, error_type: object, *exception: object) -> None:
-        """Raises if the writer closed the stream, and then failed."""
-        with closing(self._writer):
-            self._exits.close()
-            if error_type is None and (code := self._await_exit()):
-                how = f"exited with {code}" if code > 0 else f"was killed by signal {-code}"
-                raise HeadraceError(f"The writer of {self._name} closed it, and then {how}: see its output.")
+    def __exit__(self, *exception: object) -> None:
+        self._exits.close()
 
     def steps(self) -> Iterator[Step]:
         """Yield steps until the writer closes. Call `release` for each."""
@@ -174,25 +169,13 @@ class SstStream:
     def broken(self) -> HeadraceError:
         return HeadraceError(f"The writer of {self._name} went away without closing it: start both again.")
 
-    def _await_exit(self) -> int | None:
-        """The simulation has not ended well until its process has, however long after the close that is."""
-        limit_s = self._settings.exit_s or math.inf
-        if not self._writer.is_gone(min(EXIT_S, limit_s)) and limit_s > EXIT_S:
-            if self._writer.is_ancestor():
-                return None  # it is likely to be waiting for this run, and its status is the last word anyway
-            log.warning(
-                "The writer has closed %s, and still runs. This waits for its exit status: "
-                "set `exit_s` in the bridge's file to do without.",
-                self._name,
-            )
-            give_up_at = time.monotonic() + limit_s - EXIT_S
-            # A writer with a next stream may wait for that one's bridge, which may wait for this one to end.
-            while not self._writer.has_next_stream(self.contact.parent):
-                if (left_s := give_up_at - time.monotonic()) <= 0 or self._writer.is_gone(
-                    min(left_s, LOOK_S)
-                ):
-                    break
-        return self._writer.exit_code()
+    def is_opened_again(self) -> bool:
+        """After the close: waits until our own writer has exited, or has opened a new stream of this name."""
+        while self._writer and not self._writer.has_finished():
+            if stream_id(self.contact) not in (None, self.id):
+                return True
+            time.sleep(POLL_S)
+        return False
 
     def _begin_step(self) -> Any:
         # SST's own timeout can wait for ever, and no Python runs meanwhile. So the alarm ends the process.
@@ -209,15 +192,20 @@ class SstStream:
         contact, wait_s = self.contact, self._settings.wait_s
         give_up_at = time.monotonic() + wait_s
         while time.monotonic() < give_up_at:
+            if self._writer and self._writer.has_finished():
+                raise HeadraceError(
+                    f"The writer exited before this bridge could join {contact}: have it write that stream, "
+                    "wait for its readers (RendezvousReaderCount), and stay in the foreground."
+                )
             if stream_id(contact) is None:
                 time.sleep(POLL_S)
                 continue
-            keep_private(contact)
+            check_private(contact)
             with ExitStack() as claim:
                 claim.enter_context(claim_name(contact))
                 try:
                     if (found := stream_id(contact)) is not None:
-                        keep_private(contact)  # it may be a new writer's by now
+                        check_private(contact)  # it may be a new writer's by now
                         engine = self._join()
                         exits.push(claim.pop_all())
                         return found, engine

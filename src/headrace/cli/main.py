@@ -93,7 +93,14 @@ def plan(
     ranks: Annotated[int, Option(min=1, help="On each simulation node.")] = 8,
     step_mb: Annotated[float, Option(min=1e-6, help="What each simulation node offers a step.")] = 1460,
     step_s: Annotated[float, Option(min=1e-6, help="The time between steps.")] = 20,
-    sample_kb: Annotated[float, Option(min=1e-3)] = 65.536,
+    sample_kb: Annotated[float, Option(min=1e-3, help="With its targets.")] = 65.536,
+    target_after: Annotated[
+        int, Option(min=0, help="As in `declare`, counting only steps that are put.")
+    ] = 0,
+    targets: Annotated[int, Option(min=1, help="As in `declare`.")] = 1,
+    ready_cut: Annotated[
+        bool, Option("--ready-cut", help="Ranks put samples, and declare no cut or target.")
+    ] = False,
     trainers: Annotated[int, Option(min=1, max=16384, help="Each on a node with its own stager.")] = 512,
     parameters: Annotated[int, Option(min=1, max=10**10)] = 1_000_000,
     batch: Annotated[int, Option(min=1)] = 128,
@@ -113,11 +120,17 @@ def plan(
 
     from headrace.cli.plan import Job, Network, describe, predict
 
+    if ready_cut and target_after:
+        raise HeadraceError("Leave out --ready-cut: a kind that has targets is copied whole.")
+    if targets > 1 and not target_after:
+        raise HeadraceError("Give --target-after with --targets.")
     stream = feeders, ranks, step_mb * 1e6, step_s, sample_kb * 1e3
     job = Job(*stream, trainers, parameters, batch, compute_ms / 1e3, layers, step_ahead, node_gb * 1e9)
+    pairing = {"targets": targets, "target_after": target_after} if target_after else {}
+    job = msgspec.structs.replace(job, is_whole=not ready_cut, **pairing)
     network = Network(link_gbit_s * 1e9 / 8, latency_ms / 1e3, slowest_link_gbit_s * 1e9 / 8)
     prediction = predict(Run.open(run_dir).config, job, network)
-    print(msgspec.json.encode(prediction).decode() if as_json else describe(prediction))
+    print(msgspec.json.encode(prediction).decode() if as_json else describe(prediction, job))
 
 
 @app.command()
@@ -470,13 +483,16 @@ def bridge(
     rank: Annotated[int | None, Option(min=0, max=2**31 - 1, help="The default is the launcher's.")] = None,
     ranks: Annotated[int | None, Option(min=1, help="How many bridges share the stream.")] = None,
     node: Node = None,
+    writer: Annotated[
+        str | None, Option(help="The simulation's command, which the first bridge starts and waits for.")
+    ] = None,
 ) -> None:
     """Be a rank that reads an ADIOS2 SST stream, or an openPMD series over SST."""
     from headrace.bridge.service import run_bridge
     from headrace.transport.machine import dump_no_memory
 
     dump_no_memory()
-    run_bridge(stream, file, run_dir, rank, ranks, node)
+    run_bridge(stream, file, run_dir, rank, ranks, node, writer)
 
 
 def _open_to_serve(run_dir: Path) -> Run:

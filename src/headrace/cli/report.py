@@ -107,10 +107,13 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
 
 def _tell_of_ranks(ledger: "headrace.Ledger", console: Console) -> None:
     """Print the ranks that did not finish, and the steps that bridges never received."""
-    failed = [(*who, how) for who, how in sorted(ledger.endings().items()) if how in ("aborted", "died")]
+    failed = [
+        (*who, how) for who, how in sorted(ledger.endings().items()) if how in ("aborted", "died", "unknown")
+    ]
     for rank, incarnation, how in failed[:MOST_SHOWN]:
         member = f"member {ledger.member_of(rank)}, " if ledger.is_ensemble else ""
-        console.print(f"Rank {rank} ({member}incarnation {incarnation}) did not finish: it {how}.")
+        verdict = "is not known to have finished" if how == "unknown" else f"did not finish: it {how}"
+        console.print(f"Rank {rank} ({member}incarnation {incarnation}) {verdict}.")
     skips = ledger.skipped_steps()
     for skip in skips[:MOST_SHOWN]:
         which = f"any from {skip.first} on" if skip.last is None else f"{skip.first} to {skip.last}"

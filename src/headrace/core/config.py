@@ -174,7 +174,7 @@ class Config(Section, frozen=True):
 
 def parse_config(text: bytes, source: str = "run.toml") -> Config:
     try:
-        return msgspec.convert(tomllib.loads(text.decode()), Config)
+        return msgspec.convert(tomllib.loads(text.decode("utf-8-sig")), Config)
     except (ValueError, RecursionError, msgspec.ValidationError) as error:
         problem = str(error).replace("`$.", "`")
         raise HeadraceError(

@@ -121,7 +121,7 @@ class RankClosed(Record):
 
     rank: int
     incarnation: int
-    how: Literal["finished", "aborted", "died", "rewound"]
+    how: Literal["finished", "aborted", "unknown", "died", "rewound"]
 
 
 class Started(Record):
@@ -139,7 +139,7 @@ class Ended(Record):
 
     rank: int
     incarnation: int
-    how: Literal["finished", "aborted"]
+    how: Literal["finished", "aborted", "unknown"]
 
 
 class Outlived(Record):

@@ -74,7 +74,7 @@ def check_not_left_behind(run: Run, keepers: Sequence[str]) -> None:
 
 def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> None:
     """Waits up to `patience_s` for keepers that are still running to exit."""
-    document = tomlkit.parse((run.directory / "run.toml").read_text())
+    document = tomlkit.parse((run.directory / "run.toml").read_text("utf-8-sig"))
     document.setdefault("run", {})["keepers"] = list(keepers)
     text = tomlkit.dumps(document).encode()
     moved = replace(run, config=parse_config(text, "the keepers"))

@@ -215,6 +215,8 @@ class Launch:
         settings = self.run.config.simulation
         for rank, life in sorted(lives_since(summary, lambda rank: exits.after_segment).items()):
             member = settings.member_of(rank) if settings.ranks_per_member else None
+            if life.ending == "unknown":
+                return f"nobody knows how the writer of rank {rank}'s stream ended: give the bridge --writer"
             if life.ending == "aborted" or (life.closed == "died" and member in exits.members):
                 who = f"rank {rank}" if member is None else f"rank {rank}, of member {member},"
                 return f"{who} {'aborted' if life.ending == 'aborted' else 'did not close'} its Producer"

@@ -47,8 +47,8 @@ NO_SLOT = NO_STEP = STREAM_ENDED = -1
 MAX_RELAYED = 1 << 48  # of a stream's id, and of its steps' numbers
 NAME_HEAD = struct.Struct("<QII")  # a checksum, then the lengths of the kind and of its schema
 CUT_REASONS = (Reason.DEADLINE, Reason.RING_FULL, Reason.RUN_ENDED)
-Ending = Literal["finished", "aborted"]
-ENDINGS: dict[int, Ending] = {1: "finished", 2: "aborted"}
+Ending = Literal["finished", "aborted", "unknown"]  # the last: a bridge whose writer is not its child
+ENDINGS: dict[int, Ending] = {1: "finished", 2: "aborted", 3: "unknown"}
 
 
 class OpenEntry(NamedTuple):

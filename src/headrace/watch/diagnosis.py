@@ -246,7 +246,7 @@ def _waiting(run: Situation) -> Finding | None:
         return Finding("finishing", "Finishing", evidence, "wait for the last checkpoint")
     if 0 < status.get("ranks", 0) <= status.get("bridges_awaiting_exit", 0):
         evidence = "it has closed its stream, and a bridge waits for its exit status"
-        advice = "wait, or end the run with `headrace stop` and next time set `exit_s` in the bridge's file"
+        advice = "wait, or end the run with `headrace stop`"
         return Finding("writer", "Waiting for the writer to exit", evidence, advice)
     if not status["samples"]["offered"]:
         there = ", ".join(plural(status.get(f"{what}s", 0), what) for what in ("trainer", "feeder", "rank"))
