@@ -26,3 +26,5 @@ By the figures above, that would make every update of every run with three train
 
 **Tried by a second tester.** It held. Three real trainers with Adam and batch norm were starved, so that 377 of 425 updates had one gradient, and the stagers' memory and descriptors levelled off.
 A deadline then committed the version before the last, whose exported weights were those that a trainer had held. So did 60 drawn stories with joiners, changes of leader and three kinds of stop.
+
+**Ended.** A trainer whose peers are frozen now repeats its step from a copy, so a deadline finds the version confirmed. `test_a_deadline_that_finds_the_peers_frozen_undoes_nothing` shows it. In a run of over four nodes, all but one would have to freeze within one step. See [two computations](../two-computations.md).

@@ -35,3 +35,5 @@ In the simulator the vote also outlived its stager, two changes of leader, and a
 
 **What is left.** The vote that is not yet durable makes a tie of two against one, which I20 does not allow: `tests/known/admitted/late_vote_is_lost_with_its_replica_and_the_leader.py`. The model does not have that gap.
 A segment is filed every 0.25 s, or less often with many feeders. Filing one at once would shorten that time and not end it, as a replica can always die before its vote is written down. It was not tried.
+
+**Ended.** A digest on record is now final, so there is no late vote for a leader to forget. See [two computations](../two-computations.md).

@@ -77,3 +77,5 @@ The sixth made and committed 40 versions alone, as it must during a long cut, an
 **A node that returns.** Seed 58 of `test_direct.py` drew a case that could be fixed. A node with three sound replicas had been declared lost, and had just joined again. Until its stager answered it was supposed to have one replica, like the rest,
 so one wrong vote was half. Such a stager now stands for what its node last had, as a restarted one does. That can hold a vote up for `lost_after_s`, once, if it never answers.
 The test is `test_and_through_its_being_declared_lost_and_joining_again`. Seed 94 passes only because later changes moved its events: its case is still open.
+
+**Ended.** No digest now goes on record unless two computations gave it. `test_a_wrong_step_is_never_built_on_and_undoes_no_earlier_version` shows it, and seed 114059 passes. See [two computations](../two-computations.md).

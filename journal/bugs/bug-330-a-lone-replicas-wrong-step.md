@@ -31,3 +31,5 @@ A copy of them cannot be made, as a hook is a closure over the user's own object
 
 **How far that argument reaches.** It holds wherever the step runs the user's code. For one of PyTorch's own optimizers with no hook and no scheduler, a second step from a copy has no side effect, so there it is a matter of cost and not of possibility:
 a save, a load and a second step for each version. It would find only a passing fault of the hardware in the step itself. That has not been built.
+
+**Ended.** A lone trainer now computes each step twice. `test_a_lone_trainer_that_steps_wrongly_fails_and_the_version_before_is_saved` shows it. See [two computations](../two-computations.md).

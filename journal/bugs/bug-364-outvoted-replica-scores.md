@@ -29,3 +29,5 @@ TensorBoard keeps a point that was written before the overruling, until its file
 
 **What is left.** `headrace tensorboard --watch` kept the wrong point in both runs: `tests/known/admitted/tensorboard_keeps_an_overruled_score.py`. No mend was tried.
 An event file can take back only all that follows a step, under every tag. Writing a score only once its version is committed would hold every one back for a checkpoint's interval.
+
+**Ended.** Nothing is overruled any longer, so no score is taken back. See [two computations](../two-computations.md).

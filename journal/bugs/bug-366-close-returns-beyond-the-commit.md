@@ -17,3 +17,5 @@
 **Cost.** None.
 
 **Test.** `tests/known/admitted/close_returns_beyond_the_commit.py`, which is expected to fail.
+
+**Ended.** A trainer that is leaving now applies no update beyond its own last gradient's. `test_it_goes_no_further_than_its_own_last_gradient_while_others_train_on` shows it. See [two computations](../two-computations.md).

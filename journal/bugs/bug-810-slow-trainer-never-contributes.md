@@ -34,3 +34,5 @@ If only a trainer that is far behind survives, no version is made until it has a
 
 **Still open.** `tests/known/admitted/outpaced_trainer_in_slow_rounds_is_left_out.py` shows what is left: with rounds of 2.8 s, the slow trainer has no gradient in 114 versions.
 With no limit on the time since the last version, it had 2 in 103. That was not kept, as the limit is what saves training from being undone when the other trainers die.
+
+**Ended.** The assignment now says whether a live replica is current, in place of a timer. `test_so_it_does_where_versions_are_seconds_apart` shows it. See [two computations](../two-computations.md).

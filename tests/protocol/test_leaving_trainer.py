@@ -29,7 +29,6 @@ def test_one_with_no_copy_leaves_just_after_its_replica_has_gone_wrong():
     with story(homes=(0, 1, 2, 3, 4)) as run:
         run.train(3)
         run.loop("trainer-0").meddling = "during"
-        run.leave("trainer-0")
         run.next(Leave)
         run.next(Dismiss, within_s=0.5)
 

@@ -55,10 +55,10 @@ def test_trainers_that_are_many_times_slower_contribute_and_cost_the_rest_little
         assert versions > 0.6 * 12 * usual
 
 
-def outpace(site: Site) -> None:
+def outpace(site: Site, update_s: float = 0.3) -> None:
     """The optimizer's step is most of a round, and takes trainer-1 twice as long."""
     for n, post in enumerate(site.of("trainer")):
-        post.program.update_s = 0.3 * (1 + (n == 1))
+        post.program.update_s = update_s * (1 + (n == 1))
     pause(site, "trainer-1")
 
 
@@ -73,6 +73,17 @@ def test_one_that_applies_updates_more_slowly_than_they_come_contributes(trainer
         assert gradients > 0.7 * (trainers - 1) * 40 / 0.35  # of what the others would do without it
         site.posts["trainer-1"].program.update_s = 0.0
         mend_and_check(site, 0)
+
+
+def test_so_it_does_where_versions_are_seconds_apart():
+    with grid(2, compute_s=0.4) as site:
+        outpace(site, update_s=2.4)
+        since = site.world.now + PAUSE_S + 16
+        site.world.run(PAUSE_S + 16)
+        for _ in range(32):
+            if contributions(site, "trainer-1", since) < 2:
+                site.world.run(10)
+        assert contributions(site, "trainer-1", since) >= 2
 
 
 def test_nothing_is_undone_if_the_only_other_trainer_dies_while_one_waits_to_skip_ahead():

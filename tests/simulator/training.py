@@ -50,6 +50,7 @@ class TrainingLoop(Receiver):
         self._version, self._submissions, self._wake_at = -1, 0, 0.0
         self._began_on = -1  # the version that the present gradient is computed on
         self._meddled = False
+        self._earlier_closes = len(truth.closes)
         self.contributed_at = -1.0
         self.slowness = 1.0
         self.update_s, self._applied_at = 0.0, None  # how long the optimizer's step takes, and when it ends
@@ -146,6 +147,9 @@ class TrainingLoop(Receiver):
         if found := self._find_stager():
             self._link, self.has_attached = self._process.dial(found[0], self), True
             self.driver.connected(self._link.send, found[1], pins=False)
+        elif self._truth.pointer.phase is Phase.CLOSED and len(self._truth.closes) > self._earlier_closes:
+            self._process.finished = True
+            self._process.exit()  # as the real one does, once its CloseDetector finds the close on the disk
         else:
             self._wake(self._process.now() + RECONNECT_S)
 

@@ -50,6 +50,7 @@ WORTH_TELLING_S = 2.0  # a shorter wait is not
 RETRY_S = 0.2
 MOST_FAILED_CALLS = 2  # in a row to one donor, before it counts as cut off from the leader
 NO_STATE_ANYWHERE_S = 1.0
+NO_REPLICA_SHARE = 0.6  # of `lost_after_s`: the wait before a restore, if some trainer may have a state
 LEAST_SHARE_BYTES = 16 << 20  # a smaller one saves its trainer less than a further donor risks
 TIDY_S = 1.0  # after a commit, for every keeper to hear of it and remove the files before it
 
@@ -550,7 +551,7 @@ class CheckpointSchedule:
         everyone_blank = len(statuses) == len(self._membership.seen) and all(
             status.blank == status.trainers and not (status.lacks or status.behind) for status in statuses
         )
-        return NO_STATE_ANYWHERE_S if everyone_blank else 0.6 * self._config.run.lost_after_s
+        return NO_STATE_ANYWHERE_S if everyone_blank else NO_REPLICA_SHARE * self._config.run.lost_after_s
 
     def _worth_salvaging(self, statuses: list[Status]) -> tuple[int, Status] | None:
         """The latest version that an active trainer or a stager still holds, if it is not saved, and where.
