@@ -105,9 +105,12 @@ class ModelSpec(Struct, frozen=True, array_like=True):
     hyperparameters: Annotated[str, Meta(max_length=LONGEST_DESCRIPTION)] = ""  # as JSON, for the record
 
     def could_succeed(self, other: "ModelSpec") -> bool:
-        """Whether it is the same model with another fingerprint, so could train on from `other`'s state."""
+        """Whether it is the same model with another fingerprint, so could train on from `other`'s state.
+
+        Its vector has another length if it averages other buffers.
+        """
         return self.fingerprint != other.fingerprint and other == replace(
-            self, fingerprint=other.fingerprint, hyperparameters=other.hyperparameters
+            self, elements=other.elements, fingerprint=other.fingerprint, hyperparameters=other.hyperparameters
         )
 
     @property

@@ -420,6 +420,11 @@ def _rebuild(tensors: list[Tensor], tag: str, payload: Any) -> Tensor:
     raise ValueError(f"unknown tag {tag!r}")
 
 
+def unflatten(text: bytes, tensors: list[Tensor], like: Any) -> Any:
+    """The state that `flatten` gave this text for, with these tensors in it."""
+    return decode(msgspec.json.decode(text), lambda tag, payload, _: _rebuild(tensors, tag, payload), like)
+
+
 def _checksum(text: bytes, tensors: list[Tensor], hashes: list[int] | None = None) -> int:
     hashes = hashes or hash_arrays([_bytes_of(tensor) for tensor in tensors])
     forms = [(str(tensor.dtype), tuple(tensor.shape)) for tensor in tensors]

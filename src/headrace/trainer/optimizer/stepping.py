@@ -10,6 +10,7 @@ from torch.optim import Optimizer
 from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.optimizer import optimizing, schedulers
 from headrace.trainer.optimizer.hyperparameters import Hyperparameters
+from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks
 
 
 class Stepping:
@@ -43,11 +44,12 @@ class Stepping:
             optimizer, scheduler, clip_norm=self._clip_norm, ema_decay=self._ema_decay
         )
 
-    def step_optimizer(self, vector: NDArray[Any]) -> None:
+    def step_optimizer(self, vector: NDArray[Any], hooks: StepHooks = NO_HOOKS) -> None:
         try:
-            self.gradients.install(vector, self._clip_norm, optimizing.only_reads_gradients(self.optimizer))
+            read_only = not hooks and optimizing.only_reads_gradients(self.optimizer)
+            self.gradients.install(vector, self._clip_norm, read_only)
             with optimizing.as_written(), nullcontext() if self._thread_proof else optimizing.on_one_thread():
-                self.optimizer.step()
+                hooks.step(self.optimizer)
         finally:
             self.clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
 

@@ -1,0 +1,133 @@
+"""A copy of a replica's last agreed state, from which it can step again, and to which it can go back.
+
+In a small run it is renewed at every version, and a trainer that is alone goes back to it at every version.
+So the large tensors are copied into memory that is used again, and are put back in place, where the script
+and its hooks may hold them. Only the rest, such as the rate and the scheduler, is loaded as from a file.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor
+
+from headrace.storage import snapshot
+from headrace.trainer.optimizer import optimizing
+from headrace.trainer.optimizer.stepping import Stepping
+
+SHARE_OF_FREE = 0.25  # of a GPU's unreserved memory: a later batch may need more than any so far
+
+
+class _Form(NamedTuple):
+    shape: torch.Size
+    strides: tuple[int, ...]
+    dtype: torch.dtype
+    device: torch.device
+
+    @classmethod
+    def of(cls, tensor: Tensor) -> "_Form":
+        return cls(tensor.shape, tensor.stride(), tensor.dtype, tensor.device)
+
+
+class TensorCopies:
+    """Copies of a list of dense tensors, each on its original's device if that has room, or else on the host."""
+
+    def __init__(self) -> None:
+        self._forms: list[_Form] = []
+        self._copies: list[Tensor] = []
+        self._knew_peak = False
+
+    def keep(self, tensors: list[Tensor], knows_peak: bool) -> None:
+        """`knows_peak` says that a gradient has been computed, so PyTorch has reserved what a pass needs."""
+        forms = [*map(_Form.of, tensors)]
+        if (forms, knows_peak) != (self._forms, self._knew_peak):
+            self._forms, self._copies = [], []  # first, so that the old and the new are never held together
+            roomy = {d for d in {form.device for form in forms} if knows_peak and has_room(d, tensors)}
+            self._copies = [
+                torch.empty_like(each.data, device=each.device if each.device in roomy else "cpu")
+                for each in tensors
+            ]
+            self._forms, self._knew_peak = forms, knows_peak
+        _copy(self._copies, tensors)
+
+    def put_back(self, tensors: list[Tensor]) -> list[Tensor]:
+        """Writes the first copies over these tensors. Returns the others, each in memory of its own."""
+        pairs = [*zip(self._copies, self._forms, strict=True)]
+        for tensor, (kept, form) in zip(tensors, pairs, strict=False):
+            if _Form.of(tensor) != form:
+                tensor.data = torch.empty_like(kept, device=form.device)
+        _copy(tensors, self._copies[: len(tensors)])
+        return [kept.to(form.device, copy=True) for kept, form in pairs[len(tensors) :]]
+
+
+def has_room(device: torch.device, tensors: list[Tensor]) -> bool:
+    nbytes = sum(tensor.nbytes for tensor in tensors if tensor.device == device)
+    return device.type == "cuda" and nbytes <= SHARE_OF_FREE * torch.cuda.mem_get_info(device)[0]
+
+
+def _copy(targets: list[Tensor], sources: list[Tensor]) -> None:
+    """Through `.data`, so that no graph which has saved a tensor takes it for changed."""
+    batched: dict[tuple[torch.device, torch.dtype], list[tuple[Tensor, Tensor]]] = defaultdict(list)
+    for target, source in zip(targets, sources, strict=True):
+        if target.is_cuda and source.is_cuda and source.is_floating_point():  # a few kernels do them all
+            batched[source.device, source.dtype].append((target.data, source.data))
+        else:
+            target.data.copy_(source.data)
+    for pairs in batched.values():
+        torch._foreach_copy_([target for target, _ in pairs], [source for _, source in pairs])
+
+
+class AgreedCopy:
+    """Of the optimizer and the scheduler, and of whatever other tensors it is given."""
+
+    def __init__(self, stepping: Stepping) -> None:
+        self._stepping, self._optimizer = stepping, stepping.optimizer
+        self._copies = TensorCopies()
+        self._in_place: list[Tensor] = []
+        self._moments: dict[Tensor, dict[str, Any]] | None = None  # None if they are a part of the rest
+        self._rest = b""
+
+    def keep(self, tensors: list[Tensor], knows_peak: bool) -> None:
+        self._moments = self._plain_moments()
+        moments = [moment for entries in (self._moments or {}).values() for moment in entries.values()]
+        self._in_place = [*tensors, *moments]
+        with self._moments_aside():
+            self._rest, others = snapshot.flatten(self._stepping.state(), canonical=False)
+        self._copies.keep([*self._in_place, *others], knows_peak)
+
+    def put_back(self) -> None:
+        others = self._copies.put_back(self._in_place)
+        with self._moments_aside():
+            like = snapshot.Lenient(self._stepping.state())  # a resumed scheduler may be another script's
+            self._stepping.load(snapshot.unflatten(self._rest, others, like))
+        if self._moments is not None:
+            state = self._optimizer.state
+            for entries in state.values():
+                entries.clear()
+            for parameter, entries in self._moments.items():
+                state[parameter].update(entries)
+
+    def _plain_moments(self) -> dict[Tensor, dict[str, Any]] | None:
+        """The optimizer's own tensors, if its `state_dict` is known to be just those and its groups."""
+        optimizer = self._optimizer
+        if not optimizing.steps_each_alone(optimizer) or any(
+            hooks for name, hooks in vars(optimizer).items() if "state_dict" in name
+        ):
+            return None
+        moments = {parameter: dict(entries) for parameter, entries in optimizer.state.items()}
+        values = (value for entries in moments.values() for value in entries.values())
+        return moments if all(isinstance(v, Tensor) and v.layout is torch.strided for v in values) else None
+
+    @contextmanager
+    def _moments_aside(self) -> Iterator[None]:
+        if self._moments is None:
+            yield
+            return
+        state = self._optimizer.state
+        try:
+            self._optimizer.state = defaultdict(dict)
+            yield
+        finally:
+            self._optimizer.state = state

@@ -1,0 +1,150 @@
+"""Sorts a model's persistent buffers into statistics, which are averaged, and the rest, which are like weights.
+
+A *statistic* is what forward passes move, such as batch norm's mean. What a batch does to it travels with that
+batch's gradient (buffers.py), and goes back if the batch does not count. A mean cannot tell a statistic from a
+value that the script has set, and would give only part of that. So only the buffers of known layers are
+statistics, and those that the script names. Any other is *fixed*: it is in the digest, and never in a round.
+"""
+
+from collections.abc import Iterable
+from fnmatch import fnmatchcase
+from typing import Any
+
+import torch
+from numpy.typing import NDArray
+from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _NormBase
+from torch.nn.utils.parametrizations import _SpectralNorm
+from torch.nn.utils.spectral_norm import SpectralNorm
+
+from headrace.core.errors import HeadraceError
+from headrace.core.measures import Maxima
+from headrace.trainer.state.buffers import Buffer, Count, Extreme, Moment, Statistic
+from headrace.trainer.state.normalization import RunningNorm
+
+NORM_KEYS = ("running_mean", "running_var", "num_batches_tracked")
+SIGNS = {"minimum": -1, "maximum": 1}
+
+
+class ModelBuffers:
+    def __init__(self, model: nn.Module, averaged: Iterable[str], first_element: int, narrow: bool) -> None:
+        """The statistics lie in the vector from `first_element` on. `narrow` says that it is float32."""
+        entries = [
+            (f"{prefix}.{key}".lstrip("."), module, key, tensor)
+            for prefix, module in model.named_modules()
+            for key, tensor in module._buffers.items()
+            if tensor is not None and key not in module._non_persistent_buffers_set
+        ]
+        dense = [entry for entry in entries if entry[3].layout is torch.strided]
+        named = _named_by(averaged, [name for name, *_ in dense])
+        self._all: list[Buffer] = []
+        self.statistics: list[Statistic] = []
+        self._places: list[slice] = []
+        self.end = first_element
+        for name, module, key, tensor in dense:
+            if name in named or _is_known_statistic(module, key):
+                statistic = self._statistic(name, module, key, tensor, narrow)
+                self._all.append(statistic)
+                self.statistics.append(statistic)
+                self._places.append(slice(self.end, self.end + statistic.elements))
+                self.end += statistic.elements
+            else:
+                self._all.append(Buffer(name, module, key, tensor))
+        self.fixed = [buffer for buffer in self._all if not isinstance(buffer, Statistic)]
+        self.which_are_averaged = [isinstance(buffer, Statistic) for buffer in self._all]
+        saved = {id(entry[3]): Buffer(*entry) for entry in entries if entry[3].layout is not torch.strided}
+        self._sparse = [saved.get(id(b), b) for b in model.buffers() if b.layout is not torch.strided]
+
+    def _statistic(self, name: str, module: nn.Module, key: str, tensor: Tensor, narrow: bool) -> Statistic:
+        if not (isinstance(module, RunningNorm) and _is_known_statistic(module, key)):
+            return Statistic(name, module, key, tensor, narrow)
+        if key == "count":
+            return Count(name, module, key, tensor, narrow)
+        count = next(each for each in reversed(self.statistics) if isinstance(each, Count))
+        if key not in SIGNS:
+            return Moment(name, module, key, tensor, narrow, count)
+        place = sum(extreme.settled.numel() for extreme in self._extremes())
+        return Extreme(name, module, key, tensor, SIGNS[key], place, count)
+
+    def _extremes(self) -> list[Extreme]:
+        return [each for each in self.statistics if isinstance(each, Extreme)]
+
+    def digested(self) -> list[Tensor]:
+        """The version's statistics, and the other buffers as they are now."""
+        dense = [each.settled if isinstance(each, Statistic) else each.current for each in self._all]
+        return [*dense, *(each.current if isinstance(each, Buffer) else each for each in self._sparse)]
+
+    def write(self, vector: NDArray[Any], samples: int) -> bool:
+        """Writes what this batch did to the statistics. Returns whether that can be summed."""
+        placed = zip(self.statistics, self._places, strict=True)
+        return all(statistic.write(vector[place], samples) for statistic, place in placed)
+
+    def new_records(self) -> Maxima:
+        """Of the model's running extremes, those that are no longer the version's."""
+        return tuple(record for extreme in self._extremes() for record in extreme.records())
+
+    def advance(self, mean: NDArray[Any], maxima: Maxima) -> None:
+        """Moves the version's statistics on. The model has them after `revert`."""
+        for statistic, place in zip(self.statistics, self._places, strict=True):
+            statistic.advance(mean[place])
+        for extreme in self._extremes():
+            extreme.take_records(maxima)
+
+    def revert(self) -> None:
+        for statistic in self.statistics:
+            statistic.revert()
+
+    def settle(self) -> None:
+        for buffer in self._all:
+            buffer.settle()
+
+    def refuse_changed_statistic(self) -> None:
+        """For when no gradient will carry a change, so that the next update would undo it."""
+        if changed := next((each for each in self.statistics if each.has_changed()), None):
+            raise HeadraceError(
+                f"The statistic {changed.name} was changed with no step to share that change, so it would be "
+                "lost: call model.eval() for a forward pass that is not trained on, and set statistics before "
+                "the loop or in Trainer(after_step=...)."
+            )
+
+    def refuse_written_buffer(self) -> None:
+        """Once a digest has shown a change: raises if PyTorch can tell which fixed buffer was written to."""
+        if written := next((each for each in self.fixed if each.was_written()), None):
+            raise HeadraceError(
+                f"The buffer {written.name} was changed outside trainer.step, which cannot take effect. If it "
+                f"is a statistic of the batches, pass Trainer(averaged_buffers=[{written.name!r}]). Otherwise "
+                "set it before the loop or in Trainer(after_step=...), or register it with persistent=False."
+            )
+
+
+def _named_by(patterns: Iterable[str], names: list[str]) -> set[str]:
+    listed = [*patterns] if isinstance(patterns, Iterable) and not isinstance(patterns, str) else None
+    if listed is None or not all(isinstance(each, str) for each in listed):
+        raise TypeError('Pass as averaged_buffers a list of names, such as ["encoder.scale", "*.codebook"].')
+    named: set[str] = set()
+    for pattern in listed:
+        plain = pattern.replace("_orig_mod.", "")  # which `torch.compile` adds
+        if not (found := {name for name in names if fnmatchcase(name.replace("_orig_mod.", ""), plain)}):
+            raise ValueError(
+                f"averaged_buffers names {pattern!r}, but the model's dense, persistent buffers are {names}."
+            )
+        named |= found
+    return named
+
+
+def _is_known_statistic(module: nn.Module, key: str) -> bool:
+    """A buffer that a script has added to one of these layers is not one."""
+    if isinstance(module, RunningNorm):
+        return key in ("count", "mean", "variance", *SIGNS)
+    if isinstance(module, _NormBase):
+        return key in NORM_KEYS
+    if isinstance(module, torch.jit.ScriptModule):
+        return key in NORM_KEYS and "Norm" in str(module.original_name)
+    if isinstance(module, _SpectralNorm):
+        return key in ("_u", "_v")
+    if any(kind.__module__ == "torch.ao.quantization.observer" for kind in type(module).__mro__):
+        return key in ("min_val", "max_val", "histogram")
+    if any(kind.__module__ == "torch.ao.quantization.fake_quantize" for kind in type(module).__mro__):
+        return key in ("scale", "zero_point")
+    normed = [hook.name for hook in module._forward_pre_hooks.values() if isinstance(hook, SpectralNorm)]
+    return any(key in (f"{name}_u", f"{name}_v") for name in normed)

@@ -1,0 +1,54 @@
+"""The script's own parts of an update: `Trainer(before_step=..., after_step=...)`.
+
+An update may be computed twice from the same state, and must then give the same bits (P3). These hooks change
+the replica, so they run both times. The optimizer's own hooks may log or count, so they run only the first
+time. One of those that writes therefore shows as a difference, and is refused.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from torch.optim import Optimizer
+
+from headrace.trainer.optimizer.optimizing import step_hook_tables
+
+StepHook = Callable[[Any], object]  # it is given the optimizer
+
+
+@dataclass(frozen=True)
+class StepHooks:
+    before: StepHook | None = None
+    after: StepHook | None = None
+
+    def __post_init__(self) -> None:
+        if not all(hook is None or callable(hook) for hook in (self.before, self.after)):
+            raise TypeError("Pass as before_step and after_step functions that take the optimizer, or None.")
+
+    def __bool__(self) -> bool:
+        return self.before is not None or self.after is not None
+
+    def step(self, optimizer: Optimizer) -> None:
+        if self.before is not None:
+            self.before(optimizer)
+        optimizer.step()
+        if self.after is not None:
+            self.after(optimizer)
+
+
+NO_HOOKS = StepHooks()
+
+
+def why_not_reproducible(optimizer: Optimizer) -> str:
+    hooks = [hook for table in step_hook_tables(optimizer) for hook in table.values()]
+    names = ", ".join(getattr(hook, "__name__", type(hook).__name__) for hook in hooks)
+    undeclared = (
+        f"If a step hook ({names}) changes the gradients, the model or the optimizer, pass it as "
+        "Trainer(before_step=hook) or Trainer(after_step=hook) in place of registering it. "
+    )
+    return (
+        f"An update is not reproducible: it gave two results from the same state. {undeclared * bool(hooks)}"
+        "The optimizer, the scheduler, before_step and after_step must keep what they count or remember in a "
+        "state_dict or a buffer, and draw random numbers from PyTorch's CPU generator alone. If they do, this "
+        "machine is faulty."
+    )
