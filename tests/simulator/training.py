@@ -9,6 +9,7 @@ from functools import partial
 
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
+from headrace.core.records import FirstWeights
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import BatchRef, Load, MeanArrived, Message, Part, Slot, Update
 from headrace.core.records import Phase
@@ -40,6 +41,8 @@ class TrainingLoop(Receiver):
         self.driver = ReplicaDriver(
             self.id, name, self.replica, process.now, self._copy, self._on_version, evaluator, self._poll
         )
+        self.driver.weights = FirstWeights(self.replica.digest(), truth.job, truth.replacement)
+        self.driver.joins = truth.joins
         self._link: Link | None = None
         self.has_attached = False  # and so holds a seat: see transport/presence.py
         self._inbox: deque[tuple[Message, Bytes] | None] = deque()

@@ -67,6 +67,7 @@ class Truth:
         self.counts: Counter[str] = Counter()  # of what a range of seeds is meant to cover
         self.evaluations: list[Evaluation] = []
         self.initial: set[int] = set()
+        self.job, self.replacement, self.joins = 1, 0, False  # of the trainers that start from now on
         self.steps: dict[int, Step] = {}  # by the state that resulted
         self.states: dict[int, int] = {}  # by version, as loaded
         self.computed: defaultdict[int, set[int]] = defaultdict(set)  # by version, as reached by an update

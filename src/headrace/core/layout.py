@@ -104,10 +104,11 @@ class ModelSpec(Struct, frozen=True, array_like=True):
     )
     hyperparameters: Annotated[str, Meta(max_length=LONGEST_DESCRIPTION)] = ""  # as JSON, for the record
 
-    def could_succeed(self, other: "ModelSpec") -> bool:
+    def could_succeed(self, other: "ModelSpec", any_structure: bool = False) -> bool:
         """Whether it is the same model with another fingerprint, so could train on from `other`'s state."""
+        structure = other.structure if any_structure else self.structure
         return self.fingerprint != other.fingerprint and other == replace(
-            self, fingerprint=other.fingerprint, hyperparameters=other.hyperparameters
+            self, fingerprint=other.fingerprint, hyperparameters=other.hyperparameters, structure=structure
         )
 
     @property

@@ -361,8 +361,8 @@ class TrainOn(Struct, frozen=True, array_like=True):
 class Decision(Struct, frozen=True, array_like=True):
     """What a version is: an update to the version before, or else a checkpoint's state.
 
-    Version 0 is the state of the first checkpoint, so it restores itself. So does a version that gives
-    another model to a run that has never trained.
+    Version 0 is the state of the first checkpoint, so it restores itself. So does any later version that is
+    a script's own weights: see protocol/replica/first_weights.py.
     """
 
     version: int
@@ -380,11 +380,17 @@ class Decision(Struct, frozen=True, array_like=True):
     offered: int = 0  # the samples that were known to have been offered
     fingerprint: int = 0  # of the trainers that made it: see ModelSpec
     hyperparameters: str = ""  # theirs, as JSON, if the version before has another fingerprint or none
+    replaces: bool = False  # it is first weights, which the user has put in place of trained ones
+
+    @property
+    def is_first_weights(self) -> bool:
+        """It is a script's own weights, and is made by their commit."""
+        return self.restores == self.version
 
     @property
     def is_untrained(self) -> bool:
-        """It is a model's first weights, and no update has ever been decided before it."""
-        return self.restores == self.version
+        """No update has ever been decided before it."""
+        return self.is_first_weights and not self.replaces
 
 
 class Receipts(Record):
@@ -413,6 +419,15 @@ class FileRef(Struct, frozen=True, array_like=True):
         return f"{self.number:010d}-{self.digest:016x}"
 
 
+class FirstWeights(Struct, frozen=True, array_like=True):
+    """The weights with which a script began its loop."""
+
+    digest: int = 0  # of the model alone
+    job: int = 0  # the checksum of its `HEADRACE_JOB`, or 0 if it was started by hand
+    replacement: int = 0  # its `replace_weights`. In a commit, the highest that the run has had.
+    resumes: int = 0  # in a commit: how often the run had been opened again when it took them
+
+
 class Commit(Record):
     """A checkpoint. It follows its version in the ledger, and counts once its segment does."""
 
@@ -424,6 +439,7 @@ class Commit(Record):
     # protocol/log/late_votes.py.
     overrules: bool = False
     untrained: bool | None = None  # it holds a model's first weights. Older runs do not say.
+    first_weights: FirstWeights | None = None  # those that it was trained from. Older runs do not say.
 
 
 class PhaseChange(Record):

@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
+from headrace.core.messages.rounds import RunWeights
 from headrace.core.messages import (
     Assignment,
     EventBatches,
@@ -90,7 +91,7 @@ class Broadcaster(Receiver):
         trains_no_more: bool,
         error: str,
         model_may_change: bool,
-        weights_may_change: bool,
+        weights: RunWeights,
         admission: Admission,
         checked: dict[int, bool],
     ) -> None:
@@ -109,6 +110,8 @@ class Broadcaster(Receiver):
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
         overruling = commit_log.log_state.overruling  # as entered, so perhaps not published yet
+        if not commit_log.is_starting_afresh:  # I13: no stager acts on first weights that may never land
+            self._restore = commit_log.log_state.restore
         laggards = find_laggards(statuses) if last_samples else set()
         handovers = self._handovers.update(statuses, admission.stocks, laggards, now)
         wanted = admission.demand_weights(statuses)
@@ -127,7 +130,7 @@ class Broadcaster(Receiver):
                 first_relay=chosen[0] if chosen else 0,
                 error=error,
                 model_may_change=model_may_change,
-                weights_may_change=weights_may_change,
+                weights=weights,
                 patience_s=membership.patience_s,
                 epoch=rounds.layout.epoch,
                 phase=published.pointer.phase,
@@ -163,7 +166,7 @@ class Broadcaster(Receiver):
                 checkpoint=latest.file if latest and any(status.blank for status in heard) else None,
                 burst_bytes=admission.burst_bytes,
                 stocking=admission.stocking(members),
-                restore=commit_log.log_state.restore,
+                restore=self._restore,
                 overruling=overruling if commit and overruling[0] <= commit.file.number else (0, 0),
                 handovers={member: handovers[member] for member in members if member in handovers},
                 laggards=tuple(member for member in members if member in laggards),

@@ -487,7 +487,7 @@ class Leader:
                 shutdown.trains_no_more(self._now()),
                 checkpoints.error,
                 checkpoints.model_may_change,
-                checkpoints.weights_may_change,
+                checkpoints.weights,
                 self._admission,
                 self._checked,
             )

@@ -115,7 +115,7 @@ class Launch:
                 self._after_version = updated  # after a crash, the disks were some versions behind etcd
             committed = pointer.commit.file.number if pointer.commit else 0
             is_later = max(updated, committed) > self._after_version
-            self._has_trained = is_later and not pointer.decision.is_untrained
+            self._has_trained = is_later and not pointer.decision.is_first_weights
         return self._has_trained
 
     def gives_up(self, dead_end: str, is_simulating: bool) -> bool:

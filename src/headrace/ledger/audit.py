@@ -136,7 +136,8 @@ def _bad_commits(history: History) -> Iterator[str]:
             has_trained |= latest.restores is None
             if latest.restores is not None:
                 restored_at = latest.version
-                if latest.restores != committed and (has_trained or not latest.is_untrained):
+                is_first = latest.is_first_weights and latest.replaces == has_trained
+                if latest.restores != committed and not is_first:
                     yield (
                         f"Version {latest.version} restores {latest.restores}, "
                         f"but the latest checkpoint was {committed}."

@@ -207,15 +207,17 @@ class Invariants:
     # The commit pointer.
 
     def swapped(self, new: CommitPointer, version: Version | None, now: float) -> None:
-        """`version` is the one that this swap decides, unless its commit makes it: an untrained one."""
+        """`version` is the one that this swap decides, unless its commit makes it: first weights."""
         old, self._pointer = self._pointer, new
         takeover = msgspec.structs.replace(old, serial=old.serial + 1, term=old.term + 1, keeper=new.keeper)
         by_the_leader = (new.serial, new.term, new.keeper) == (old.serial + 1, old.term, old.keeper)
         require("I1", by_the_leader or new == takeover, "a swap is neither the leader's nor a takeover")
         if new.segment and new.segment != old.segment:
             self._on_segment(new.segment, now)
-        if new.decision and new.decision.is_untrained and new.decision != old.decision:
-            require("C4", not old.decision or old.decision.is_untrained, "a trained run began afresh")
+        if new.decision and new.decision.is_first_weights and new.decision != old.decision:
+            was_trained = bool(old.decision and not old.decision.is_untrained)
+            is_asked = new.decision.replaces and _replacement(new) > _replacement(old)
+            require("C4", is_asked == was_trained, "a trained run began afresh")
             version = Version(new.decision, [], now)
         require("I1", new.decision == (version.decision if version else old.decision), "a version changed")
         if version:
@@ -248,7 +250,7 @@ class Invariants:
         file = new.commit.file
         require("C3", len(self._synced[file]) >= self._copies, "a checkpoint was named with too few copies")
         newest_saved = max(old.commit.file.number, self._restored_at) if old.commit else -1
-        if new.decision.is_untrained and new.decision != old.decision:  # this commit makes that version
+        if new.decision.is_first_weights and new.decision != old.decision:  # this commit makes that version
             newest_saved = new.decision.version - 1
         # A checkpoint that was lost may be saved again, as another file with the same state. After a restore
         # that file has the number of the version that restored it, which is the one that trainers hold.
@@ -351,3 +353,7 @@ class Invariants:
         for undone in range(checkpoint + 1, version):
             for span in self._fresh.pop(undone, ()):
                 self._rolled_back[span.put].add_range(span.lo, span.hi)
+
+
+def _replacement(pointer: CommitPointer) -> int:
+    return pointer.commit.first_weights.replacement if pointer.commit and pointer.commit.first_weights else 0

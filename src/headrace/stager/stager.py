@@ -229,7 +229,7 @@ class Stager(Receiver):
         waiting = allreduce.waiting(view.clock())
         main = assignment.decision.main if assignment.decision else 0
         candidates = trainers.candidates()
-        offering = [each for each in candidates if each.offers_its_start(view.facts, view.clock())]
+        model, weights = trainers.offer(active)
         self._statuses += 1
         status = Status(
             stager=view.me,
@@ -237,7 +237,8 @@ class Stager(Receiver):
             heartbeat=assignment.heartbeat,
             number=self._statuses,
             version=version,
-            model=next((s.model for s in (active if version < 0 else offering)), None),
+            model=model,
+            weights=weights,
             has_served_model=trainers.has_served_model(),
             trainers=len(trainers.sessions) - len(candidates),
             active=len(active),

@@ -122,7 +122,6 @@ class View:
             self.closing,
             self.members,
             self.routes,
-            self.facts.was_held or (self.version >= 0 and not assignment.weights_may_change),
         )
 
     def dial(self, peer: int, lane: Lane, receiver: Receiver, number: int = 0) -> Link:

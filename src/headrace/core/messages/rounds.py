@@ -7,7 +7,7 @@ from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.samples import Stocking
 from headrace.core.metrics import StagerMetrics
-from headrace.core.records import Decision, EventBatch, FileRef, PartialSum, Phase
+from headrace.core.records import Decision, EventBatch, FileRef, FirstWeights, PartialSum, Phase
 
 
 class StagerJoin(Message):
@@ -51,6 +51,14 @@ class Announcement(Struct, array_like=True):
     due_in_s: Seconds | None  # until the last is likely to, if their speed is known
     progress: Amount  # the share of the vector that has left the node
     misses: Natural  # the most gradients in a row that any of them has had left out
+
+
+class RunWeights(Struct, frozen=True, array_like=True):
+    """What a new trainer's own weights are held against: see protocol/replica/first_weights.py."""
+
+    first: FirstWeights | None = FirstWeights()  # as in the latest commit
+    has_closed: bool = False  # the run has, since it took those
+    is_held: bool | None = None  # some live trainer has the run's state; None while that is not known
 
 
 class Assignment(Message):
@@ -98,7 +106,7 @@ class Assignment(Message):
     keeps_base: bool = (
         False  # too few trainers may be at hand to confirm this version: see protocol/recovery/donor.py
     )
-    weights_may_change: bool = False  # a trainer with other first weights should wait, and not load the run's
+    weights: RunWeights = RunWeights()
     is_final: bool = False  # this version is saved, and the run will close without training again
 
 
@@ -175,7 +183,8 @@ class Status(Message):
     snapshot_source: int | None = None  # a stager, or 0 for a keeper
     passes_on: bool = False  # other joiners can have its chunks as they arrive
     main: int = 0  # the latest version's main trainer, if it is here and means to stay
-    has_served_model: bool = False  # a trainer with the run's model has attached, since this process began
+    has_served_model: bool = False  # a trainer with the run's model has held a version here
+    weights: FirstWeights | None = None  # of the trainer with `model`, unless it is to load the run's
     leavers: tuple[int, ...] = ()  # departing trainers that wait to hear that the checkpoint is intact
     absent: tuple[Absent, ...] = ()
     # The version and the digest of each active replica that lacks updates. The digest is 0 until it is known.

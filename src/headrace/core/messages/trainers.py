@@ -9,7 +9,7 @@ from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec
 from headrace.core.measures import Measures
 from headrace.core.messages.base import Message
-from headrace.core.records import Decision
+from headrace.core.records import Decision, FirstWeights
 from headrace.core.samples import Span
 
 MOST_OUTSTANDING = 4  # batches that a training loop has taken and not stepped; one more may be on its way
@@ -32,6 +32,8 @@ class Attach(Message):
     state_bytes: Natural = 0  # of its weights and its optimizer's state
     orphaned_base: int = -1  # the version that `orphaned_gradient` builds on
     loaded: int = -1  # the last version that it took without computing it
+    weights: FirstWeights = FirstWeights()
+    joins: bool = False  # the user has said that it is to load the run's weights, whatever its own
 
 
 class WantBatch(Message):

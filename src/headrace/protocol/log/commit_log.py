@@ -164,7 +164,7 @@ class CommitLog:
 
     @property
     def is_starting_afresh(self) -> bool:
-        """An untrained version is on its way into the commit pointer, with its commit."""
+        """First weights are on their way into the commit pointer, with their commit."""
         return self.log_state.restore[0] > self.version
 
     @property
@@ -313,9 +313,9 @@ class CommitLog:
             log_state.forget_the_long_gone()
         data = msgpack.encode(Segment(log_state.segments, self.pointer.segment, wall, entries))
         file = FileRef("segment", log_state.segments, checksum(data), len(data))
-        # An untrained version is made by its commit, and never has a key.
+        # First weights are made a version by their commit, and never have a key.
         versions = (entry for entry in entries if isinstance(entry, Version))
-        archived = [_version_key(version) for version in versions if not version.decision.is_untrained]
+        archived = [_version_key(version) for version in versions if not version.decision.is_first_weights]
         in_vain = log_state.is_resumed_in_vain(self.pointer.commit.file.number if self.pointer.commit else -1)
         ending = log_state.applied_at, in_vain, log_state.is_training_on_cut
         attendance = log_state.attendance.at_close(*ending) if log_state.closed else b""
@@ -457,7 +457,7 @@ def _with_state(pointer: CommitPointer, version: int, state: int, is_agreed: boo
 
 def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:
     for entry in filing.entries:
-        if isinstance(entry, Version) and entry.decision.is_untrained:
+        if isinstance(entry, Version) and entry.decision.is_first_weights:
             pointer = replace(pointer, decision=entry.decision)
         elif isinstance(entry, Commit):
             pointer = replace(pointer, commit=entry)

@@ -10,9 +10,9 @@ overtake the other (C4, C5). A replica that is only absent is waited for (absenc
 that can no longer be brought up to date, what they hold is committed first, so that the restore undoes only
 the versions that they lack (I20). So is the state of a majority that disputes a version.
 
-A resumed run may take other hyperparameters, but only at a version that is a commit's state. A run that
-has never trained may take another model altogether. Its first weights are then committed as the next version,
-just as version 0 was, and until that commit is in the pointer the run is as it was.
+A resumed run may take other hyperparameters, but only at a version that is a commit's state. There too a
+script's own weights may be committed as the next version, just as version 0 was (replica/first_weights.py).
+Until that commit is in the pointer the run is as it was.
 """
 
 import logging
@@ -21,12 +21,16 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from random import Random
 
+from msgspec.structs import replace
+
+from headrace.core.messages.rounds import RunWeights
+from headrace.protocol.replica.first_weights import Choice, choose, fits, is_held
 from headrace.core.chunks import MOST_SHARES
 from headrace.core.config import Config
 from headrace.core.files import transfer_time_s
 from headrace.core.layout import Member, ModelSpec
 from headrace.core.messages import Snapshot, Status
-from headrace.core.records import Commit, Decision, FileRef, Phase, Version
+from headrace.core.records import Commit, Decision, FileRef, FirstWeights, Phase, Version
 from headrace.protocol.effects import Instant, Notice, RecordState
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import Append, FileSegment
@@ -36,7 +40,7 @@ from headrace.protocol.log.late_votes import (
     is_any_behind,
     is_any_computing,
 )
-from headrace.protocol.recovery.absences import Absences, Awaited, describe, is_any_holder_busy
+from headrace.protocol.recovery.absences import Absences, Awaited, describe
 from headrace.protocol.recovery.checkpoint import (
     Checkpoint,
     CheckpointEvent,
@@ -179,6 +183,7 @@ class _CommitAttempt:
     machine: Checkpoint
     version: int
     model: ModelSpec | None
+    weights: FirstWeights | None
     asked_at: float  # by the monotonic clock
     in_dispute: bool  # it saves what is sound, so the restore waits for it
     overrules: bool
@@ -236,7 +241,7 @@ class CheckpointSchedule:
         self._switched = False  # away from slow donors. That is done once a commit, as all may be as slow.
         self._missing: FileRef | None = None  # the latest checkpoint, while it has to be saved again
         self._can_save_again = False  # a trainer may still have its state
-        self._has_seen_replica = False  # in this term, active or not
+        self._is_held: bool | None = None  # see RunWeights
         self._missing_from = 0.0  # after it was saved again, the keepers need a while to see that
         # Restores.
         self.restore_phase = RestorePhase.NONE
@@ -280,25 +285,29 @@ class CheckpointSchedule:
         if model != self._commit_log.log_state.layout.model:  # a change is on its way to the stagers
             return True
         statuses = (seen.status for seen in self._membership.seen.values() if seen.status)
-        if self._is_untrained:
-            return not any((s.has_served_model and s.trainers) or s.model == model for s in statuses)
-        return model is not None and not any(s.has_served_model or s.model == model for s in statuses)
+        is_trained = not self._is_untrained
+        return model is not None and not any(s.trainers or (s.has_served_model and is_trained) for s in statuses)
 
     @property
-    def weights_may_change(self) -> bool:
-        """The run has never trained, and its first weights are left over: nobody has been seen to hold them.
+    def weights(self) -> RunWeights:
+        commit, log_state = self._commit_log.pointer.commit, self._commit_log.log_state
+        first = commit.first_weights if commit else FirstWeights()
+        is_changing = self._commit_log.is_starting_afresh or self._rounds.layout.model != log_state.layout.model
+        has_closed = log_state.resumes > (first.resumes if first else 0)
+        return RunWeights(first, has_closed, None if is_changing else self._is_held)
 
-        A script that is run again may have been corrected to begin with others.
-        """
-        return self._is_untrained and not self._has_seen_replica
-
-    def _may_take(self, model: ModelSpec | None) -> bool:
-        return self.model_may_change or (self.weights_may_change and model == self._rounds.layout.model)
-
-    @property
-    def _awaited_with_first_weights(self) -> list[Awaited]:
-        """No others are taken until these have answered, or have been given up."""
-        return self.absences.holding_more_than(-1) if self._is_untrained else []
+    def _offering_weights(self, statuses: list[Status]) -> list[Status]:
+        """Those whose first weights may take the place of the run's state now."""
+        model, decision, weights = self._rounds.layout.model, self._commit_log.pointer.decision, self.weights
+        # I20: first weights replace nothing that is unsaved, or that a live trainer may hold.
+        if not (model and decision and self.saved and weights.is_held is False):
+            return []
+        return [
+            each
+            for each in statuses
+            if each.model and each.weights
+            if choose(each.weights, each.model, model, decision, weights) is Choice.OFFER
+        ]
 
     @property
     def _is_untrained(self) -> bool:
@@ -390,7 +399,8 @@ class CheckpointSchedule:
             self._replica_seen_at, self._salvaged = now.awake, set()
         if donors:
             self._looked_up = {}
-        self._has_seen_replica |= bool(donors) or is_any_holder_busy(statuses)
+        is_known = len(statuses) == len(self._membership.awaited) and not self.absences.holding_more_than(-1)
+        self._is_held = is_held(statuses) or (False if is_known else None)
         self._missing = outlook.missing if now.awake >= self._missing_from else None
         holders = self.absences.holding_more_than(self._commit_log.version - 1) if final else []
         self._can_save_again = bool(donors or holders)
@@ -411,22 +421,19 @@ class CheckpointSchedule:
     def _consider_other_model(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         """Take the model of the trainers that wait with another than the run's: that of most."""
         current = self._rounds.layout.model
-        if current is None or outlook.frozen or not (self.model_may_change or self.weights_may_change):
+        if current is None or outlook.frozen or self._commit_log.log_state.layout.model != current:
             return []
-        offered = (
-            status.model for status in outlook.statuses if status.model and self._may_take(status.model)
-        )
-        wanted = Counter(model for model in offered if self._is_untrained or model.could_succeed(current))
-        all_heard = len(outlook.statuses) == len(self._membership.awaited)
-        if not (wanted and all_heard) or self._commit_log.log_state.layout.model != current:
+        if offering := self._offering_weights(outlook.statuses):
+            ((model, _),) = Counter(status.model for status in offering).most_common(1)
+            donors = [status for status in offering if status.model == model]
+            return self._ask(donors, -1, outlook, now) if self._can_ask(-1, now) else []
+        offered = (status.model for status in outlook.statuses if status.model and not status.weights)
+        wanted = Counter(each for each in offered if each != current and fits(each, current, self.weights))
+        if not (wanted and self.model_may_change and len(outlook.statuses) == len(self._membership.awaited)):
             return []
         if not self.saved:  # a trainer may yet return with a later state, and else a restore comes first
             return []
         ((model, _),) = wanted.most_common(1)
-        if not model.could_succeed(current):
-            donors = [status for status in outlook.statuses if status.model == model]
-            may_ask = self._can_ask(-1, now) and not self._awaited_with_first_weights
-            return self._ask(donors, -1, outlook, now) if may_ask else []
         text = f"Training goes on from version {self._commit_log.version} with {model.hyperparameters}"
         return [Notice(logging.INFO, text), SetModel(model)]
 
@@ -455,7 +462,7 @@ class CheckpointSchedule:
         machine = Checkpoint([donor.stager for donor in chosen], self._copies, answer_by, now.awake)
         in_dispute, overrules = self._rounds.disputed, majority != 0
         self._attempt = _CommitAttempt(
-            machine, version, chosen[0].model, now.monotonic, in_dispute, overrules
+            machine, version, chosen[0].model, chosen[0].weights, now.monotonic, in_dispute, overrules
         )
         members = [self._membership.seen[donor.stager].member for donor in chosen]
         ask = AskDonors(machine, members, version, majority or self._digest_of(version), overrules)
@@ -568,33 +575,38 @@ class CheckpointSchedule:
         every_s = self._config.training.checkpoint_every_s
         self._due_at = max(attempt.asked_at + every_s, now.monotonic + min(TIDY_S, every_s / 2))
         used_since = self._commit_log.used_since(snapshot.file.number)
+        first_weights = (self._entered and self._entered.first_weights) or FirstWeights()
+        is_untrained = snapshot.version < 0 and (self._entered is None or self._is_untrained)
+        if snapshot.version < 0 and (offered := attempt.weights):
+            replacement = max(offered.replacement, first_weights.replacement)
+            first_weights = replace(offered, replacement=replacement, resumes=self._commit_log.log_state.resumes)
         self._entered = Commit(
-            snapshot.file, snapshot.state, now.wall, used_since, attempt.overrules, snapshot.version < 0
+            snapshot.file, snapshot.state, now.wall, used_since, attempt.overrules, is_untrained, first_weights
         )
         text = f"Committing version {snapshot.file.number}, from {snapshot.share.parts} shares"
         effects.append(Notice(logging.INFO, text))
         if snapshot.version >= 0:
             return [*effects, Append(self._entered), FileSegment()]
-        self._has_seen_replica = True  # its donor
-        first = Version(Decision(snapshot.file.number, restores=snapshot.file.number), [], now.wall)
+        number = snapshot.file.number
+        first = Version(Decision(number, restores=number, replaces=not is_untrained), [], now.wall)
         return [*effects, Append(first), Append(self._entered), SetModel(attempt.model), FileSegment()]
 
     def _may_start_afresh(self, attempt: _CommitAttempt) -> bool:
         """The new model's trainer is still there, and no update of the old one can be under way (I1)."""
         rounds, log_state = self._rounds, self._commit_log.log_state
-        is_offered = any(status.model == attempt.model for status in rounds.last_statuses())
-        is_idle = not rounds.deciding and rounds.round.planned is None
-        is_wanted = is_offered and self._may_take(attempt.model) and not self._awaited_with_first_weights
+        offering = self._offering_weights(rounds.last_statuses())
+        is_wanted = any((each.model, each.weights) == (attempt.model, attempt.weights) for each in offering)
+        is_idle = not rounds.deciding and rounds.round.planned is None and not is_held(rounds.last_statuses())
         return is_wanted and is_idle and log_state.phase is not Phase.CLOSING
 
     def _is_new(self, snapshot: Snapshot) -> bool:
         if self._entered is None:
             return snapshot.version < 0
-        if snapshot.version < 0:  # a run that has trained is never started afresh (C4)
-            return self._is_untrained and snapshot.file.number == self._entered.file.number + 1
         # C4: no commit is made during a restore, which would go back behind it.
         if self.restore_phase is not RestorePhase.NONE:
             return False
+        if snapshot.version < 0:  # C4: first weights follow a saved version, and take the next number
+            return snapshot.file.number == max(self._entered.file.number, self._commit_log.log_state.restore[0]) + 1
         if self._entered.overrules and self._commit_log.log_state.restore[0] < self._entered.file.number:
             return False
         if snapshot.version <= self._newest_saved:  # C4: commits move forward, and none is of an undone one
@@ -732,8 +744,8 @@ class CheckpointSchedule:
             self.waiting_for = f"the ledger's record of version {unknown + 1}: start any keeper that is down"
         elif is_ending or any(status.active or status.model for status in outlook.statuses):
             later = self._awaited(self._newest_saved)
-            if any(status.model for status in outlook.statuses):
-                later = later or self._awaited_with_first_weights
+            if any(status.weights for status in outlook.statuses):
+                later = later or self.absences.holding_more_than(-1)
             awaited = later or [each for each in self.absences.awaited if is_ending and not each.is_node]
             self.waiting_for = describe(awaited) if awaited else self._describe_catching_up(outlook, now)
         return (

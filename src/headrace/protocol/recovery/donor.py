@@ -27,7 +27,7 @@ from headrace.core.fetch import WINDOW
 from headrace.core.layout import ModelSpec
 from headrace.core.memory_budget import MOST_UPDATES
 from headrace.core.messages import Snapshot, Unavailable, WantChunk, WantSnapshot
-from headrace.core.records import FileRef
+from headrace.core.records import FileRef, FirstWeights
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica.session import TrainerSession, needing_snapshot
 from headrace.protocol.replica.session_events import RunFacts, ShareSaved, Ticked
@@ -150,7 +150,7 @@ class _HeldShare:
     filled: int  # the chunks before this offset in the file are there
     used_at: float
     from_peer: bool = False
-    model: ModelSpec | None = None  # of the trainer that saved it, if that is on this node
+    offer: tuple[ModelSpec, FirstWeights] | None = None  # of the trainer that saved it, if on this node
     readers: dict[Reader, list[int]] = field(default_factory=dict)  # and the offsets that each waits for
 
     def answers(self, wanted: WantSnapshot) -> bool:
@@ -240,9 +240,9 @@ class SnapshotDonor:
         for reader, (wanted, asked_at) in list(self._requests.items()):
             able = _able_to_save(wanted, newcomers if wanted.version < 0 else active, run)
             fits = [h for h in self._held if h.answers(wanted)]
-            if wanted.version < 0 <= run.version:  # those of an earlier model may still be here
-                offered = [(run.version + 1, each.model) for each in able]
-                fits = [h for h in fits if (h.snapshot.file.number, h.model) in offered]
+            if wanted.version < 0 <= run.version:  # those of an earlier trainer may still be here
+                offered = [(run.version + 1, each.offer) for each in able]
+                fits = [h for h in fits if (h.snapshot.file.number, h.offer) in offered]
             # One that is still arriving may be slow, so it is the last resort.
             fits = [h for h in fits if h.phase is not SharePhase.ARRIVING] if able else fits
             if held := next((h for h in reversed(fits) if h.phase is not SharePhase.UNCONFIRMED), None):
@@ -305,7 +305,7 @@ class SnapshotDonor:
         phase = SharePhase.READY if saved.version < 0 else SharePhase.UNCONFIRMED
         if any(each.overrules and each.state == saved.state for each, _ in self._requests.values()):
             phase = SharePhase.OVERRULING
-        return self._hold(_HeldShare(snapshot, event.room, phase, file.nbytes, now, model=event.model), now)
+        return self._hold(_HeldShare(snapshot, event.room, phase, file.nbytes, now, offer=event.offer), now)
 
     # Holding shares against the record.
 

@@ -426,6 +426,8 @@ class ReplicaMachine:
             state_bytes=event.state_bytes,
             orphaned_base=self.phase.base if isinstance(self.phase, AwaitingVerdict) else -1,
             loaded=self._loaded,
+            weights=event.weights,
+            joins=event.joins,
         )
         return [attach, *self._outvoted, *self._ask(), *([Leave()] if self.is_leaving else ())]
 

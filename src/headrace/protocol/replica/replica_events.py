@@ -5,7 +5,8 @@ Some effects are *jobs*, which ask the model something. A job is always the last
 shell answers it with an event before it does anything else. Batches are named by their numbers.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from headrace.core.records import FirstWeights
 from typing import Literal
 
 from headrace.core.layout import ModelSpec
@@ -22,6 +23,8 @@ class Attached:
     model: ModelSpec
     pins: bool
     state_bytes: int
+    weights: FirstWeights = field(default_factory=FirstWeights)
+    joins: bool = False
 
 
 @dataclass(slots=True)

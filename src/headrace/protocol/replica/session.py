@@ -54,12 +54,12 @@ from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica import session_events as ev
+from headrace.protocol.replica.first_weights import WRONG_MODEL, Choice, Newcomer
 from headrace.protocol.replica.session_events import RunFacts, ServedBatch
 from headrace.protocol.replica.speed import EXTENSION_AFTER_MISSES, MOST_MISSES_IN_A_ROW, Speed
 
 LONG_COMPUTE_S = 0.1
 PROBE_AFTER_S = 1.0
-OLD_NEWS_S = 1.0  # a corrected model waits this long for the leader to hear that the last trainer has gone
 MOVING_SHARE = (
     0.3  # of `lost_after_s`: half the time for which the leader waits before it gives up on replicas
 )
@@ -67,11 +67,6 @@ NO_VERDICT = "The run closed while this trainer was cut off: look its last gradi
 FORGOTTEN_VERDICT = (
     "The part of the ledger that says whether this trainer's last gradient was applied is damaged or missing "
     "on every keeper: put a good copy back if there is one, and start the trainer again."
-)
-WRONG_MODEL = (
-    "This trainer's model, optimizer or scheduler does not reproduce the run's known step: "
-    "use the same code, settings, PyTorch build and kind of processor (CPU or GPU) as its first trainer. "
-    "To change hyperparameters, stop the run and start it again; for another model, use a new run directory."
 )
 
 Effects = list[ev.SessionEffect]
@@ -94,7 +89,8 @@ class TrainerSession:
         self.trainer, self.name, self.model = attach.trainer, attach.name, attach.model
         self.state_bytes, self.steps_ahead = attach.state_bytes, attach.steps_ahead
         self._random = random
-        self.heard_at = self._had_hope_at = now  # the last: that the run may take its model
+        self.heard_at = now
+        self.offer, self._newcomer = (attach.model, attach.weights), Newcomer(attach, now)
         self._is_probed = False  # until it is next heard
         self._longest_probe_s = 0.0  # that it has taken to answer one
         self.leaving = -1  # the version that it wants committed before it goes
@@ -200,24 +196,19 @@ class TrainerSession:
         return restored_at if checkpoint < self.sent < restored_at else self._undone_by
 
     def is_candidate(self, run: RunFacts) -> bool:
-        """A new trainer with other hyperparameters or, if the run has never trained, any other start.
-
-        It takes no part until the leader has adopted that.
-        """
-        if self.furthest >= 0 or self.dismissed or run.model is None:
-            return False
-        if run.model == self.model:
-            may_change = run.assignment is not None and run.assignment.weights_may_change
-            return may_change and not run.was_held and self.sent < 0 and self.state != _state(run)
-        return _is_untrained(run) or self._fits(run)
+        """A new trainer that takes no part until the leader has its hyperparameters or its weights."""
+        return self._is_new and self._newcomer.waits(run)
 
     def offers_its_start(self, run: RunFacts, now: float) -> bool:
         """A candidate that hangs when it is asked to save must not hold up the others on its node."""
-        return self.is_candidate(run) and not self._is_hung(run, now)
+        return self._is_new and self._newcomer.choice(run) is Choice.OFFER and not self._is_hung(run, now)
 
-    def _fits(self, run: RunFacts) -> bool:
-        """Whether it could load the run's state."""
-        return run.model is None or self.model == run.model or self.model.could_succeed(run.model)
+    def offers_its_settings(self, run: RunFacts) -> bool:
+        return self.is_candidate(run) and self._newcomer.choice(run) is Choice.LOAD
+
+    @property
+    def _is_new(self) -> bool:
+        return self.furthest < 0 and self.sent < 0 and not self.dismissed
 
     def is_awaited(self, version: int, node_time: float) -> bool:
         """Whether the round that builds on this version has reason to wait for it, if it is active."""
@@ -316,7 +307,7 @@ class TrainerSession:
                 # I5: a gradient that may be in the last version is not called missed.
                 if 0 < self.orphaned_gradient <= self.last_gradient or in_doubt:
                     return self._dismiss(NO_VERDICT)
-                if not self._fits(run):
+                if not self._newcomer.fits(run):
                     return self._refuse(WRONG_MODEL)
                 return self._tell_committed(run) + self._dismiss(final=_final(run))
             case ev.LinkLost(copying):
@@ -344,7 +335,7 @@ class TrainerSession:
             case Saved() if self.saving:
                 asked, self.saving, self.has_begun_save = self.saving, None, False
                 effects = [
-                    ev.ShareSaved(asked.request.share, asked.room, asked.request.room, message, self.model)
+                    ev.ShareSaved(asked.request.share, asked.room, asked.request.room, message, self.offer)
                 ]
             case Leave():
                 if self.version < 0:  # I18: a trainer with nothing to save waits for no commit
@@ -595,11 +586,10 @@ class TrainerSession:
         assignment = run.assignment
         if assignment is None or self.dismissed:
             return []
-        if not assignment.error and self.is_candidate(run):
-            if assignment.model_may_change or self.model == run.model:
-                self._had_hope_at = now
-                return []
-            if _is_untrained(run) and now - self._had_hope_at < OLD_NEWS_S:
+        if not assignment.error and self._is_new:
+            if error := self._newcomer.review(run, now):
+                return self._refuse(error)
+            if self.is_candidate(run):
                 return []
         if assignment.error or (run.model and self.model != run.model):
             return self._refuse(assignment.error or WRONG_MODEL)
@@ -645,10 +635,6 @@ class TrainerSession:
 
     def _record(self, what: TrainerNews) -> TrainerEvent:
         return TrainerEvent(self.trainer, self.name, what, self.version, 0)
-
-
-def _is_untrained(run: RunFacts) -> bool:
-    return bool(run.assignment and run.assignment.decision and run.assignment.decision.is_untrained)
 
 
 def _state(run: RunFacts) -> int:

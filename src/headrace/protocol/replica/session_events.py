@@ -12,7 +12,7 @@ from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec, Routes
 from headrace.core.memory_budget import Budget
 from headrace.core.messages import Assignment, Begin, Gradient, Message, Part, Save, Saved, Snapshot, Written
-from headrace.core.records import Decision, PassedOn, Reason, TrainerEvent
+from headrace.core.records import FirstWeights, Decision, PassedOn, Reason, TrainerEvent
 from headrace.protocol.effects import Buffer
 
 
@@ -31,7 +31,6 @@ class RunFacts:
     closing: bool = False
     members: Container[int] = ()
     routes: Routes | None = None
-    was_held: bool = False  # some leader has seen a trainer hold the run's state. A new one does not know.
 
 
 @dataclass(slots=True)
@@ -265,7 +264,7 @@ class ShareSaved:
     room: Buffer
     room_bytes: int
     saved: Saved
-    model: ModelSpec | None = None  # the trainer's
+    offer: tuple[ModelSpec, FirstWeights] | None = None  # the trainer's
 
 
 @dataclass(slots=True)

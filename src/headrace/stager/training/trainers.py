@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver, new_id
+from headrace.core.layout import ModelSpec
 from headrace.core.memory_budget import Models
 from headrace.core.messages import (
     Absent,
@@ -22,7 +23,7 @@ from headrace.core.messages import (
     Tracing,
     WantEvalBatch,
 )
-from headrace.core.records import Phase, TrainerEvent
+from headrace.core.records import FirstWeights, Phase, TrainerEvent
 from headrace.protocol.effects import Stream, Wake, Withdraw
 from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.replica import session_events as ev
@@ -105,9 +106,18 @@ class Trainers(Receiver):
         return [session for session in self.sessions.values() if session.is_candidate(self._view.facts)]
 
     def has_served_model(self) -> bool:
-        """Whether a trainer with the run's model has been here. If so, no other may take its place."""
-        self._has_served_model |= any(s.model == self._view.layout.model for s in self.sessions.values())
+        """Whether a trainer with the run's model has held a version here. No other may then take its place."""
+        model = self._view.layout.model
+        self._has_served_model |= any(s.model == model and s.furthest >= 0 for s in self.sessions.values())
         return self._has_served_model
+
+    def offer(self, active: list[TrainerSession]) -> tuple[ModelSpec | None, FirstWeights | None]:
+        """For the status: the model of the foremost trainer that waits, and its weights unless it will load."""
+        run, now = self._view.facts, self._view.clock()
+        waiting = active if run.version < 0 else self.candidates()
+        if (first := max(waiting, key=lambda each: each.offers_its_start(run, now), default=None)) is None:
+            return None, None
+        return (first.model, None) if first.offers_its_settings(run) else first.offer
 
     def working(self, active: list[TrainerSession]) -> list[TrainerSession]:
         version, node_time = self._view.version, self._view.host.now()

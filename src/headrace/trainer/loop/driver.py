@@ -17,6 +17,7 @@ from headrace.core.host import NOTHING
 from headrace.core.measures import Measures
 from headrace.core.messages import Abandon, BatchRef, Message, Written
 from headrace.protocol.replica import Outcome
+from headrace.core.records import FirstWeights
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine
 from headrace.trainer.interfaces import Replica, Saving, StateChanged
@@ -80,6 +81,7 @@ class ReplicaDriver(Generic[BatchT]):
         self._memory = NOTHING
         self._private: Callable[[int, int], Bytes] | None = None
         self.hands_off = False  # another thread may be computing on the model, so it is only read
+        self.weights, self.joins = FirstWeights(), False  # see Attach
         self._copies: dict[int, BatchT] = {}  # by the batch's number
         self._draft: Draft | None = None
         self._saving: Saving | None = None
@@ -122,7 +124,7 @@ class ReplicaDriver(Generic[BatchT]):
         self._send, self._memory = send, memory
         # A GPU, and a replica that steps ahead, never make the mean a `.grad` that the user's code can reach.
         self._private = None if pins or self._replica.steps_ahead else private
-        self._step(ev.Attached(self._replica.spec, pins, self._replica.state_bytes))
+        self._step(ev.Attached(self._replica.spec, pins, self._replica.state_bytes, self.weights, self.joins))
 
     def disconnected(self) -> None:
         """Call it before hanging up: the stager may live on, and then reuses the memory that it had lent.

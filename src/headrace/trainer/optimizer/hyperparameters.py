@@ -12,7 +12,7 @@ import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import Enum
-from numbers import Real
+from numbers import Integral, Real
 from typing import Any
 
 import numpy as np
@@ -233,6 +233,13 @@ class Hyperparameters:
             counts = {k: n for k, n in theirs.items() if type(n) is int and type(ours.get(k)) is int}
             behind = [n - ours[k] for k, n in counts.items() if abs(n - self.scheduler_steps) <= 1]
         return min(steps, max(0, *behind)) if behind else steps
+
+
+def request_number(name: str, value: Any) -> int:
+    """Of an argument that asks for something once. True is the first request, and False none."""
+    if not isinstance(value, Integral) or not 0 <= int(value) < 1 << 31:
+        raise ValueError(f"Give {name} as True, False or a small whole number, not {value!r}.")
+    return int(value)
 
 
 def digest_of_groups(optimizer: Optimizer) -> int:
