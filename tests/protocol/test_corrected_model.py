@@ -9,7 +9,7 @@ from headrace.core.messages import BatchRef, Begin, Gradient, Save, Saved
 from headrace.core.run import Run as Directory
 from headrace.launch.rundir import create_run
 from headrace.ledger.source import Source
-from headrace.protocol.replica.session import WRONG_MODEL
+from headrace.protocol.replica.first_weights import WRONG_MODEL
 from headrace.transport.keepers import Replies
 from tests.protocol.script import Run, story
 

@@ -6,8 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.core.messages import Attach, Begin
-from headrace.protocol.replica.session import WRONG_MODEL
+from headrace.protocol.replica.first_weights import OTHER_WEIGHTS, WRONG_MODEL
 from tests.protocol.script import KEEPERS, story
+
+BY_HAND, ANOTHER_JOB = 0, 2
 
 
 @pytest.mark.parametrize("fault", ["it_hangs", "leader_restarts"])
@@ -29,7 +31,7 @@ def test_they_train_whatever_befalls_the_first_to_attach(fault):
             run.restart(run.leader)
         run.resume("feeder-0")
         run.train(6, within_s=20)
-        assert run.committed == 1
+        assert run.committed == 0
         run.resume(first)
         run.until("it takes part", lambda: first in run.contributors(run.version))
 
@@ -58,6 +60,7 @@ def joiner_loads(run, first) -> bool:
 @pytest.mark.parametrize("is_paused", [False, True])
 def test_a_late_trainer_loads_the_first_weights_that_another_holds(is_paused):
     with with_first_weights((0, 1)) as (run, first):
+        run.site.truth.job = BY_HAND
         run.pause(*["trainer-0"] * is_paused)
         run.wait(3)
         assert joiner_loads(run, first)
@@ -106,12 +109,18 @@ def test_a_new_leader_waits_for_the_holders_node_and_says_so(returns):
         run.kill(run.leader)
         run.restart("stager-1")
         run.wait(5)
+        run.site.truth.job = BY_HAND
         run.start("trainer-1")
         run.wait(5)
         assert run.committed == 0 and "wait_for_node_s" in run.waiting_for
         run.resume("feeder-0", *["stager-0", "trainer-0"] * returns)
+        if not returns:
+            run.until("it is refused", lambda: run.errors, within_s=30)
+            assert run.errors.pop() == OTHER_WEIGHTS
+            run.site.truth.joins = True
+            run.restart("trainer-1")
         run.until("the joiner trains", lambda: run.loop("trainer-1").contributed_at > 0, within_s=30)
-        assert not returns or run.committed == 0
+        assert run.committed == 0
         run.resume(*["stager-0", "trainer-0"] * (not returns))
         run.until("the holder takes part", lambda: run.loop("trainer-0").contributed_at > 0, within_s=20)
         run.close_and_audit()
@@ -129,3 +138,35 @@ def test_another_model_waits_for_a_busy_holder_whose_stager_is_new_and_is_then_r
         run.resume("trainer-0")
         run.until("it is refused", lambda: run.errors)
         assert run.errors.pop() == WRONG_MODEL and run.committed == 0
+
+
+@pytest.mark.parametrize("says_so", [False, True])
+def test_they_outlive_a_joint_crash_for_a_trainer_of_their_job_or_one_that_says_it_joins(says_so):
+    with with_first_weights((0, 0)) as (run, first):
+        run.kill("trainer-0", run.leader)
+        run.restart("stager-0")
+        run.wait(8)
+        if says_so:
+            run.site.truth.job, run.site.truth.joins = BY_HAND, True
+        assert joiner_loads(run, first)
+
+
+@pytest.mark.parametrize("job", [BY_HAND, ANOTHER_JOB])
+@pytest.mark.parametrize(("is_joint", "after_s"), [(False, 0.0), (False, 8.0), (True, 0.0), (True, 8.0)])
+def test_any_other_trainer_with_other_weights_is_refused_once_nobody_holds_them(job, is_joint, after_s):
+    with with_first_weights((0, 0)) as (run, _):
+        run.kill("trainer-0", *[run.leader] * is_joint)
+        run.restart(*["stager-0"] * is_joint)
+        run.wait(after_s)
+        run.site.truth.job = job
+        run.start("trainer-1")
+        run.until("it is refused", lambda: run.errors, within_s=20)
+        assert run.errors.pop() == OTHER_WEIGHTS and run.committed == 0
+
+
+def test_trainers_that_are_started_together_by_hand_agree_on_one_draw():
+    with story(homes=(0, 1, 1), has_trained=False, same_start=False) as run:
+        run.site.truth.job = BY_HAND
+        run.until("all have started", lambda: all(post.process for post in run.site.of("trainer")))
+        run.until("all train", lambda: all(run.loop(f"trainer-{n}").contributed_at > 0 for n in range(3)))
+        assert run.pointer.commit.first_weights.job == BY_HAND

@@ -9,10 +9,9 @@ from functools import partial
 
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
-from headrace.core.records import FirstWeights
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import BatchRef, Load, MeanArrived, Message, Part, Slot, Update
-from headrace.core.records import Phase
+from headrace.core.records import FirstWeights, Phase
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica.session import NO_VERDICT
 from headrace.trainer.loop.driver import Evaluator, ReplicaDriver

@@ -67,6 +67,7 @@ class Truth:
         self.counts: Counter[str] = Counter()  # of what a range of seeds is meant to cover
         self.evaluations: list[Evaluation] = []
         self.initial: set[int] = set()
+        self.replaced: dict[int, int] = {}  # by a script's own state: the commit whose place it took
         self.job, self.replacement, self.joins = 1, 0, False  # of the trainers that start from now on
         self.steps: dict[int, Step] = {}  # by the state that resulted
         self.states: dict[int, int] = {}  # by version, as loaded
@@ -178,6 +179,9 @@ class Truth:
             )
         if pointer.phase is Phase.CLOSED and self.pointer.phase is not Phase.CLOSED:
             self.closes.append((self._world.now, f"keeper-{pointer.keeper}"))
+        if pointer.decision and pointer.decision.replaces and pointer.decision != self.pointer.decision:
+            assert self.pointer.commit is not None
+            self.replaced[pointer.state] = self.pointer.commit.state
         self.pointers.append(pointer)
         return version
 
@@ -215,7 +219,7 @@ class Truth:
             state = steps[-1].before
         if state not in self.initial:
             raise Broken("P4", "the checkpoint holds a state that no training led to")
-        return steps
+        return steps + self.lineage(self.replaced[state]) if state in self.replaced else steps
 
 
 def _summary(pointer: CommitPointer) -> tuple[int, int, str, int, int]:

@@ -9,7 +9,6 @@ from collections.abc import Callable
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
-from headrace.core.messages.rounds import RunWeights
 from headrace.core.messages import (
     Assignment,
     EventBatches,
@@ -20,6 +19,7 @@ from headrace.core.messages import (
     Status,
     Trace,
 )
+from headrace.core.messages.rounds import RunWeights
 from headrace.core.metrics import StagerMetrics
 from headrace.keeper.flow.admission import Admission
 from headrace.keeper.flow.balance import Handovers, find_laggards
@@ -49,6 +49,7 @@ class Broadcaster(Receiver):
     ) -> None:
         self._writer, commit_log = writer, writer.commit_log
         self._host, self._commit_log, self._membership, self._rounds = host, commit_log, membership, rounds
+        self._restore = commit_log.log_state.restore
         self._clock, self._on_metrics, self._tracer = clock, on_metrics, tracer
         self._on_statuses, self._settle_orphan = on_statuses, settle_orphan
         self.relays = Relays(membership)

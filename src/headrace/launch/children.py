@@ -38,6 +38,7 @@ class ChildFactory:
     threads: int  # for the user's code. Left alone, it would start one for every core, and idle ones spin.
     env: Mapping[str, str] = field(default_factory=dict)
     wrap: Callable[[str, list[str]], Sequence[str]] = lambda name, argv: argv
+    job: str = field(default_factory=lambda: os.urandom(8).hex())  # see protocol/replica/first_weights.py
 
     def keeper(self, index: int, to_reopen: FileRef | None, node: str = "") -> Child:
         """Describe a keeper. `to_reopen` is the final segment of a run that had closed before this launch."""
@@ -56,7 +57,7 @@ class ChildFactory:
     def trainer(self, name: str, argv: list[str], node: str, local_rank: int) -> Child:
         """`local_rank` numbers the trainers of one machine. As under torchrun, each picks its GPU by it."""
         child = self.process(name, argv, node)
-        child.env |= {"HEADRACE_NAME": name, "LOCAL_RANK": str(local_rank)}
+        child.env |= {"HEADRACE_NAME": name, "LOCAL_RANK": str(local_rank), "HEADRACE_JOB": self.job}
         child.env[NAMES_VARIABLE] = str(names := child.log.with_suffix(".names"))
         with contextlib.suppress(OSError):
             names.unlink()

@@ -60,6 +60,10 @@ class RunWeights(Struct, frozen=True, array_like=True):
     has_closed: bool = False  # the run has, since it took those
     is_held: bool | None = None  # some live trainer has the run's state; None while that is not known
 
+    @property
+    def replacement(self) -> int:
+        return self.first.replacement if self.first else 0
+
 
 class Assignment(Message):
     """The state of the run, for one group. A Plan always goes with this epoch and these suspected members."""

@@ -224,6 +224,7 @@ class Committed(Message):
     restore: tuple[int, int] = (0, 0)  # as in Assignment. It undid the versions between the two.
     overruling: tuple[int, int] = (0, 0)  # as in Assignment. No other state of that version is saved.
     state: int = 0  # the digest on record for `version`, or 0 if the sender does not know it
+    replacement: int = 0  # as in the commit's FirstWeights
 
 
 class Checked(Message):

@@ -166,7 +166,7 @@ def _children(run: Run, spec: NodeSpec, node: str) -> list[Child]:
     cores = len(os.sched_getaffinity(0))
     # Where the simulation shares the node, half is left to it.
     share = cores // (2 if node in placement.feeders else 1) // (spec.trainers_per_node + 1)
-    make = ChildFactory(run.directory, share)
+    make = ChildFactory(run.directory, share, job=os.environ.get("SLURM_JOB_ID", ""))
     children = [
         make.keeper(index, spec.earlier_close, node)
         for index, at in enumerate(placement.keepers)

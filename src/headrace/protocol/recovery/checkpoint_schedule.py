@@ -23,13 +23,12 @@ from random import Random
 
 from msgspec.structs import replace
 
-from headrace.core.messages.rounds import RunWeights
-from headrace.protocol.replica.first_weights import Choice, choose, fits, is_held
 from headrace.core.chunks import MOST_SHARES
 from headrace.core.config import Config
 from headrace.core.files import transfer_time_s
 from headrace.core.layout import Member, ModelSpec
 from headrace.core.messages import Snapshot, Status
+from headrace.core.messages.rounds import RunWeights
 from headrace.core.records import Commit, Decision, FileRef, FirstWeights, Phase, Version
 from headrace.protocol.effects import Instant, Notice, RecordState
 from headrace.protocol.log.commit_log import CommitLog
@@ -53,6 +52,7 @@ from headrace.protocol.recovery.checkpoint import (
     StartCollecting,
     StopCollecting,
 )
+from headrace.protocol.replica.first_weights import Choice, choose, fits, is_held
 from headrace.protocol.round.coordinator import Coordinator, ProposeRestore, Restored
 from headrace.protocol.run.membership import Membership, SetModel
 
@@ -284,15 +284,17 @@ class CheckpointSchedule:
         model = self._rounds.layout.model
         if model != self._commit_log.log_state.layout.model:  # a change is on its way to the stagers
             return True
-        statuses = (seen.status for seen in self._membership.seen.values() if seen.status)
-        is_trained = not self._is_untrained
-        return model is not None and not any(s.trainers or (s.has_served_model and is_trained) for s in statuses)
+        statuses = self._rounds.last_statuses()
+        has_served = not self._is_untrained and any(status.has_served_model for status in statuses)
+        return model is not None and not (has_served or is_held(statuses))
 
     @property
     def weights(self) -> RunWeights:
         commit, log_state = self._commit_log.pointer.commit, self._commit_log.log_state
         first = commit.first_weights if commit else FirstWeights()
-        is_changing = self._commit_log.is_starting_afresh or self._rounds.layout.model != log_state.layout.model
+        is_changing = (
+            self._commit_log.is_starting_afresh or self._rounds.layout.model != log_state.layout.model
+        )
         has_closed = log_state.resumes > (first.resumes if first else 0)
         return RunWeights(first, has_closed, None if is_changing else self._is_held)
 
@@ -579,9 +581,17 @@ class CheckpointSchedule:
         is_untrained = snapshot.version < 0 and (self._entered is None or self._is_untrained)
         if snapshot.version < 0 and (offered := attempt.weights):
             replacement = max(offered.replacement, first_weights.replacement)
-            first_weights = replace(offered, replacement=replacement, resumes=self._commit_log.log_state.resumes)
+            first_weights = replace(
+                offered, replacement=replacement, resumes=self._commit_log.log_state.resumes
+            )
         self._entered = Commit(
-            snapshot.file, snapshot.state, now.wall, used_since, attempt.overrules, is_untrained, first_weights
+            snapshot.file,
+            snapshot.state,
+            now.wall,
+            used_since,
+            attempt.overrules,
+            is_untrained,
+            first_weights,
         )
         text = f"Committing version {snapshot.file.number}, from {snapshot.share.parts} shares"
         effects.append(Notice(logging.INFO, text))
@@ -606,7 +616,10 @@ class CheckpointSchedule:
         if self.restore_phase is not RestorePhase.NONE:
             return False
         if snapshot.version < 0:  # C4: first weights follow a saved version, and take the next number
-            return snapshot.file.number == max(self._entered.file.number, self._commit_log.log_state.restore[0]) + 1
+            return (
+                snapshot.file.number
+                == max(self._entered.file.number, self._commit_log.log_state.restore[0]) + 1
+            )
         if self._entered.overrules and self._commit_log.log_state.restore[0] < self._entered.file.number:
             return False
         if snapshot.version <= self._newest_saved:  # C4: commits move forward, and none is of an undone one

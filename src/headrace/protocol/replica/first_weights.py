@@ -107,7 +107,8 @@ class Newcomer:
         self._joins |= run.version > self._came_at  # the run was begun, or went on, in its presence
         if run.assignment.weights.is_held != self._is_held:
             self._is_held, self._news_at = run.assignment.weights.is_held, now
-        is_sure = self._is_held is not None and now - self._news_at >= OLD_NEWS_S
+        is_old_news = now - self._news_at < OLD_NEWS_S
+        is_sure = self._is_held is not None and not is_old_news
         self._joins |= is_sure and bool(self._is_held)
         match self.choice(run):
             case Choice.UNKNOWN if is_sure:  # C4: committed first weights neither give way nor win by a guess
@@ -116,9 +117,8 @@ class Newcomer:
                 return STILL_HELD if self._replaces(run) else WRONG_MODEL
             case Choice.LOAD if self.waits(run):
                 has_hope = run.assignment.model_may_change if self.fits(run) else self._is_held is None
-                return "" if has_hope else WRONG_MODEL
+                return "" if has_hope or is_old_news else WRONG_MODEL
         return ""
 
     def _replaces(self, run: RunFacts) -> bool:
-        first = run.assignment.weights.first if run.assignment else None
-        return self._weights.replacement > (first.replacement if first else 0)
+        return run.assignment is not None and self._weights.replacement > run.assignment.weights.replacement

@@ -6,12 +6,12 @@ shell answers it with an event before it does anything else. Batches are named b
 """
 
 from dataclasses import dataclass, field
-from headrace.core.records import FirstWeights
 from typing import Literal
 
 from headrace.core.layout import ModelSpec
 from headrace.core.measures import Measures
 from headrace.core.messages import BatchRef, EvalBatch, Keep, Load, MeanArrived, Message, Save, Update
+from headrace.core.records import FirstWeights
 
 # Events from the link and from the training loop.
 

@@ -546,7 +546,8 @@ class TrainerSession:
         state = told.state if version == told.version else 0
         if run.assignment and run.version == version > 0:
             state = run.assignment.state
-        self._told_committed = Committed(version, restore, overruling, state)
+        replacement = run.assignment.weights.replacement if run.assignment else 0
+        self._told_committed = Committed(version, restore, overruling, state, replacement=replacement)
         return [] if self._told_committed == told else [self._told_committed]
 
     def _answer_leave(self, run: RunFacts) -> Effects:

@@ -12,7 +12,7 @@ from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec, Routes
 from headrace.core.memory_budget import Budget
 from headrace.core.messages import Assignment, Begin, Gradient, Message, Part, Save, Saved, Snapshot, Written
-from headrace.core.records import FirstWeights, Decision, PassedOn, Reason, TrainerEvent
+from headrace.core.records import Decision, FirstWeights, PassedOn, Reason, TrainerEvent
 from headrace.protocol.effects import Buffer
 
 

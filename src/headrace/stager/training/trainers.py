@@ -106,13 +106,13 @@ class Trainers(Receiver):
         return [session for session in self.sessions.values() if session.is_candidate(self._view.facts)]
 
     def has_served_model(self) -> bool:
-        """Whether a trainer with the run's model has held a version here. No other may then take its place."""
+        """Whether a trainer with the run's model has held a version here. If so, no other may come."""
         model = self._view.layout.model
         self._has_served_model |= any(s.model == model and s.furthest >= 0 for s in self.sessions.values())
         return self._has_served_model
 
     def offer(self, active: list[TrainerSession]) -> tuple[ModelSpec | None, FirstWeights | None]:
-        """For the status: the model of the foremost trainer that waits, and its weights unless it will load."""
+        """For the status: the foremost waiting trainer's model, and its weights unless it will load."""
         run, now = self._view.facts, self._view.clock()
         waiting = active if run.version < 0 else self.candidates()
         if (first := max(waiting, key=lambda each: each.offers_its_start(run, now), default=None)) is None:

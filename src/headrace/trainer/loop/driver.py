@@ -16,8 +16,8 @@ from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.measures import Measures
 from headrace.core.messages import Abandon, BatchRef, Message, Written
-from headrace.protocol.replica import Outcome
 from headrace.core.records import FirstWeights
+from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine
 from headrace.trainer.interfaces import Replica, Saving, StateChanged

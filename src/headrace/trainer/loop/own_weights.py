@@ -14,6 +14,7 @@ from torch.optim import Optimizer
 
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
+from headrace.core.messages import Committed, Message
 from headrace.core.records import FirstWeights
 from headrace.trainer.optimizer.hyperparameters import request_number
 from headrace.trainer.optimizer.optimizing import parameters_of
@@ -31,23 +32,27 @@ class OwnWeights:
             raise HeadraceError(f"HEADRACE_JOIN is {joins!r}: set it to 1 or 0.")
         self.joins = joins == "1"
         replacement = request_number("replace_weights", replace_weights)
-        self.offer = FirstWeights(job=checksum(os.fsencode(job)) if job else 0, replacement=replacement)
+        self._offer = FirstWeights(job=checksum(os.fsencode(job)) if job else 0, replacement=replacement)
         self._has_version = False
+        self._replacements = 0  # the highest `replace_weights` that the run has had
 
-    def begin_loop(self) -> None:
-        self.offer = replace(self.offer, digest=self._digest())
+    def begin_loop(self) -> FirstWeights:
+        self._offer = replace(self._offer, digest=self._digest())
+        return self._offer
 
-    def note_version(self, version: int, replacement: int) -> None:
-        """Says once that the weights have given way. `replacement` is the highest that the run has had."""
+    def note(self, message: Message | None, version: int) -> None:
+        """After a message has left the model at this version. Says once that its weights have given way."""
+        if isinstance(message, Committed):
+            self._replacements = max(self._replacements, message.replacement)
         if self._has_version or version < 0:
             return
         self._has_version = True
-        if self._digest() != self.offer.digest:
+        if self._digest() != self._offer.digest:
             log.warning(
                 "This script's weights were replaced by the run's, at version %d. To train from the script's "
                 "own instead, end every trainer and give the Trainer replace_weights=%d.",
                 version,
-                replacement + 1,
+                self._replacements + 1,
             )
 
     def _digest(self) -> int:

@@ -60,6 +60,7 @@ from headrace.trainer.loop.driver import Evaluator, ReplicaDriver
 from headrace.trainer.loop.evaluation import Evaluate, evaluator_for
 from headrace.trainer.loop.metrics import measures_of
 from headrace.trainer.loop.modes import outside_modes
+from headrace.trainer.loop.own_weights import OwnWeights
 from headrace.trainer.loop.tracing import with_spans
 from headrace.trainer.optimizer.optimizing import has_step_hooks
 from headrace.trainer.state.replica import TorchReplica
@@ -101,6 +102,9 @@ class Trainer:
         scaler: A `torch.amp.GradScaler`, which `step` then owns too. A gradient that overflows is missed.
         step_ahead: Step the optimizer during the backward pass, on a hidden copy. It is faster for a large
             model on a CPU, and takes more memory. Only PyTorch's own optimizers gain from it.
+        replace_weights: Make this script's weights, optimizer and scheduler the run's next version, in place
+            of what it has trained. That happens once, however often the script is run. A higher number does
+            it again.
         fetch_to_device: If the model is on a GPU, so are its batches, unless this is false.
         on_version: Called as `on_version(version, how)` whenever the model has moved to another version.
             `how` is `"update"`, which is always by +1, or `"load"`, for a snapshot on joining, rejoining or a
@@ -137,6 +141,7 @@ class Trainer:
         # It is off because it lost with 1 M (94 against 81), and takes 6.2 copies of the model in place of
         # 3.0. Turn it on for a large model on a CPU with cores to spare. See journal/stepping-ahead.md.
         step_ahead: bool = False,
+        replace_weights: bool | int = False,
         fetch_to_device: bool = True,
         on_version: Callable[[int, str], None] | None = None,
         evaluate: Evaluate | None = None,
@@ -172,6 +177,7 @@ class Trainer:
             evaluator and Evaluator(evaluator.every, self._giving_way()(evaluator.score)),
             self._poll,
         )
+        self._own_weights = OwnWeights(model, optimizer, self._device.digest, replace_weights)
         self._connection: Connection | None = None
         self._seat = Seat(self._run, self._node, self._forget_link)
         self._deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
@@ -511,10 +517,11 @@ class Trainer:
 
     @outside_modes
     def _start(self) -> None:
-        spec = self._replica.spec
         self._replica.start()
-        if self._connection and self._replica.spec != spec:  # the stager has been told the old one
+        weights = self._own_weights.begin_loop()
+        if self._connection and weights != self._driver.weights:  # the stager has been told of others
             self._disconnect()
+        self._driver.weights, self._driver.joins = weights, self._own_weights.joins
 
     @outside_modes
     def _keep_set_buffers(self) -> None:
@@ -601,6 +608,7 @@ class Trainer:
         if not driver.machine.has_version:
             raise HeadraceError(ending.MISSED_THE_END)
         self._has_final_version = True
+        self._own_weights.note(None, self.version)
 
     def _do_without_update(self, version: int) -> None:
         """It was dismissed between its verdict and the update, and "applied" vouches for the model too."""
@@ -754,6 +762,7 @@ class Trainer:
             if isinstance(received[0], Save):
                 self._send(Present(is_saving=True))
             self._driver.on_message(*received)
+            self._own_weights.note(received[0], self.version)
         elif self._left_open and timeout_s:
             self._left_open.close_if_awaited()
         return received is not None
