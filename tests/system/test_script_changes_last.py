@@ -61,14 +61,11 @@ def test_what_a_lightning_hook_sets_between_batches_all_counts(run, every_fetch_
     assert module.moves == [*range(6 + skips)]
 
 
-def test_a_rate_that_is_set_before_the_loop_is_the_scripts_setting(run):
-    early, late = run.trainer(nn.Linear(2, 1), 0.5), run.trainer(model := nn.Linear(2, 1), 0.001)
+def test_a_rate_that_is_set_after_making_the_trainer_is_refused(run):
+    late = run.trainer(nn.Linear(2, 1), 0.001)
     late._optimizer.param_groups[0]["lr"] = 0.5
-    for batch in late.batches(4):
-        late.step(backward(model, batch))
-    assert late._replica.spec == early._replica.spec
-    late.close()
-    assert [each["lr"] for each in run.ledger().hyperparameters().values()] == [0.5]
+    with pytest.raises(HeadraceError, match="after making the Trainer"):
+        next(late.batches(4))
 
 
 @pytest.mark.parametrize("holds_them", [False, True])

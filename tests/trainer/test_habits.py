@@ -1,6 +1,5 @@
 """A replica's part in everyday habits: a moving average, running statistics, and other hyperparameters."""
 
-import copy
 import json
 import warnings
 from enum import Enum
@@ -98,11 +97,15 @@ def test_running_statistics_are_those_of_all_trainers_samples(by):
     assert torch.allclose(norm.inverse(norm(x)), x, atol=1e-5)
 
 
-def build(lr=0.1, schedule=lambda optimizer: None, clip_norm=None, step_ahead=False, **settings):
+def build(
+    lr=0.1, schedule=lambda optimizer: None, clip_norm=None, step_ahead=False, restart=False, **settings
+):
     torch.manual_seed(0)
     model = nn.Linear(4, 2)
     optimizer = optim.AdamW([{"params": [model.weight]}, {"params": [model.bias], "lr": 0.3}], lr, **settings)
-    return optimizer, TorchReplica(model, optimizer, schedule(optimizer), clip_norm, step_ahead=step_ahead)
+    return optimizer, TorchReplica(
+        model, optimizer, schedule(optimizer), clip_norm, step_ahead=step_ahead, restart_schedule=restart
+    )
 
 
 def warm_then_by_progress(optimizer):
@@ -116,11 +119,14 @@ CHANGES = {
     "rate": ({}, {"lr": 0.01}),
     "rate, stepping ahead": ({}, {"lr": 0.01, "step_ahead": True}),
     "decay and clipping": ({"schedule": COSINE}, {"schedule": COSINE, "weight_decay": 0.5, "clip_norm": 1.0}),
-    "scheduled rate": ({"schedule": COSINE}, {"schedule": COSINE, "lr": 0.01}),
-    "longer schedule": ({"schedule": COSINE}, {"schedule": partial(COSINE, T_max=50)}),
-    "other scheduler": ({"schedule": CYCLE}, {"schedule": COSINE}),
+    "scheduled rate": ({"schedule": COSINE}, {"schedule": COSINE, "lr": 0.01, "restart": True}),
+    "longer schedule": ({"schedule": COSINE}, {"schedule": partial(COSINE, T_max=50), "restart": True}),
+    "other scheduler": ({"schedule": CYCLE}, {"schedule": COSINE, "restart": True}),
     "no scheduler": ({"schedule": CYCLE}, {}),
-    "by progress": ({"schedule": warm_then_by_progress}, {"schedule": warm_then_by_progress, "lr": 0.01}),
+    "by progress": (
+        {"schedule": warm_then_by_progress},
+        {"schedule": warm_then_by_progress, "lr": 0.01, "restart": True},
+    ),
 }
 
 
@@ -132,7 +138,8 @@ def test_other_hyperparameters_take_effect_with_the_next_update(before, after):
     assert new.spec.could_succeed(old.spec) and not new.spec.could_succeed(joiner.spec)
     for version in range(1, 8):
         update(old, version)
-        update(always, version)
+        if not after.get("restart"):
+            update(always, version)
     new.load(checkpoint := old.save())
     assert new.digest() == old.digest() and new.save() == checkpoint  # P3: that version is as it was
 
@@ -210,31 +217,6 @@ def test_fsdp_is_refused_with_the_reason(generation):
         dist.destroy_process_group()
 
 
-@pytest.mark.parametrize("step_ahead", [False, True])
-def test_a_rate_that_is_set_before_the_loop_takes_effect_on_a_resume(step_ahead):
-    (_, old), (_, early), (optimizer, late) = build(), build(lr=0.01), build(step_ahead=step_ahead)
-    update(old, 1)
-    optimizer.param_groups[0]["lr"] = optimizer.defaults["lr"] = 0.01
-    late.start()
-    assert late.spec == early.spec
-    for replica in (early, late):
-        replica.load(old.save())
-        update(replica, 2)
-    late.close()
-    assert optimizer.param_groups[0]["lr"] == 0.01 and late.digest() == early.digest()
-
-
-@pytest.mark.parametrize("then_sets", [{}, {"lr": 0.01}, {"weight_decay": 0.5}])
-def test_a_schedule_that_is_restored_before_the_loop_is_no_other_setting(then_sets):
-    optimizer, replica = build(schedule=CYCLE)
-    spec = replica.spec
-    with warnings.catch_warnings(action="ignore"):
-        replica._scheduler.step()
-    optimizer.param_groups[0].update(then_sets)
-    replica.start()
-    assert replica.spec.could_succeed(spec) if then_sets else replica.spec == spec
-
-
 class Decay(Enum):
     COUPLED, APART = 1, 2
 
@@ -264,142 +246,6 @@ def test_a_constant_channel_is_not_scaled_by_the_rounding_of_its_mean():
     assert norm.eval()(x + 0.01)[0].item() == pytest.approx(0.01)
     norm.variance.fill_(4)  # as a script may, which knows better
     assert norm(x + 0.01)[0].item() == pytest.approx(0.005)
-
-
-class Harmonic:
-    def __init__(self, optimizer):
-        self.optimizer, self.steps = optimizer, 0
-
-    def step(self):
-        self.steps += 1
-        self.optimizer.param_groups[0]["lr"] = 0.1 / (1 + self.steps)
-
-    def state_dict(self):
-        return {"steps": self.steps}
-
-    def load_state_dict(self, state):
-        self.steps = state["steps"]
-
-
-def halving_in_a_hook(optimizer):
-    optimizer.register_step_post_hook(
-        lambda own, *_: own.param_groups[0].update(lr=own.param_groups[0]["lr"] / 2)
-    )
-
-
-HALVING = partial(schedules.ExponentialLR, gamma=0.5)
-
-
-@pytest.mark.parametrize("step_ahead", [False, True])
-@pytest.mark.parametrize(
-    ("schedule", "loaded"),
-    [(HALVING, [0]), (HALVING, [1]), (HALVING, [0, 1]), (Harmonic, [0, 1]), (halving_in_a_hook, [0])],
-)
-def test_a_checkpoint_that_is_loaded_before_the_loop_leaves_the_run_on_its_schedule(
-    schedule, loaded, step_ahead
-):
-    step_ahead &= schedule is not halving_in_a_hook
-    (optimizer, peer), (own, restarted) = (build(schedule=schedule, step_ahead=step_ahead) for _ in range(2))
-    for version in (1, 2):
-        update(peer, version)
-    for part in loaded:
-        state = copy.deepcopy((optimizer, peer._scheduler)[part].state_dict())
-        (own, restarted._scheduler)[part].load_state_dict(state)
-    update(peer, 3)
-    for _ in range(2):  # a loop may be begun again before it has a version
-        restarted.start()
-    assert restarted.spec == peer.spec
-    restarted.load(peer.save())
-    for replica in (peer, restarted):
-        update(replica, 4)
-    assert restarted.digest() == peer.digest()
-    for replica in (peer, restarted):
-        replica.close()
-
-
-@pytest.mark.parametrize(
-    ("schedule", "loaded"),
-    [(HALVING, [0]), (HALVING, [0, 1]), (HALVING, [1, 0]), (Harmonic, [0, 1]), (halving_in_a_hook, [0])],
-)
-def test_a_checkpoint_that_is_loaded_over_a_scheduled_rate_that_was_set_is_refused(schedule, loaded):
-    (optimizer, first), (own, resumed) = (build(schedule=schedule) for _ in range(2))
-    optimizer.param_groups[0]["lr"] = own.param_groups[0]["lr"] = 0.01
-    first.start()
-    update(first, 1)
-    for part in loaded:
-        state = copy.deepcopy((optimizer, first._scheduler)[part].state_dict())
-        (own, resumed._scheduler)[part].load_state_dict(state)
-    for _ in range(2):
-        with pytest.raises(HeadraceError, match="before making the Trainer"):
-            resumed.start()
-
-
-@pytest.mark.parametrize("schedule", [lambda _: None, HALVING])
-def test_a_load_is_not_refused_after_a_rate_that_nothing_moves_or_a_step_of_the_schedule(schedule):
-    (optimizer, first), (own, resumed) = (build(schedule=schedule) for _ in range(2))
-    if schedule is HALVING:
-        with warnings.catch_warnings(action="ignore"):
-            resumed._scheduler.step()
-    else:
-        optimizer.param_groups[0]["lr"] = own.param_groups[0]["lr"] = 0.01
-    first.start()
-    update(first, 1)
-    own.load_state_dict(copy.deepcopy(optimizer.state_dict()))
-    resumed.start()
-    assert resumed.spec == first.spec
-
-
-@pytest.mark.parametrize("step_ahead", [False, True])
-@pytest.mark.parametrize("is_set_last", [False, True])
-@pytest.mark.parametrize("kind", [optim.Adam, optim.Adagrad, partial(optim.SGD, momentum=0.9)])
-def test_a_trainer_that_sets_a_rate_and_loads_its_moments_is_like_its_peers(kind, is_set_last, step_ahead):
-    def make():
-        torch.manual_seed(0)
-        model = nn.Linear(4, 2)
-        optimizer = kind(model.parameters(), 0.1)
-        replica = TorchReplica(model, optimizer, step_ahead=step_ahead)
-        optimizer.param_groups[0]["lr"] = 0.01
-        return model, optimizer, replica
-
-    (model, optimizer, peer), (own_model, own, restarted) = make(), make()
-    peer.start()
-    update(peer, 1)
-    saved = copy.deepcopy(optimizer.state_dict())
-    if is_set_last:
-        saved["param_groups"][0]["lr"] = 0.5
-    own_model.load_state_dict(model.state_dict())
-    own.load_state_dict(saved)
-    own.param_groups[0]["lr"] = 0.01
-    restarted.start()
-    assert restarted.spec == peer.spec
-    for replica in (peer, restarted):  # a new run begins with the moments that were loaded
-        update(replica, 2)
-    assert torch.equal(own_model.weight, model.weight)
-    restarted.load(peer.save())
-    for replica in (peer, restarted):
-        update(replica, 3)
-    assert restarted.digest() == peer.digest()
-    for replica in (peer, restarted):
-        replica.close()
-
-
-def test_moments_that_a_script_loads_from_the_optimizer_itself_outlast_the_trial_steps():
-    model = nn.Linear(4, 2)
-    optimizer = optim.Adagrad(model.parameters(), 0.1, initial_accumulator_value=3)
-    replica = TorchReplica(model, optimizer)
-    optimizer.load_state_dict(optimizer.state_dict())  # this copies no tensor
-    optimizer.param_groups[0]["lr"] = 0.01
-    replica.start()
-    state = optimizer.state[model.weight]
-    assert state["step"] == 0 and (state["sum"] == 3).all()
-
-
-def test_a_rate_that_is_set_after_loading_a_checkpoint_is_still_a_setting():
-    optimizer, replica = build(schedule=HALVING)
-    optimizer.load_state_dict(optimizer.state_dict())
-    optimizer.param_groups[0]["lr"] = 0.01
-    replica.start()
-    assert json.loads(replica.spec.hyperparameters)["lr"] == [0.01, 0.3]
 
 
 def test_an_old_extreme_that_is_found_again_after_a_reset_is_sent():

@@ -1,10 +1,8 @@
 """What a script does to its optimizer, scheduler and model takes effect as in plain PyTorch, or raises."""
 
 import contextlib
-import copy
 import functools
 import itertools
-import math
 
 import numpy as np
 import pytest
@@ -15,9 +13,7 @@ from torch.optim import lr_scheduler as schedules
 from headrace import HeadraceError, ProgressLR, RunningNorm
 from headrace.core.records import Commit
 from headrace.ledger.ledger import parts_of
-from headrace.trainer.frameworks.lightning_schedules import Schedules
 from headrace.trainer.gradients.scaling import Scaling
-from headrace.trainer.optimizer.dry_run import dry_run
 from headrace.trainer.state.replica import TorchReplica
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
@@ -63,8 +59,8 @@ class Script:
         self.optimizer = OPTIMIZERS[optimizer](self.model)
         self.scheduler = SCHEDULERS[scheduler](self.optimizer)
 
-    def replica(self):
-        return TorchReplica(self.model, self.optimizer, self.scheduler)
+    def replica(self, **options):
+        return TorchReplica(self.model, self.optimizer, self.scheduler, **options)
 
     def train(self, steps, replica=None):
         for step in steps:
@@ -112,14 +108,6 @@ def test_a_late_change_of_memory_format_is_refused(steps):
     script.model.to(memory_format=torch.channels_last)
     with pytest.raises(HeadraceError, match="another memory format"):
         script.train([2], replica)
-
-
-def test_a_scheduler_that_is_added_on_a_resume_is_where_the_run_is():
-    first, resumed = Script(), Script(scheduler="falling")
-    first.train(range(5), replica := first.replica())
-    (later := resumed.replica()).load(replica.save())
-    resumed.train([5], later)
-    assert resumed.optimizer.param_groups[0]["lr"] == 0.01 / 8
 
 
 @pytest.mark.parametrize(("scheduler", "rate"), [("constant", 1.0), ("falling", 0.5)])
@@ -283,7 +271,7 @@ def test_a_scheduler_that_holds_a_function_can_be_exchanged_on_a_resume(before, 
     for script in scripts:
         script.scheduler = SHAPED[before if script is first else after](script.optimizer)
     first.train(range(3), replica := first.replica())
-    later, joiner = resumed.replica(), peer.replica()
+    later, joiner = (each.replica(restart_schedule=True) for each in (resumed, peer))
     for each in (later, later, joiner):
         each.load(replica.save())
         assert each.digest() == replica.digest()
@@ -291,7 +279,7 @@ def test_a_scheduler_that_holds_a_function_can_be_exchanged_on_a_resume(before, 
     joiner.load(later.save())
     for script, each in ((resumed, later), (peer, joiner)):
         script.train([4], each)
-    plain.train(range(5))
+    plain.train(range(2))
     assert later.digest() == joiner.digest()
     assert resumed.optimizer.param_groups[0]["lr"] == plain.optimizer.param_groups[0]["lr"]
 
@@ -304,75 +292,6 @@ def scheduled(make):
 
 def settings_of(script):
     return {key: script.optimizer.param_groups[0][key] for key in ("lr", "momentum")}
-
-
-@pytest.mark.parametrize(
-    ("before", "after"),
-    [
-        (lambda o: schedules.CyclicLR(o, 0.01, 0.1, 8), lambda o: None),
-        (
-            lambda o: schedules.MultiplicativeLR(o, lambda _: 0.5),
-            lambda o: schedules.MultiplicativeLR(o, lambda _: 0.99),
-        ),
-        (
-            lambda o: schedules.ChainedScheduler(
-                [schedules.MultiplicativeLR(o, lambda n: 1 if n < 5 else 0.5)]
-            ),
-            lambda o: schedules.ChainedScheduler([schedules.MultiplicativeLR(o, lambda n: 1)]),
-        ),
-    ],
-    ids=["momentum", "function", "late in a chain"],
-)
-def test_nothing_of_the_old_schedule_outlasts_a_resume_with_another(before, after):
-    first, resumed, plain = map(scheduled, (before, after, after))
-    first.train(range(5), replica := first.replica())
-    (later := resumed.replica()).load(replica.save())
-    resumed.train([5], later)
-    plain.train(range(6))
-    assert settings_of(resumed) == settings_of(plain)
-
-
-@pytest.mark.parametrize("saved_at", [3, 5])
-def test_a_script_that_restores_its_own_checkpoint_does_not_take_its_steps_twice(saved_at):
-    first, resumed, plain = (scheduled(lambda o: schedules.ExponentialLR(o, 0.5)) for _ in range(3))
-    first.train(range(saved_at), replica := first.replica())
-    resumed.optimizer.load_state_dict(copy.deepcopy(first.optimizer.state_dict()))
-    resumed.scheduler.load_state_dict(copy.deepcopy(first.scheduler.state_dict()))
-    first.train(range(saved_at, 5), replica)
-    (later := resumed.replica()).load(replica.save())
-    resumed.train([5], later)
-    plain.train(range(6))
-    assert settings_of(resumed) == settings_of(plain) and resumed.scheduler.last_epoch == 6
-
-
-class Annealing(schedules.LRScheduler):
-    def __init__(self, optimizer, buffer, weights):
-        self.buffer, self.weights, self.group = buffer, weights, optimizer.param_groups[0]
-        super().__init__(optimizer)
-
-    def get_lr(self):
-        self.buffer.add_(1)
-        self.weights["physics"] += 1
-        self.weights["tensor"].mul_(2)
-        self.group["momentum"] /= 2
-        return self.base_lrs
-
-
-def test_a_scheduler_keeps_hold_of_what_it_anneals_through_the_trial_and_a_load():
-    first, joiner, plain = scripts = [Script() for _ in range(3)]
-    for script in scripts:
-        script.model.register_buffer("ramp", torch.zeros(()))
-        script.tensor = torch.ones(())
-        script.weights = {"physics": 0, "tensor": script.tensor}
-        script.scheduler = Annealing(script.optimizer, script.model.ramp, script.weights)
-    first.train(range(3), replica := first.replica())
-    (later := joiner.replica()).load(replica.save())
-    for script, each in ((first, replica), (joiner, later)):
-        script.train([3], each)
-    plain.train(range(4))
-    seen = [(s.model.ramp.item(), s.weights["physics"], s.tensor.item(), settings_of(s)) for s in scripts]
-    assert seen[0] == seen[1] == seen[2] and later.digest() == replica.digest()
-    torch.testing.assert_close(joiner.model.state_dict(), plain.model.state_dict())
 
 
 def test_loading_does_not_write_to_a_constant_that_a_scheduler_has_switched_to():
@@ -480,92 +399,6 @@ class Named:
             each.load_state_dict(saved[name])
 
 
-@pytest.mark.parametrize(
-    "make",
-    [
-        lambda o, gamma: schedules.MultiplicativeLR(o, Phases(gamma).factor),
-        lambda o, gamma: Named(decay=schedules.ExponentialLR(o, gamma)),
-        lambda o, gamma: SavingItsGroup(o, gamma, total=round(10 * gamma)),
-    ],
-    ids=["method", "named parts", "holds its group"],
-)
-def test_a_schedule_of_the_users_making_is_replayed_on_a_resume_with_another_factor(make):
-    first, resumed, plain = (scheduled(functools.partial(make, gamma=gamma)) for gamma in (0.5, 0.9, 0.9))
-    first.train(range(5), replica := first.replica())
-    (later := resumed.replica()).load(replica.save())
-    assert later.digest() == replica.digest()
-    resumed.train([5], later)
-    plain.train(range(6))
-    assert settings_of(resumed) == settings_of(plain)
-
-
-@pytest.mark.parametrize("saved_at", [3, 5])
-def test_a_restored_scheduler_that_is_none_of_pytorchs_does_not_take_its_steps_twice(saved_at):
-    first, resumed, plain = (scheduled(lambda o: Decay(o, 0.5)) for _ in range(3))
-    first.train(range(saved_at), replica := first.replica())
-    resumed.optimizer.load_state_dict(copy.deepcopy(first.optimizer.state_dict()))
-    resumed.scheduler.load_state_dict(first.scheduler.state_dict())
-    first.train(range(saved_at, 5), replica)
-    (later := resumed.replica()).load(replica.save())
-    resumed.train([5], later)
-    plain.train(range(6))
-    assert settings_of(resumed) == settings_of(plain) and resumed.scheduler.taken == 6
-
-
-def test_a_resume_at_another_rate_replays_a_scheduler_whose_state_has_no_rate():
-    class Halving:
-        def __init__(self, optimizer, rate):
-            self.optimizer, self.steps = optimizer, 0
-            for group in optimizer.param_groups:
-                group["lr"] = rate
-
-        def step(self):
-            self.steps += 1
-            for group in self.optimizer.param_groups:
-                group["lr"] /= 2
-
-        def state_dict(self):
-            return {"steps": self.steps}
-
-        def load_state_dict(self, state):
-            vars(self).update(state)
-
-    first, resumed, plain = (scheduled(lambda o, rate=rate: Halving(o, rate)) for rate in (0.5, 0.25, 0.25))
-    first.train(range(3), replica := first.replica())
-    (later := resumed.replica()).load(replica.save())
-    resumed.train([3], later)
-    plain.train(range(4))
-    assert settings_of(resumed) == settings_of(plain) and resumed.scheduler.steps == 4
-
-
-def test_a_run_from_before_functions_were_compared_keeps_its_schedule(monkeypatch):
-    first, resumed = (scheduled(lambda o: ProgressLR(o, lambda done: 1 - done, steps=10)) for _ in range(2))
-    with monkeypatch.context() as older:
-        older.setattr("headrace.trainer.optimizer.schedulers.function_values", lambda _: [])
-        replica = first.replica()
-    first.scheduler.progress = 0.5  # which no replay could bring back
-    first.train(range(2), replica)
-    (later := resumed.replica()).load(replica.save())
-    for script, each in ((first, replica), (resumed, later)):
-        script.train([2], each)
-    assert settings_of(resumed) == settings_of(first) and resumed.scheduler.progress == 0.5
-
-
-def test_so_does_one_from_before_lightnings_schedules_were_renamed(monkeypatch):
-    def named(name):
-        return scheduled(lambda o: type(name, (ProgressLR,), {})(o, lambda done: 1 - done, steps=10))
-
-    first, resumed = named("_Schedules"), named(Schedules.__name__)
-    with monkeypatch.context() as older:
-        older.setattr("headrace.trainer.optimizer.schedulers.function_values", lambda _: [])
-        replica = first.replica()
-    first.scheduler.progress = 0.5
-    first.train(range(2), replica)
-    (later := resumed.replica()).load(replica.save())
-    resumed.train([2], later)
-    assert resumed.scheduler.progress == 0.5
-
-
 @pytest.mark.parametrize("step_ahead", [False, True])
 @pytest.mark.parametrize("spares_graphs", [False, True])
 def test_a_flipped_bit_is_not_taken_for_the_scripts_change(step_ahead, spares_graphs):
@@ -582,162 +415,3 @@ def test_a_flipped_bit_is_not_taken_for_the_scripts_change(step_ahead, spares_gr
     with pytest.raises(HeadraceError, match="step hook"):
         replica.refuse_scripts_change()
     replica.close()
-
-
-class Loud(Phases):
-    @property
-    def late_gamma(self):
-        return self.gamma
-
-    def factor(self, step):
-        if step >= 5:
-            self.has_physics = True
-        return math.sqrt(self.late_gamma) if step >= 5 else 1.0
-
-
-def printing(gamma):
-    def factor(step):
-        if step == 5:
-            print(f"decaying by {gamma:.2f}")
-        return gamma if step >= 5 else 1.0
-
-    return factor
-
-
-@pytest.mark.parametrize("function", [printing, lambda gamma: Loud(gamma).factor], ids=["prints", "sets"])
-def test_a_function_with_side_effects_that_differs_only_later_is_another_schedule(function):
-    def script(gamma):
-        return scheduled(lambda o: schedules.MultiplicativeLR(o, function(gamma)))
-
-    first, resumed, plain = map(script, (0.5, 0.9, 0.9))
-    first.train(range(10), replica := first.replica())
-    (later := resumed.replica()).load(replica.save())
-    resumed.train([10], later)
-    plain.train(range(11))
-    assert settings_of(resumed) == settings_of(plain)
-    assert script(0.9).replica().spec == later.spec
-
-
-@pytest.mark.parametrize("is_logging", [False, True])
-def test_a_dry_run_has_the_functions_value_and_none_of_its_effects(is_logging, tmp_path, capsys):
-    calls, losses, tensor, settings = 0, [], torch.zeros(()), {"rates": [0.5, 0.25], "phase": 0}
-
-    def factor(step):
-        nonlocal calls
-        import os
-
-        calls += 1
-        settings["phase"] = 1
-        if is_logging:
-            print(f"{sum(losses) / len(losses):.3f}, {losses[-1]}, {tensor.item() * 2}")
-            os.mkdir(tmp_path / "folder")
-            with open(tmp_path / "file", "w") as file:
-                file.write("a line")
-        losses.append(tensor.add_(1))
-        return settings["rates"][settings["phase"]] * np.cos(0) / step
-
-    def waiting(step):
-        while not tmp_path.exists():
-            pass
-
-    assert dry_run(factor, [5, 0.5]) == [0.05, 0.5] and dry_run(waiting, [5]) == [None]
-    assert (calls, losses, tensor, settings["phase"]) == (0, [], 0, 0)
-    assert not [*tmp_path.iterdir()] and not capsys.readouterr().out
-
-
-def test_a_trainer_whose_schedule_reports_is_admitted_beside_one_whose_schedule_does_not():
-    def spec(rank):
-        loss, history = torch.ones(()), []
-
-        def show(step):
-            minutes, seconds = loss.tolist()
-            print(step, minutes, seconds)
-
-        def factor(step):
-            if rank == 0 and step >= 5:
-                history.append((float(loss), int(loss), divmod(loss, 60), math.log10(loss.item())))
-                print("%.3f at %d" % (loss, loss))  # noqa: UP031
-                show(step)
-            return 1 / (1 + step)
-
-        return scheduled(lambda o: schedules.LambdaLR(o, factor)).replica().spec
-
-    assert spec(0) == spec(1)
-
-
-def test_a_dry_run_neither_copies_nor_changes_a_large_array():
-    data = np.zeros(1 << 24)
-
-    def factor(step):
-        if step:
-            data[0] = step
-        return data.flags.owndata
-
-    assert dry_run(factor, [0, 1]) == [0, None] and data[0] == 0
-
-
-class LateRamp(schedules.LRScheduler):
-    """It anneals from step 5 to 7, and exchanges one constant for another at step 6."""
-
-    def __init__(self, optimizer, weights, phases):
-        self.weights, self.phase = weights, lambda: phases[self.last_epoch >= 6]
-        super().__init__(optimizer)
-
-    def get_lr(self):
-        if 5 <= self.last_epoch < 8:
-            self.weights["physics"] += 1
-            self.weights["tensors"][0].mul_(2)
-        self.weights["phase"] = self.phase()
-        return self.base_lrs
-
-
-@pytest.mark.parametrize("rate", [0.01, 0.02], ids=["joins", "resumes with another rate"])
-def test_a_trainer_that_has_not_seen_the_annealing_gets_its_values_and_keeps_its_constants(rate):
-    first, joiner = scripts = Script(), Script()
-    joiner.optimizer.param_groups[0]["lr"] = rate
-    for script in scripts:
-        script.tensor, script.phases = torch.ones(()), [{"name": "early"}, {"name": "late"}]
-        script.weights = {"physics": 0, "tensors": (script.tensor,)}
-        script.scheduler = LateRamp(script.optimizer, script.weights, script.phases)
-    first.train(range(6), replica := first.replica())
-    (later := joiner.replica()).load(replica.save())
-    for steps, expected in ([], (2, 4)), (range(6, 9), (3, 8)):
-        for script, each in (first, replica), (joiner, later):
-            script.train(steps, each)
-            assert (script.weights["physics"], script.tensor, script.weights["phase"]["name"]) == (
-                *expected,
-                "late",
-            )
-            assert script.phases == [{"name": "early"}, {"name": "late"}]
-        assert (later.digest() == replica.digest()) == (rate == 0.01 or not steps)
-
-
-def ramped():
-    script = Script()
-    script.tensor, script.phases = torch.ones(()), [{"name": "early"}, {"name": "late"}]
-    script.weights = {"physics": 0, "tensors": (script.tensor,)}
-    script.scheduler = LateRamp(script.optimizer, script.weights, script.phases)
-    return script
-
-
-def saved_by_an_older_headrace(steps):
-    """It did not list what the scheduler had never exchanged."""
-    script = ramped()
-    script.train(range(steps), replica := script.replica())
-    state = replica._state()
-    del state["hyperparameters"]["unexchanged"]
-    replica._state = lambda **_: state
-    return replica.save()
-
-
-def test_annealing_that_begins_after_an_older_run_is_resumed_reaches_a_trainer_that_joins():
-    resumed, joiner, older = ramped(), ramped(), saved_by_an_older_headrace(2)
-    (replica := resumed.replica()).load(older)
-    assert bytes(replica.save()) == bytes(older)  # or its digest would not be the commit's
-    resumed.train(range(2, 6), replica)
-    (later := joiner.replica()).load(replica.save())
-    for script, each in (resumed, replica), (joiner, later):
-        script.train(range(6, 9), each)
-        assert (script.weights["physics"], script.tensor) == (3, 8)
-        assert script.phases == [{"name": "early"}, {"name": "late"}]
-    assert later.digest() == replica.digest()

@@ -426,6 +426,8 @@ def parts_of(
     data = read(commit)
     try:
         state = snapshot.loads(data)
+        if "model" in parts and "optimizer" not in parts:
+            snapshot.require_trained_weights(state)
         state["outside"] = dict(enumerate(state.get("outside", ())))
         readers: dict[str, Callable[[dict[str, Any]], Any]] = {
             "model": snapshot.model_weights,

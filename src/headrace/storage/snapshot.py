@@ -27,7 +27,8 @@ from headrace.core.errors import HeadraceError
 from headrace.core.hashing import hash_arrays
 
 METADATA_KEY = "headrace"
-_LAYOUTS = {str(layout): layout for layout in (torch.sparse_coo, torch.sparse_csr, torch.sparse_csc)}
+_BY_ROWS, _BY_COLUMNS = (torch.sparse_csr, torch.sparse_bsr), (torch.sparse_csc, torch.sparse_bsc)
+_LAYOUTS = {str(layout): layout for layout in (torch.sparse_coo, *_BY_ROWS, *_BY_COLUMNS)}
 
 
 # Nested Python state as JSON, with its tensors set aside. Nothing is pickled.
@@ -313,10 +314,15 @@ def loads(data: Bytes | bytes, like: Any = ABSENT) -> Any:
         raise ValueError(f"not a saved state: {error!r}") from None
 
 
+def plain_name(name: str) -> str:
+    """Of a module or of its entry in a `state_dict`, as it would be with no wrapper of `torch.compile`'s."""
+    return ".".join(part for part in name.split(".") if part != "_orig_mod")
+
+
 def module_metadata(state_dict: dict[str, Any]) -> dict[str, dict[str, Any]]:
     """Each module's version, which PyTorch keeps in an attribute, with any plain value that is beside it."""
     return {
-        name: {key: value for key, value in entries.items() if type(value) in (*_PLAIN, float)}
+        plain_name(name): {key: value for key, value in entries.items() if type(value) in (*_PLAIN, float)}
         for name, entries in getattr(state_dict, "_metadata", {}).items()
         if isinstance(entries, dict)
     }
@@ -324,22 +330,38 @@ def module_metadata(state_dict: dict[str, Any]) -> dict[str, dict[str, Any]]:
 
 def model_weights(state: dict[str, Any]) -> dict[str, Any]:
     """A replica's `state_dict`. A module that finds no version in it would convert its entries as old."""
-    weights: Any = OrderedDict(state["model"])
+    weights: Any = OrderedDict((plain_name(name), value) for name, value in state["model"].items())
     if modules := state.get("modules"):
-        weights._metadata = OrderedDict((name, dict(entries)) for name, entries in modules.items())
+        weights._metadata = OrderedDict((plain_name(name), dict(each)) for name, each in modules.items())
     return cast(dict[str, Any], weights)
 
 
 def averaged_weights(state: dict[str, Any]) -> dict[str, Any]:
-    """A replica's `state_dict`, with its moving averages (state/average.py) in place of the weights."""
-    weights, average = model_weights(state), state["average"]
+    return model_weights(state | {"model": averaged_entries(state)})
+
+
+def averaged_entries(state: dict[str, Any]) -> dict[str, Any]:
+    """The model's entries as saved, with their moving averages (state/average.py) in place of the weights."""
+    entries, average = dict(state["model"]), state["average"]
     if average is None:
         raise HeadraceError("This run keeps no average of its weights: give the Trainer an ema_decay.")
     if average["updates"]:
-        weights |= {
-            name: average["means"][at].to(weights[name].dtype) for name, at in average["places"].items()
+        entries |= {
+            name: average["means"][at].to(entries[name].dtype) for name, at in average["places"].items()
         }
-    return weights
+    return entries
+
+
+def require_trained_weights(state: dict[str, Any]) -> None:
+    """Raises if the model holds only the point at which a schedule-free optimizer takes its gradients."""
+    in_force = state.get("hyperparameters", {}).get("in_force", {})
+    groups = state["optimizer"].get("param_groups", ())
+    if in_force.get("needs_eval") or any(group.get("train_mode") for group in groups):
+        raise HeadraceError(
+            "This run's optimizer is schedule-free, so the model has its trained weights only after "
+            'optimizer.eval(): run `headrace export --optimizer`, load its "model" and "optimizer" into ones '
+            "that are set up as for training, and call that."
+        )
 
 
 def optimizer_state(state: dict[str, Any]) -> dict[str, Any]:
@@ -386,11 +408,7 @@ def flatten(state: Any, canonical: bool, real: bool = True) -> tuple[bytes, list
         if not isinstance(value, Tensor):
             return LOCAL if isinstance(value, _LOCAL_KINDS) else None
         if value.layout is not torch.strided:
-            entries = value.detach().to_sparse(layout=torch.sparse_coo).coalesce()
-            return [
-                "sparse",
-                [str(value.layout), [*value.shape], node(entries.indices()), node(entries.values())],
-            ]
+            return _sparse_node(value.detach(), node)
         if not canonical and value.dim() > 1 and not value.is_contiguous() and value.mT.is_contiguous():
             return ["transposed", node(value.mT)]  # as from `eigh` or `qr`; products would round otherwise
         if real and value.is_complex():
@@ -404,6 +422,23 @@ def flatten(state: Any, canonical: bool, real: bool = True) -> tuple[bytes, list
     return text, found
 
 
+def _sparse_node(tensor: Tensor, node: Callable[[Tensor], Any]) -> list[Any]:
+    form = [str(tensor.layout), [*tensor.shape]]
+    if str(tensor.layout) not in _LAYOUTS:
+        raise HeadraceError(
+            f"A tensor of layout {tensor.layout} cannot be saved: use a dense or a sparse one."
+        )
+    if tensor.layout is torch.sparse_coo or tensor.values().dim() == 1:
+        entries = tensor.to_sparse(layout=torch.sparse_coo).coalesce()
+        return ["sparse", [*form, node(entries.indices()), node(entries.values())]]
+    # Coordinates would lose its blocks, or which of its dimensions are a batch's.
+    if tensor.layout in _BY_ROWS:
+        parts = tensor.crow_indices(), tensor.col_indices(), tensor.values()
+    else:
+        parts = tensor.ccol_indices(), tensor.row_indices(), tensor.values()
+    return ["compressed", [*form, *map(node, parts)]]
+
+
 def _rebuild(tensors: list[Tensor], tag: str, payload: Any) -> Tensor:
     if tag == "tensor":
         return tensors[int(payload)]
@@ -411,6 +446,12 @@ def _rebuild(tensors: list[Tensor], tag: str, payload: Any) -> Tensor:
         return torch.view_as_complex(tensors[payload])
     if tag == "transposed":
         return _rebuild(tensors, *payload).mT
+    if tag == "compressed":
+        layout, shape, *parts = payload
+        starts, indices, values = (_rebuild(tensors, *part) for part in parts)
+        return torch.sparse_compressed_tensor(
+            starts, indices, values, shape, layout=_LAYOUTS[layout], check_invariants=True
+        )
     if tag == "sparse":
         layout, shape, indices, values = payload
         entries = torch.sparse_coo_tensor(

@@ -45,7 +45,7 @@ class Schedules:
         """`is_ahead` says that the optimizer steps during the backward pass, before any metric is known."""
         self._module = module
         self._configs = configs
-        self._schedulers = [config.scheduler for config in configs]  # as PyTorch's own chains name them
+        self._schedulers = [config.scheduler for config in configs]  # for `schedulers.parts_of`
         self._intervals = [_versions_between_steps(config, module.trainer) for config in configs]
         self._unseen: set[str] = set()
         self.last_epoch = 0  # PyTorch's name for the count of steps
@@ -102,12 +102,12 @@ class Schedules:
             log.warning("A scheduler stands still until %r is logged.", config.monitor)
 
     def _call_module(self, scheduler: Any, value: float | None) -> None:
-        with self.counters_at(self.last_epoch):
+        with self._counters_at(self.last_epoch):
             self._module.lr_scheduler_step(scheduler, value)
 
     @contextmanager
-    def counters_at(self, count: int) -> Iterator[None]:
-        """With the counters as Lightning has them after that many steps, also in a trial or a replay."""
+    def _counters_at(self, count: int) -> Iterator[None]:
+        """With the counters as Lightning has them after that many steps, also in a trial."""
         lightning = self._module.trainer
         steps = lightning.fit_loop.epoch_loop.automatic_optimization.optim_progress.optimizer.step.total
         epochs, length = lightning.fit_loop.epoch_progress.current, _epoch_length(lightning)

@@ -102,6 +102,8 @@ class Trainer:
         scaler: A `torch.amp.GradScaler`, which `step` then owns too. A gradient that overflows is missed.
         step_ahead: Step the optimizer during the backward pass, on a hidden copy. It is faster for a large
             model on a CPU, and takes more memory. Only PyTorch's own optimizers gain from it.
+        restart_schedule: On a resume, begin this script's schedule as it is built, with the run's weights and
+            moments. That happens once, however often the script is run. Another number does it again.
         replace_weights: Make this script's weights, optimizer and scheduler the run's next version, in place
             of what it has trained. That happens once, however often the script is run. A higher number does
             it again.
@@ -141,6 +143,7 @@ class Trainer:
         # It is off because it lost with 1 M (94 against 81), and takes 6.2 copies of the model in place of
         # 3.0. Turn it on for a large model on a CPU with cores to spare. See journal/stepping-ahead.md.
         step_ahead: bool = False,
+        restart_schedule: bool | int = False,
         replace_weights: bool | int = False,
         fetch_to_device: bool = True,
         on_version: Callable[[int, str], None] | None = None,
@@ -156,7 +159,15 @@ class Trainer:
         config, wire_dtype = self._run.config, self._run.config.training.wire_dtype
         _check_room(self._run, model)
         self._replica = replica = TorchReplica(
-            model, optimizer, scheduler, clip_norm, wire_dtype, step_ahead, ema_decay, checks_hooks=True
+            model,
+            optimizer,
+            scheduler,
+            clip_norm,
+            wire_dtype,
+            step_ahead,
+            ema_decay,
+            checks_hooks=True,
+            restart_schedule=restart_schedule,
         )
         self._device = replica.device
         self._scaling = None if scaler is None else Scaling(scaler, optimizer)

@@ -4,32 +4,35 @@ A version's state includes the learning rate, so loading a checkpoint brings bac
 version has one bit pattern for all time (P3). So the state also notes which settings it was made under. A
 replica whose script has others adopts them as part of the next update, as do all its peers, since the leader
 admits only trainers that have the same (see `ModelSpec`).
+
+A schedule goes on from its saved state, as after PyTorch's `load_state_dict`. Nobody can know where another
+one should stand, so that is refused unless the script asks for it to begin as built. The request is noted in
+the state like any setting, so a script that is run again finds it met.
 """
 
 import copy
 import json
-import warnings
-from collections.abc import Iterator
-from contextlib import contextmanager
 from enum import Enum
 from numbers import Integral, Real
 from typing import Any
 
 import numpy as np
-from msgspec.structs import replace
 from torch import Tensor
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
+from headrace.core.errors import HeadraceError
 from headrace.core.layout import LONGEST_DESCRIPTION
 from headrace.storage import snapshot
-from headrace.trainer.optimizer import optimizing, schedulers
-from headrace.trainer.optimizer.progress import applying, decision_being_applied
+from headrace.trainer.optimizer import migration, optimizing
+from headrace.trainer.optimizer.schedulers import Scheduling
 
 LONGEST_LIST = 8  # in a description
-CYCLED = ("lr", "betas", "momentum")  # what PyTorch's schedulers move
-SCHEDULED = (*CYCLED, "weight_decay")  # what schedulers commonly move
-FORMER_NAMES = {"Schedules": "_Schedules"}  # of our own schedulers: a saved digest has the class's name in it
+SCHEDULED = ("lr", "betas", "momentum", "weight_decay")  # what schedulers commonly move
+OTHER_SCHEDULE = (
+    "This script's scheduler or learning rate is not the one that the run was trained with: pass "
+    "restart_schedule=True to the Trainer to begin the new schedule with the run's weights and moments. To "
+    "go on with the run's schedule, build it as before and load no state into it or the optimizer."
+)
 
 
 class Hyperparameters:
@@ -38,91 +41,37 @@ class Hyperparameters:
     It keeps no reference to either, so that it can be kept for as long as the optimizer lives, and no longer.
     """
 
-    def __init__(self, optimizer: Optimizer, scheduler: Any, **others: float | None) -> None:
-        self._groups = [
-            {key: copy.deepcopy(value) for key, value in group.items() if _is_setting(key, value)}
-            for group in optimizer.param_groups
-        ]
-        schedule = None if scheduler is None else scheduler.state_dict()
+    def __init__(
+        self, optimizer: Optimizer, scheduling: Scheduling, restart: int, **others: float | None
+    ) -> None:
+        self._groups = copy.deepcopy(_settings_of(optimizer))
+        scheduler, schedule = scheduling.scheduler, scheduling.state()
         self._schedule = snapshot.dumps(schedule)
-        self._position = _position(schedule) if isinstance(scheduler, LRScheduler) else 0
-        functions, dry = schedulers.function_values(scheduler), schedulers.dry_values(scheduler)
+        named = [type(scheduler).__name__, _without_rates(schedule)]
         self.own: dict[str, Any] = {
             "groups": [{key: snapshot.digest(v) for key, v in group.items()} for group in self._groups],
-            "scheduler": snapshot.digest([type(scheduler).__name__, schedule, *functions, *dry]),
+            "schedule": None if scheduler is None else snapshot.digest(named),
+            "restart": request_number("restart_schedule", restart),
+            "needs_eval": optimizing.needs_eval(optimizer),
         }
-        # As an older Headrace noted it. A replay would cost its run the cuts that a plateau has made.
-        name = type(scheduler).__name__
-        self._older = [snapshot.digest([name, schedule, *each]) for each in ([], functions)]
-        self._older.append(snapshot.digest([FORMER_NAMES.get(name, name), schedule]))
+        others["restart_schedule"] = restart or None
         self.description = _describe(self._groups, scheduler, schedule, others)
-        self._in_force = self.own
-        self._foreign_schedule: Any = None  # the state of another script's scheduler, as it is saved
-        self.scheduler_steps = 0  # one for each update, so that a scheduler that is added later can catch up
-        held = schedulers.holdings(scheduler, optimizer.param_groups)
-        self._held_at_first = {path: snapshot.digest(value) for path, value in held.items()}
-        # Where the scheduler still holds what its script gave it. A trainer that joins has not seen that.
-        # None if it never held anything, or if the state is an older Headrace's, which does not say.
-        self._unexchanged = sorted(held) or None
-        self.steps_at_start = 0  # those of them that an earlier Trainer gave this very scheduler
-        self.note(optimizer, scheduler)
+        # What the state says of its settings: those that it was made under, and the count of its updates.
+        self._record: dict[str, Any] = {"in_force": self.own, "scheduler_steps": 0}
+        self._restarts = False  # the next update begins this script's schedule
+        self._ended_schedule: Any = None  # until then: the state of the run's scheduler, as it is saved
+        self.note(optimizer, scheduling)
 
-    def note(self, optimizer: Optimizer, scheduler: Any) -> None:
+    def note(self, optimizer: Optimizer, scheduling: Scheduling) -> None:
         """Remember the settings as a version left them, so that a script's later change to them shows."""
-        self._noted = _copy_of_settings(optimizer, scheduler)
+        self._noted = _copy_of_settings(optimizer, scheduling)
 
-    @contextmanager
-    def noting_exchanges(self, optimizer: Optimizer, scheduler: Any) -> Iterator[None]:
-        """Around a step."""
-        if self._unexchanged is None and self._held_at_first:
-            self._unexchanged = self._as_given(optimizer, scheduler)
-        before = schedulers.holdings(scheduler, optimizer.param_groups) if self._unexchanged else {}
-        yield
-        if self._unexchanged:
-            still = _still_held(before, optimizer, scheduler)
-            self._unexchanged = [path for path in self._unexchanged if path in still]
+    def count_update(self) -> None:
+        self._record = self._record | {"scheduler_steps": self._record["scheduler_steps"] + 1}
 
-    def _as_given(self, optimizer: Optimizer, scheduler: Any) -> list[str]:
-        """Where the scheduler holds the values that the script gave it. A load leaves its objects there."""
-        held, at_first = schedulers.holdings(scheduler, optimizer.param_groups), self._held_at_first
-        return sorted(path for path, value in held.items() if snapshot.digest(value) == at_first.get(path))
-
-    @property
-    def unexchanged(self) -> list[str]:
-        """For `Links.give_back`. Another script's values must not be written to this one's constants."""
-        return (self._unexchanged or []) if self._is_own_schedule else []
-
-    def have_changed(self, optimizer: Optimizer, scheduler: Any) -> bool:
+    def have_changed(self, optimizer: Optimizer, scheduling: Scheduling) -> bool:
         """Since they were last noted."""
-        return snapshot.digest(_copy_of_settings(optimizer, scheduler)) != self.last_seen
-
-    def are_outdated(self, optimizer: Optimizer, scheduler: Any, is_only_loaded: bool) -> bool:
-        """Before the loop: whether the script has given other settings since these were taken.
-
-        A schedule that has only gone on, as by loading a checkpoint, is still the same. A trainer that
-        restarts in that way must be admitted beside its peers, and a resume must not take the rate that
-        the run had come to for its first.
-        """
-        if not self.have_changed(optimizer, scheduler):
-            return False
-        groups = optimizer.param_groups
-        now = [{k: v for k, v in group.items() if _is_setting(k, v)} for group in groups]
-        if is_only_loaded:
-            if scheduler is not None or any(optimizing.step_hook_tables(optimizer)):
-                return False
-            if not optimizing.steps_each_alone(optimizer):  # it may keep running values in its groups
-                chosen = [[[*map(group.get, SCHEDULED)] for group in each] for each in (now, self._groups)]
-                return snapshot.digest(chosen[0]) != snapshot.digest(chosen[1])
-        if not isinstance(scheduler, LRScheduler) or _position(scheduler.state_dict()) <= self._position:
-            return True
-        if snapshot.digest(now) == snapshot.digest(self._groups):  # the scheduler alone was loaded
-            return False
-        fixed = [
-            [{k: v for k, v in group.items() if k not in CYCLED} for group in each]
-            for each in (now, self._groups)
-        ]
-        is_scheduled = [group["lr"] for group in groups] == getattr(scheduler, "_last_lr", None)
-        return not is_scheduled or snapshot.digest(fixed[0]) != snapshot.digest(fixed[1])
+        return snapshot.digest(_copy_of_settings(optimizer, scheduling)) != self.last_seen
 
     @property
     def last_seen(self) -> int:
@@ -131,48 +80,48 @@ class Hyperparameters:
 
     @property
     def are_in_force(self) -> bool:
-        return bool(self._in_force == self.own)
+        return bool(self._record["in_force"] == self.own)
 
-    @property
-    def _is_own_schedule(self) -> bool:
-        return self._in_force["scheduler"] in (self.own["scheduler"], *self._older)
+    def state(self, scheduling: Scheduling) -> dict[str, Any]:
+        schedule = self._ended_schedule if self._restarts else scheduling.state()
+        return {"scheduler": schedule, "hyperparameters": self._record}
 
-    def state(self, scheduler: Any) -> dict[str, Any]:
-        own = self._is_own_schedule and scheduler is not None
-        held = {} if self._unexchanged is None else {"unexchanged": self._unexchanged}
-        return {
-            "scheduler": scheduler.state_dict() if own else self._foreign_schedule,
-            "hyperparameters": {"in_force": self._in_force, "scheduler_steps": self.scheduler_steps, **held},
-        }
+    def must_restart(self, state: dict[str, Any], scheduling: Scheduling) -> bool:
+        """Whether this script's schedule takes the place of that state's. Raises if only the user can say."""
+        in_force, request = state["hyperparameters"]["in_force"], self.own["restart"]
+        if in_force == self.own:
+            return False
+        if request and request != in_force.get("restart"):
+            return True
+        built, is_older = self._built(scheduling), "schedule" not in in_force
+        if is_older:
+            is_same = migration.has_same_scheduler(state, built, scheduling)
+        else:
+            is_same = in_force["schedule"] == self.own["schedule"]
+        if scheduling.scheduler is None:
+            return not is_same
+        if is_same and _rates(in_force, scheduling) == _rates(self.own, scheduling):
+            if is_older:
+                migration.refuse_annealed(state, built, scheduling)
+            return False
+        # A schedule that has yet to begin, or that the script has brought to the same place, loses nothing.
+        is_there = not is_same and snapshot.digest(built) == snapshot.digest(state["scheduler"])
+        if request or is_there or not state["hyperparameters"]["scheduler_steps"]:
+            return True
+        raise HeadraceError(OTHER_SCHEDULE)
 
-    def load(self, state: dict[str, Any], optimizer: Optimizer, scheduler: Any) -> None:
-        """Loads the optimizer and the scheduler."""
-        saved = state["hyperparameters"]
-        self._in_force, self.scheduler_steps = saved["in_force"], saved["scheduler_steps"]
-        self._unexchanged = saved.get("unexchanged")
-        self._foreign_schedule = None if self._is_own_schedule else state["scheduler"]
-        if not self._is_own_schedule and scheduler is not None:
-            self._show_foreign_schedule(optimizer, scheduler)
+    def load(self, state: dict[str, Any], optimizer: Optimizer, scheduling: Scheduling) -> None:
+        """Loads the optimizer and, unless its schedule is to begin afresh, the scheduler."""
+        self._restarts, self._record = self.must_restart(state, scheduling), dict(state["hyperparameters"])
+        saved = state["scheduler"] and snapshot.loads(snapshot.dumps(state["scheduler"]), state["scheduler"])
+        self._ended_schedule = saved if self._restarts else None
         optimizing.load_optimizer(optimizer, state["optimizer"])
-        if self._is_own_schedule and scheduler is not None:
-            optimizing.load_scheduler(scheduler, state["scheduler"])
-        self.note(optimizer, scheduler)
+        if scheduling.scheduler is not None and not self._restarts:
+            scheduling.load(saved)
+        self.note(optimizer, scheduling)
 
-    def _show_foreign_schedule(self, optimizer: Optimizer, scheduler: Any) -> None:
-        """Until the next update the loop may read its scheduler, and must find this version's there (P3).
-
-        One of another kind cannot hold that state, so it is brought to the same count of steps. That writes
-        to the optimizer's groups, which are loaded afterwards.
-        """
-        if _outline(self._foreign_schedule) == _outline(scheduler.state_dict()):
-            saved = snapshot.loads(snapshot.dumps(self._foreign_schedule), like=scheduler.state_dict())
-            return optimizing.load_scheduler(scheduler, saved)
-        for group, values in zip(optimizer.param_groups, self._groups, strict=True):
-            group.update(copy.deepcopy(values))
-        self._replay(optimizer, scheduler)
-
-    def adopt(self, optimizer: Optimizer, scheduler: Any) -> bool:
-        """Put this script's settings in force, as if it had trained from the start. The moments are kept.
+    def adopt(self, optimizer: Optimizer, scheduling: Scheduling) -> bool:
+        """Put this script's settings in force. The moments are kept.
 
         Only what the scripts differ in is set, and what another schedule may have moved, since optimizers
         other than PyTorch's can keep running values in their groups.
@@ -180,59 +129,25 @@ class Hyperparameters:
         """
         if self.are_in_force:
             return False
-        is_stock = optimizing.steps_each_alone(optimizer)
-        replays = not self._is_own_schedule or self._has_other_first_rate(scheduler)
-        digests = zip(self._in_force["groups"], self.own["groups"], strict=True)
+        is_stock, is_scheduled = optimizing.steps_each_alone(optimizer), scheduling.scheduler is not None
+        digests = zip(self._record["in_force"]["groups"], self.own["groups"], strict=True)
         for group, values, (was, now) in zip(optimizer.param_groups, self._groups, digests, strict=True):
             for key in was.keys() - now.keys():
                 group.pop(key, None)
-            moved = () if not replays else values if is_stock else SCHEDULED
-            for key, value in values.items():
-                if was.get(key) != now[key] or key in moved:
-                    group[key] = copy.deepcopy(value)
-        if replays:
-            still = [] if scheduler is None else self._replay(optimizer, scheduler)
-            self._unexchanged = still if still or self._held_at_first else None
-        self._in_force, self._foreign_schedule = self.own, None
+            keys = {key for key in values if was.get(key) != now[key]}
+            if self._restarts:
+                keys.update(values if is_stock else SCHEDULED)
+            elif is_scheduled:
+                keys.discard("lr")
+            group.update({key: copy.deepcopy(value) for key, value in values.items() if key in keys})
+        if self._restarts and is_scheduled:
+            scheduling.load(self._built(scheduling))
+        self._record = {"in_force": self.own, "scheduler_steps": self._record["scheduler_steps"]}
+        self._restarts, self._ended_schedule = False, None
         return optimizing.add_missing_moments(optimizer)
 
-    def _has_other_first_rate(self, scheduler: Any) -> bool:
-        """A script's own scheduler may have no rate in its state to show that. A plateau has no replay."""
-        if scheduler is None or any(isinstance(s, ReduceLROnPlateau) for s in schedulers.parts_of(scheduler)):
-            return False
-        digests = zip(self._in_force["groups"], self.own["groups"], strict=True)
-        return any(was.get("lr") != now.get("lr") for was, now in digests)
-
-    def _replay(self, optimizer: Optimizer, scheduler: Any) -> list[str]:
-        """The losses and metrics of the past are not known, so a scheduler that watches one begins afresh.
-
-        Returns the paths at which it has exchanged nothing.
-        """
-        with schedulers.holding_groups(scheduler, optimizer.param_groups):
-            optimizing.load_scheduler(scheduler, snapshot.loads(self._schedule, like=scheduler.state_dict()))
-        before = schedulers.holdings(scheduler, optimizer.param_groups)
-        if isinstance(scheduler, ReduceLROnPlateau):
-            scheduler.last_epoch = self.scheduler_steps
-            return sorted(before)
-        decision = decision_being_applied()
-        with applying(decision and replace(decision, metrics=(), samples=0)), warnings.catch_warnings():
-            warnings.simplefilter("ignore")  # that the optimizer has not stepped yet
-            for _ in range(self._steps_to_replay(scheduler)):
-                scheduler.step()
-        return _still_held(before, optimizer, scheduler)
-
-    def _steps_to_replay(self, scheduler: Any) -> int:
-        """One for each version, but for those that the script has restored from a checkpoint of its own."""
-        steps, theirs = self.scheduler_steps - self.steps_at_start, self._foreign_schedule
-        ours = scheduler.state_dict()
-        if not isinstance(ours, dict) or _outline(theirs) != _outline(ours):
-            return steps
-        if isinstance(scheduler, LRScheduler):
-            behind = [_position(theirs) - _position(ours)] if _position(ours) > 0 else []
-        else:  # its count is a number that has kept up with the versions, whether it began at -1, 0 or 1
-            counts = {k: n for k, n in theirs.items() if type(n) is int and type(ours.get(k)) is int}
-            behind = [n - ours[k] for k, n in counts.items() if abs(n - self.scheduler_steps) <= 1]
-        return min(steps, max(0, *behind)) if behind else steps
+    def _built(self, scheduling: Scheduling) -> Any:
+        return snapshot.loads(self._schedule, like=scheduling.state())
 
 
 def request_number(name: str, value: Any) -> int:
@@ -242,39 +157,33 @@ def request_number(name: str, value: Any) -> int:
     return int(value)
 
 
-def digest_of_groups(optimizer: Optimizer) -> int:
-    return snapshot.digest(_copy_of_settings(optimizer, None))
+def _settings_of(optimizer: Optimizer) -> list[dict[str, Any]]:
+    return [{k: v for k, v in group.items() if _is_setting(k, v)} for group in optimizer.param_groups]
 
 
-def _still_held(before: dict[str, Any], optimizer: Optimizer, scheduler: Any) -> list[str]:
-    now = schedulers.holdings(scheduler, optimizer.param_groups) if before else {}
-    return sorted(path for path, value in before.items() if now.get(path) is value)
-
-
-def _copy_of_settings(optimizer: Optimizer, scheduler: Any) -> tuple[Any, list[Tensor]]:
-    groups = [{k: v for k, v in group.items() if _is_setting(k, v)} for group in optimizer.param_groups]
-    schedule = None if scheduler is None else scheduler.state_dict()
-    text, tensors = snapshot.flatten([groups, schedule], canonical=True)
+def _copy_of_settings(optimizer: Optimizer, scheduling: Scheduling) -> tuple[Any, list[Tensor]]:
+    text, tensors = snapshot.flatten([_settings_of(optimizer), scheduling.state()], canonical=True)
     return text, [tensor.detach().clone() for tensor in tensors]  # not read: that waits for a GPU
 
 
-def _position(schedule: Any) -> int:
-    match schedule:
-        case {"last_epoch": steps}:
-            return int(steps)
-        case {"_schedulers": [first, *_]}:  # a chain does not count, but its links do
-            return _position(first)
-    return 0
+def _rates(settings: dict[str, Any], scheduling: Scheduling) -> list[dict[str, int]]:
+    """The digests of the rates that a script gave. Where a function has scaled `lr`, that is none of them."""
+    return [
+        {
+            key: digest
+            for key, digest in group.items()
+            if key.endswith("_lr")
+            or (key == "lr" and not (scheduling.has_function and "initial_lr" in group))
+        }
+        for group in settings["groups"]
+    ]
 
 
-def _outline(value: Any) -> Any:
-    """The names in a state, however deep they lie, and the places of its functions, without the values."""
-    if isinstance(value, dict):
-        return {key: _outline(each) for key, each in value.items() if isinstance(key, str)}
-    inner = [_outline(each) for each in value] if isinstance(value, list | tuple) else []
-    if snapshot.is_local(value):
-        return "local"
-    return inner if any(each is not None for each in inner) else None
+def _without_rates(schedule: Any) -> Any:
+    """A scheduler's state but for the rates that it last gave, which its function may have had a part in."""
+    if isinstance(schedule, dict):
+        return {key: _without_rates(each) for key, each in schedule.items() if key != "_last_lr"}
+    return [*map(_without_rates, schedule)] if isinstance(schedule, list | tuple) else schedule
 
 
 def _is_setting(key: str, value: Any) -> bool:

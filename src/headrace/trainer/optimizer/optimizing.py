@@ -1,8 +1,8 @@
 """Steps and restores the user's optimizer and scheduler so that every replica gets the same bits."""
 
 import inspect
-from collections import OrderedDict
-from collections.abc import Iterator
+from collections import OrderedDict, deque
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from importlib import import_module
 from typing import Any
@@ -22,7 +22,7 @@ from torch.optim import (
     RMSprop,
     SparseAdam,
 )
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim.lr_scheduler import LRScheduler
 
 from headrace.storage import snapshot
 from headrace.trainer.gradients.gradients import as_real
@@ -46,14 +46,29 @@ def parameters_of(optimizer: Optimizer) -> list[Tensor]:
 
 
 def optimizers_in(optimizer: Optimizer) -> list[Optimizer]:
-    """The optimizer and those that it wraps at any depth, directly or in a list, tuple or dictionary."""
-    found = [optimizer]
+    """The optimizer and those that it wraps."""
+    return nested(optimizer, _is_optimizer)
+
+
+def nested(first: Any, is_alike: Callable[[Any], bool]) -> list[Any]:
+    """An object and those like it in its attributes, at any depth, also in a list, tuple or dictionary."""
+    found = [first]
     for outer in found:
         for value in getattr(outer, "__dict__", {}).values():
             held = value.values() if isinstance(value, dict) else value
             for inner in held if isinstance(value, dict | list | tuple) else [value]:
-                if _is_optimizer(inner) and not any(inner is each for each in found):
+                if is_alike(inner) and not any(inner is each for each in found):
                     found.append(inner)
+    return found
+
+
+def contents(value: Any) -> list[Any]:
+    """A value and all that its lists, tuples, deques and dictionaries hold, at any depth."""
+    found, seen = [value], set()
+    for each in found:
+        if isinstance(each, dict | list | tuple | deque) and id(each) not in seen:
+            seen.add(id(each))
+            found += each.values() if isinstance(each, dict) else each
     return found
 
 
@@ -66,6 +81,11 @@ def needs_closure(optimizer: Optimizer) -> bool:
     """Whether a `step` has no default for one. The trial finds those that only fail without it."""
     closures = (inspect.signature(each.step).parameters.get("closure") for each in optimizers_in(optimizer))
     return any(closure is not None and closure.default is closure.empty for closure in closures)
+
+
+def needs_eval(optimizer: Optimizer) -> bool:
+    """A schedule-free optimizer puts the trained weights in the model only at its `eval()`."""
+    return any(callable(getattr(type(each), "eval", None)) for each in optimizers_in(optimizer))
 
 
 def wanting_sparse(optimizer: Optimizer) -> set[Tensor]:
@@ -213,13 +233,6 @@ def random_numbers_from(seed: int) -> Iterator[None]:
         yield
     finally:
         torch.default_generator.set_state(state)
-
-
-def step_scheduler(scheduler: Any, loss: float) -> None:
-    if isinstance(scheduler, ReduceLROnPlateau):
-        scheduler.step(loss)
-    elif scheduler is not None:
-        scheduler.step()
 
 
 def load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:

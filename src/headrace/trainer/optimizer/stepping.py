@@ -1,6 +1,6 @@
 """A replica's optimizer and scheduler: how they are stepped, saved and loaded."""
 
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import nullcontext
 from typing import Any
 
 from numpy.typing import NDArray
@@ -8,8 +8,9 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from headrace.trainer.gradients.gradients import Gradients
-from headrace.trainer.optimizer import optimizing, schedulers
+from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.hyperparameters import Hyperparameters
+from headrace.trainer.optimizer.schedulers import Scheduling
 
 
 class Stepping:
@@ -22,26 +23,24 @@ class Stepping:
         gradients: Gradients,
         clip_norm: float | None,
         ema_decay: float | None,
+        restart_schedule: int = 0,
     ) -> None:
-        """`parameters` are the model's, and any others that the optimizer has. Call `take_settings` next."""
+        """`parameters` are the model's, and any others that the optimizer has."""
         self._model, self.optimizer, self.scheduler = model, optimizer, scheduler
-        self.parameters, self.gradients = parameters, gradients
-        self._clip_norm, self._ema_decay = clip_norm, ema_decay
+        self.parameters, self.gradients, self._clip_norm = parameters, gradients, clip_norm
         self._thread_proof = optimizing.is_thread_proof(optimizer)
-
-    def take_settings(self) -> None:
-        """The optimizer's and the scheduler's present ones become the script's."""
-        model, optimizer, scheduler, parameters = self._model, self.optimizer, self.scheduler, self.parameters
-        inside = len([*model.parameters()])
-        outside = parameters[inside:]
-        self._links = schedulers.Links(
-            scheduler,
-            optimizer.param_groups,
-            lambda: [*model.parameters(), *model.buffers(), *outside, *optimizer.param_groups],
-        )
+        self.scheduling = Scheduling(scheduler, self._loaded_apart)
         self.hyperparameters = Hyperparameters(
-            optimizer, scheduler, clip_norm=self._clip_norm, ema_decay=self._ema_decay
+            optimizer, self.scheduling, restart_schedule, clip_norm=clip_norm, ema_decay=ema_decay
         )
+
+    def tensors(self) -> list[Tensor]:
+        return [*self.parameters, *self._model.buffers()]
+
+    def _loaded_apart(self) -> list[object]:
+        groups = self.optimizer.param_groups
+        rates = [value for group in groups for value in group.values() if isinstance(value, Tensor)]
+        return [*self.tensors(), *groups, *rates]
 
     def step_optimizer(self, vector: NDArray[Any]) -> None:
         try:
@@ -52,9 +51,9 @@ class Stepping:
             self.clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
 
     def step_scheduler(self, loss: float) -> None:
-        optimizing.step_scheduler(self.scheduler, loss)
-        self.hyperparameters.note(self.optimizer, self.scheduler)
-        self.hyperparameters.scheduler_steps += 1
+        self.scheduling.step(loss)
+        self.hyperparameters.note(self.optimizer, self.scheduling)
+        self.hyperparameters.count_update()
 
     def clear_gradients(self) -> None:
         for parameter in self.parameters:
@@ -62,23 +61,17 @@ class Stepping:
 
     def adopt(self) -> bool:
         """See `Hyperparameters.adopt`."""
-        if self.hyperparameters.are_in_force:
-            return False
-        with self._links.kept():
-            has_grown = self.hyperparameters.adopt(self.optimizer, self.scheduler)
-        self._links.give_back(self.hyperparameters.unexchanged)
-        return has_grown
-
-    def noting_exchanges(self) -> AbstractContextManager[None]:
-        return self.hyperparameters.noting_exchanges(self.optimizer, self.scheduler)
+        return self.hyperparameters.adopt(self.optimizer, self.scheduling)
 
     def state(self) -> dict[str, Any]:
         optimizer = dict(self.optimizer.state_dict())
         if isinstance(state := optimizer.get("state"), dict):  # merely looking one up makes an empty entry
             optimizer["state"] = {k: v for k, v in state.items() if not isinstance(v, dict) or v}
-        return {"optimizer": optimizer, **self.hyperparameters.state(self.scheduler)}
+        return {"optimizer": optimizer, **self.hyperparameters.state(self.scheduling)}
+
+    def check(self, state: dict[str, Any]) -> None:
+        """Raises if `load` would refuse this state."""
+        self.hyperparameters.must_restart(state, self.scheduling)
 
     def load(self, state: dict[str, Any]) -> None:
-        with self._links.kept():
-            self.hyperparameters.load(state, self.optimizer, self.scheduler)
-        self._links.give_back(self.hyperparameters.unexchanged)
+        self.hyperparameters.load(state, self.optimizer, self.scheduling)

@@ -24,6 +24,7 @@ from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.ahead import AheadStepper
 from headrace.trainer.optimizer.shadow import unfit
 from headrace.trainer.optimizer.stepping import Stepping
+from headrace.trainer.optimizer.unsaved_state import UnsavedState
 
 TRIAL_STEPS = 3
 LOUD = 1 << 16  # times a known value, this still fits in half precision
@@ -65,12 +66,14 @@ class Trial:
         optimizing.wake_vector_math()
         grads = [parameter.grad for parameter in self._parameters]
         original = self._replica.save()
-        name = type(self._optimizer).__name__
+        name, unsaved = type(self._optimizer).__name__, UnsavedState(self._stepping)
         with self._leaving_no_trace():
             try:
                 direct = self._trial(reload=False)
+                unsaved.note_first_trial()
                 self._replica.load(original)
                 reloaded = self._trial(reload=True)
+                unsaved.check_second_trial()
                 if self._replica.ahead and direct == reloaded:
                     self._replica.load(original)
                     self._try_ahead(self._replica.ahead, direct)
@@ -135,8 +138,8 @@ class Trial:
             else:
                 self._stepping.step_optimizer(known[step:])
             # A schedule may be shorter than the trial.
-            with self._stepping.noting_exchanges(), suppress(ValueError, LookupError, ArithmeticError):
-                optimizing.step_scheduler(self._stepping.scheduler, 1.0)
+            with suppress(ValueError, LookupError, ArithmeticError):
+                self._stepping.scheduling.step(1.0)
             self._replica.check_code()
             self._replica.settle()  # the scheduler may have written to a buffer
         return self._replica.device.digest([*self._replica.setting(), trained, self._stepping.state()])

@@ -10,6 +10,7 @@ import torch
 from torch import Tensor, nn
 
 from headrace.trainer.gradients.gradients import as_real
+from headrace.trainer.state.structure import Structure
 
 
 class WeightAverage:
@@ -36,8 +37,8 @@ class WeightAverage:
             # `lerp_` may fuse the product with the sum in some elements only, depending on the threads (P3).
             as_real(mean).add_(torch.sub(as_real(weight), as_real(mean)).mul_(share))
 
-    def state(self) -> dict[str, Any]:
-        return {"updates": self._updates, "places": self._places, "means": self._means}
+    def state(self, structure: Structure) -> dict[str, Any]:
+        return {"updates": self._updates, "places": structure.as_saved(self._places), "means": self._means}
 
     def load(self, state: dict[str, Any]) -> None:
         self._updates = state["updates"]

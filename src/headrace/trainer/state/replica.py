@@ -15,7 +15,6 @@ from typing import Any
 
 import numpy as np
 import torch
-from msgspec.structs import replace
 from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -43,6 +42,7 @@ from headrace.trainer.state.average import WeightAverage
 from headrace.trainer.state.buffers import Buffer, Extreme, persistent_buffers, reserve_changes, set_by_hand
 from headrace.trainer.state.passes import PassWatch
 from headrace.trainer.state.saving import ShareCopy
+from headrace.trainer.state.structure import Structure
 from headrace.trainer.state.writes import Writes
 
 log = logging.getLogger(__name__)
@@ -67,6 +67,7 @@ class TorchReplica:
         step_ahead: bool = False,
         ema_decay: float | None = None,
         checks_hooks: bool = False,
+        restart_schedule: int = 0,
     ) -> None:
         """With `checks_hooks`, the first update shows whether step hooks are reproducible: hook_check.py."""
         _check_arguments(model, optimizer, scheduler, clip_norm)
@@ -111,19 +112,21 @@ class TorchReplica:
         self._code = self._unsaved_code(saved={*self._parameters, *model.buffers()})
         self._cleared_at, self._is_taken_over = _autograd_position(), False
         place = {parameter: number for number, parameter in enumerate(self._parameters)}
-        self._structure = snapshot.digest(
-            [
-                [(name, _form(value)) for name, value in model.state_dict().items()],
-                [_form(parameter) for parameter in self._outside],
-                [[(place[p], p.requires_grad) for p in group["params"]] for group in optimizer.param_groups],
-                [type(optimizer).__name__, ema_decay is not None],
-            ]
-        )
+        grouped = [[(place[p], p.requires_grad) for p in group["params"]] for group in optimizer.param_groups]
+        kinds = [type(optimizer).__name__, ema_decay is not None]
+        self._structure = Structure(model, self._outside, [grouped, kinds])
         self.state_bytes = self._changes = 0
         self.ahead = AheadStepper(optimizer, self._gradients) if step_ahead else None
         double = self._gradients.dtype == np.float64
         self._stepping = Stepping(
-            model, optimizer, scheduler, self._parameters, self._gradients, clip_norm, ema_decay
+            model,
+            optimizer,
+            scheduler,
+            self._parameters,
+            self._gradients,
+            clip_norm,
+            ema_decay,
+            restart_schedule,
         )
         self._settings = ScriptSettings(self, self._stepping)
         self._settings.take()
@@ -139,7 +142,7 @@ class TorchReplica:
             "float64" if double else "float32",
             self._settings.fingerprint,
             self._gradients.pairs,
-            self._structure,
+            self._structure.digest,
             self._settings.description,
         )
         self._strides = self._present_strides()
@@ -174,14 +177,15 @@ class TorchReplica:
     def digested(self) -> list[Any]:
         settled = [buffer.settled for buffer, _ in self._buffers]
         model = [*self._parameters, *settled, *self._constants, *self._extras.values()]
-        return [self._structure, model, self._stepping.state(), self._average and self._average.state()]
+        average = self._average and self._average.state(self._structure)
+        return [self._structure.saved_digest, model, self._stepping.state(), average]
 
     def new_records(self) -> Maxima:
         """Of the model's running extremes, those that are no longer the version's."""
         return tuple(record for extreme in self._extremes for record in extreme.records())
 
     def averaged(self) -> dict[str, Any]:
-        weights = snapshot.averaged_weights(self._state())
+        weights = self._structure.as_own(snapshot.averaged_entries(self._state()))
         weights.update({name: v.detach().clone() for name, v in weights.items() if isinstance(v, Tensor)})
         return weights
 
@@ -299,7 +303,6 @@ class TorchReplica:
 
     def close(self) -> None:
         self._stream.close()
-        self._settings.close()
         self.passes.switch(False)
         if self.ahead:
             self.ahead.close()
@@ -390,8 +393,7 @@ class TorchReplica:
 
     def _apply(self, vector: NDArray[Any], loss: float, token: int, decision: Decision | None) -> None:
         self._check_strides()
-        with applying(decision):
-            has_grown = self._stepping.adopt()
+        has_grown = self._stepping.adopt()
         if self.ahead:
             if has_grown:
                 self.ahead.void()
@@ -403,7 +405,7 @@ class TorchReplica:
         self._go_back_to_version()
         # The trial sees neither hooks nor later steps, so what they draw must be alike on every replica.
         seed = checksum(vector[:: len(vector) // SEED_ELEMENTS + 1].tobytes(), float(loss).hex().encode())
-        with optimizing.random_numbers_from(seed), applying(decision), self._stepping.noting_exchanges():
+        with optimizing.random_numbers_from(seed), applying(decision):
             if self.ahead:
                 self.ahead.flip(user_code_follows=self._scheduler is not None or bool(self._extras))
             else:
@@ -427,8 +429,6 @@ class TorchReplica:
         self.settle()
         self.discard()
         self._settings.start()
-        fingerprint, description = self._settings.fingerprint, self._settings.description
-        self.spec = replace(self.spec, fingerprint=fingerprint, hyperparameters=description)
 
     def save(self) -> bytes:
         self._check_entries()
@@ -439,7 +439,6 @@ class TorchReplica:
         return ShareCopy(snapshot.image(self._state(reads=MOST_READS)), share, room)
 
     def load(self, data: Bytes | bytes) -> None:
-        self._settings.close()  # the script's loads are over: this is a trial's, or the run's
         self._move(partial(self._load, data))
         if not (self._stepping.hyperparameters.are_in_force or self._is_taken_over):
             try:
@@ -457,14 +456,15 @@ class TorchReplica:
         own["scheduler"] = snapshot.Lenient(None if self._scheduler is None else self._scheduler.state_dict())
         state = snapshot.loads(data, like=own)
         is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= {"layouts", "modules"}
-        if not is_alike or state["structure"] != self._structure:
+        if not is_alike:
             raise ValueError("the saved state is of another model or optimizer")
+        if self._structure.follow(state):  # `like` is looked up by the saved names
+            return self._load(data)
+        self._stepping.check(state)
         if self.ahead:
             self.ahead.void()
         self._go_back_to_version()
-        entries = self._model.state_dict()  # carries the modules' versions, which loading looks at
-        entries.update(state["model"])
-        self._model.load_state_dict(entries)
+        self._structure.load(state["model"])
         for parameter, value in zip(self._outside, state["outside"], strict=True):
             parameter.detach().copy_(value)
         self._stepping.load(state)
@@ -533,11 +533,11 @@ class TorchReplica:
         for module, extra in passing.items():
             module.set_extra_state(extra)
         return {
-            "structure": self._structure,
-            "model": model,
+            "structure": self._structure.saved_digest,
+            "model": self._structure.as_saved(model),
             "modules": self._modules,
             "outside": self._outside,
-            "average": self._average and self._average.state(),
+            "average": self._average and self._average.state(self._structure),
             **self._stepping.state(),
             **self._saved_layouts,
         }
@@ -574,7 +574,7 @@ class TorchReplica:
         # A CPU and a GPU round differently, even if the trial's few steps do not show it.
         places = [parameter.device.type for parameter in self._parameters]
         return [
-            self._structure,
+            self._structure.digest,
             *(value and float(value) for value in (self._clip_norm, self._ema_decay)),
             places,
             *self._saved_layouts.values(),
@@ -595,10 +595,6 @@ def _autograd_position() -> tuple[int, int]:
 
 def _identities(model: nn.Module) -> list[tuple[int, torch.dtype, torch.device]]:
     return [(id(parameter), parameter.dtype, parameter.device) for parameter in model.parameters()]
-
-
-def _form(value: Any) -> tuple[str, str, list[int]] | None:
-    return (str(value.dtype), str(value.layout), [*value.shape]) if isinstance(value, Tensor) else None
 
 
 def _is_sharded(model: nn.Module) -> bool:

@@ -1,0 +1,53 @@
+"""Whether a checkpoint of format 5 or earlier was made under this script's scheduler.
+
+A checkpoint's bits are its version's for all time (P3), so it is the next update that migrates it. Until then
+its note of the settings has a digest that may cover the values of the schedule's functions, which are no
+longer called ahead of time. A scheduler that has functions is therefore compared by its arguments.
+"""
+
+import inspect
+from typing import Any
+
+from headrace.storage import snapshot
+from headrace.trainer.optimizer.schedulers import Scheduling, annealed_in_place, parts_of
+
+FORMER_NAMES = {"Schedules": "_Schedules"}
+OUR_ARGUMENTS = {"total", "by_steps", "intervals"}  # as ProgressLR and Lightning's Schedules save them
+NO_CONSTANTS = {"last_epoch", "schedulers"}
+
+
+def has_same_scheduler(state: dict[str, Any], built: Any, scheduling: Scheduling) -> bool:
+    """`built` is the scheduler's state as the script made it."""
+    name, noted = type(scheduling.scheduler).__name__, state["hyperparameters"]["in_force"]["scheduler"]
+    if noted in (snapshot.digest([each, built]) for each in (name, FORMER_NAMES.get(name, name))):
+        return True
+    parts = parts_of(scheduling.scheduler)
+    arguments = OUR_ARGUMENTS.union(*(inspect.signature(type(part)).parameters for part in parts))
+    return scheduling.has_function and _agree(state["scheduler"], built, arguments - NO_CONSTANTS)
+
+
+def refuse_annealed(state: dict[str, Any], built: Any, scheduling: Scheduling) -> None:
+    """The annealing may be over, so that no step would show it, while the script reads its first value."""
+    paths = state["hyperparameters"].get("unexchanged")  # at which the scheduler held the script's objects
+    for name in scheduling.shared_names():
+        is_the_scripts = paths is None or any(repr(name) in path for path in paths)
+        if is_the_scripts and not _agree(state["scheduler"], built, {name.lstrip("_")}):
+            raise annealed_in_place(name)
+
+
+def _agree(saved: Any, built: Any, names: set[str]) -> bool:
+    """Whether the saved state has all the entries of the built one, and equal values under these names."""
+    if isinstance(built, dict):
+        return isinstance(saved, dict) and all(
+            key in saved
+            and (
+                snapshot.digest(saved[key]) == snapshot.digest(value)
+                if str(key).lstrip("_") in names
+                else _agree(saved[key], value, names)
+            )
+            for key, value in built.items()
+        )
+    if isinstance(built, list | tuple) and any(isinstance(each, dict | tuple) for each in built):
+        is_as_long = isinstance(saved, list | tuple) and len(saved) == len(built)
+        return is_as_long and all(_agree(*pair, names) for pair in zip(saved, built, strict=True))
+    return True

@@ -1,0 +1,59 @@
+"""The names and shapes of a replica's state, by which a saved state is known to be of the same model.
+
+`torch.compile` wraps a module, which adds `_orig_mod.` to its entries' names. They are saved without that, so
+a script may compile any part of its model, or cease to. A state that was saved with those names keeps them,
+since they are part of its digest (P3).
+"""
+
+import inspect
+from typing import Any
+
+from torch import Tensor, nn
+
+from headrace.storage import snapshot
+
+
+class Structure:
+    def __init__(self, model: nn.Module, outside: list[Tensor], optimizing: list[Any]) -> None:
+        """`outside` are the optimizer's parameters that the model lacks, and `optimizing` describes it."""
+        self._model, self._rest = model, [[*map(_form, outside)], *optimizing]
+        self._forms = {name: _form(value) for name, value in model.state_dict().items()}
+        self._saved_names = {name: snapshot.plain_name(name) for name in self._forms}
+        self.digest = self.saved_digest = self._digest_under(self._saved_names)
+
+    def as_saved(self, entries: dict[str, Any]) -> dict[str, Any]:
+        return {self._saved_names.get(name, name): value for name, value in entries.items()}
+
+    def as_own(self, saved: dict[str, Any]) -> dict[str, Any]:
+        """A `state_dict` for this model, with the modules' versions, which loading looks at."""
+        entries = self._model.state_dict()
+        entries.update({own: saved[name] for own, name in self._saved_names.items() if name in saved})
+        return entries
+
+    def follow(self, state: dict[str, Any]) -> bool:
+        """Takes a saved state's names, and returns whether they were others. Raises if it does not fit."""
+        if state["structure"] == self.saved_digest:
+            return False
+        by_plain = {snapshot.plain_name(name): name for name in state["model"]}
+        names = {own: by_plain.get(snapshot.plain_name(own), own) for own in self._forms}
+        if state["structure"] != self._digest_under(names):
+            raise ValueError("the saved state is of another model or optimizer")
+        self._saved_names, self.saved_digest = names, state["structure"]
+        return True
+
+    def load(self, saved: dict[str, Any]) -> None:
+        """Not strictly, as a module may save an entry that only it takes back, as neuraloperator's do.
+
+        The names are known to fit, and the state's digest is checked after every load (C2).
+        """
+        load = self._model.load_state_dict
+        arguments = inspect.signature(load).parameters.values()
+        may_relax = any(each.name == "strict" or each.kind is each.VAR_KEYWORD for each in arguments)
+        load(self.as_own(saved), **({"strict": False} if may_relax else {}))
+
+    def _digest_under(self, names: dict[str, str]) -> int:
+        return snapshot.digest([[(names[own], form) for own, form in self._forms.items()], *self._rest])
+
+
+def _form(value: Any) -> tuple[str, str, list[int]] | None:
+    return (str(value.dtype), str(value.layout), [*value.shape]) if isinstance(value, Tensor) else None

@@ -1,0 +1,160 @@
+"""Other people's optimizers, wrappers and buffers resume and export as in plain PyTorch, or are refused."""
+
+import itertools
+
+import numpy as np
+import pytest
+import torch
+from torch import nn, optim
+from torch.optim import lr_scheduler as schedules
+
+from headrace import HeadraceError
+from headrace.core.records import Commit
+from headrace.ledger.ledger import parts_of
+from headrace.storage import snapshot
+from headrace.trainer.state.replica import TorchReplica
+from tests.trainer.test_habits import update
+from tests.trainer.test_like_pytorch import Decay, Named, Script, Several, exported, scheduled
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+class Lookahead(optim.SGD):
+    def __init__(self, parameters, saves, is_lazy):
+        super().__init__(parameters, 0.1)
+        self.saves, self.count, self.slow = saves, 0, None if is_lazy else self.copies()
+        self.mask, self.last_norm = torch.ones(4), 0.0  # neither is state
+
+    def copies(self):
+        return [p.detach().clone() for p in self.param_groups[0]["params"]]
+
+    @torch.no_grad()
+    def step(self):
+        self.slow, self.scratch = self.slow or self.copies(), self.copies()
+        super().step()
+        self.count, self.last_norm = self.count + 1, float(self.scratch[0].norm())
+        if self.count % 10 == 0:
+            for slow, fast in zip(self.slow, self.param_groups[0]["params"], strict=True):
+                fast.copy_(slow.lerp_(fast, 0.5))
+
+    def state_dict(self):
+        return super().state_dict() | {name: getattr(self, name) for name in self.saves}
+
+    def load_state_dict(self, saved):
+        super().load_state_dict(saved)
+        vars(self).update({name: saved[name] for name in self.saves})
+
+
+def looking_ahead(saves, is_lazy):
+    script = Script()
+    script.optimizer = Lookahead(script.model.parameters(), saves, is_lazy)
+    return script
+
+
+@pytest.mark.parametrize("is_lazy", [False, True])
+@pytest.mark.parametrize(("saves", "named"), [((), "count"), (("slow",), "count"), (("count",), "slow")])
+def test_state_that_acts_late_is_refused_at_the_start_if_it_is_not_saved(saves, named, is_lazy):
+    with pytest.raises(HeadraceError, match=f"`{named}` outside its state_dict"):
+        looking_ahead(saves, is_lazy).replica()
+
+
+def test_so_is_a_schedulers():
+    class Forgetful(Decay):
+        def state_dict(self):
+            return {}
+
+    with pytest.raises(HeadraceError, match="`taken` outside its state_dict"):
+        scheduled(lambda o: Forgetful(o, 1.0)).replica()
+
+
+def with_muon(scheduler):
+    script = Script()
+    model = script.model = nn.Sequential(nn.Flatten(), nn.Linear(75, 4))
+    script.optimizer = Several(optim.Muon([model[1].weight], 0.02), optim.AdamW([model[1].bias], 0.01))
+    script.scheduler = scheduler(script.optimizer)
+    return script
+
+
+SCRIPTS = {
+    "lookahead": lambda: looking_ahead(("count", "slow"), False),
+    "lazy lookahead": lambda: looking_ahead(("count", "slow"), True),
+    "one scheduler for all": lambda: with_muon(lambda o: schedules.CosineAnnealingLR(o, 30)),
+    "a scheduler each": lambda: with_muon(
+        lambda o: Named(a=schedules.StepLR(o.parts[0], 5), b=schedules.LambdaLR(o.parts[1], lambda n: 0.9**n))
+    ),
+}
+
+
+@pytest.mark.parametrize("make", SCRIPTS.values(), ids=SCRIPTS)
+def test_the_export_of_a_resumed_run_is_plain_pytorchs(make):
+    plain, first, resumed = make(), make(), make()
+    first.train(range(12), replica := first.replica())
+    (later := resumed.replica()).load(replica.save())
+    resumed.train(range(12, 25), later)
+    plain.train(range(25))
+    torch.testing.assert_close(exported(later)["model"], plain.model.state_dict(), rtol=0, atol=0)
+
+
+def test_a_schedule_free_optimizers_weights_are_exported_only_with_it():
+    script = Script()
+    script.optimizer = type("ScheduleFree", (optim.SGD,), {"eval": lambda _: None})(script.model.parameters())
+    script.train(range(2), replica := script.replica())
+    with pytest.raises(HeadraceError, match=r"optimizer\.eval\(\)"):
+        parts_of(Commit, lambda _: replica.save(), ["model"])
+    torch.testing.assert_close(exported(replica)["model"], script.model.state_dict())
+
+
+def compiled(where):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(2, 3), nn.Sequential(nn.BatchNorm1d(3), nn.Linear(3, 1)))
+    if "inside" in where:
+        model[1] = torch.compile(model[1], backend="eager")
+    model = torch.compile(model, backend="eager") if "whole" in where else model
+    return model, TorchReplica(model, optim.Adam(model.parameters()), ema_decay=0.5)
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+@pytest.mark.parametrize(("before", "after"), [*itertools.product(["", "whole", "inside"], repeat=2)])
+def test_compiling_makes_no_difference_to_a_resume_or_an_export(before, after, is_older, monkeypatch):
+    with monkeypatch.context() as older:
+        if is_older:  # which saved the wrappers' names
+            older.setattr(snapshot, "plain_name", lambda name: name)
+        _, first = compiled(before)
+    (model, resumed), (plain, always) = compiled(after), compiled("")
+    update(first, 1)
+    resumed.load(first.save())
+    assert resumed.digest() == first.digest() and resumed.spec == always.spec
+    for replica, version in (always, 1), (always, 2), (resumed, 2):
+        update(replica, version)
+    parts = parts_of(Commit, lambda _: resumed.save(), ["model", "ema"])
+    torch.testing.assert_close(parts, {"model": plain.state_dict(), "ema": always.averaged()})
+    assert resumed.averaged().keys() == model.state_dict().keys()
+
+
+def test_a_module_may_save_an_entry_that_only_it_takes_back():
+    class Described(nn.Linear):
+        def state_dict(self, *arguments, **options):
+            (entries := super().state_dict(*arguments, **options))["_metadata"] = {"act": torch.relu}
+            return entries
+
+    models = [nn.Sequential(Described(2, 1)) for _ in range(2)]
+    first, resumed = (TorchReplica(model, optim.SGD(model.parameters())) for model in models)
+    update(first, 1)
+    resumed.load(first.save())
+    assert torch.equal(models[0][0].weight, models[1][0].weight)
+
+
+SPARSE = {
+    "bsr": lambda x: x.to_sparse_bsr((2, 2)),
+    "bsc": lambda x: x.to_sparse_bsc((2, 4)),
+    "batched": lambda x: torch.stack([x, 2 * x]).to_sparse_csr(),
+    "hybrid": lambda x: torch.stack([x, 2 * x], -1).to_sparse_csc(dense_dim=1),
+}
+
+
+@pytest.mark.parametrize("sparse", SPARSE.values(), ids=SPARSE)
+def test_a_buffer_of_any_sparse_layout_is_saved_as_it_is(sparse):
+    (script := Script()).model.register_buffer("stiffness", stiffness := sparse(torch.from_numpy(np.eye(8))))
+    expected = stiffness.clone()
+    script.train(range(2), replica := script.replica())
+    torch.testing.assert_close(exported(replica)["model"]["stiffness"], expected)
