@@ -12,8 +12,10 @@ from numpy.typing import NDArray
 
 from headrace.core.columns import LENGTH, POSITION, Bytes, Ragged, gather_runs, parse_attributes, parse_schema
 from headrace.core.config import Config
+from headrace.core.errors import HeadraceError
 from headrace.core.messages import BatchRef, Part
 from headrace.core.samples import Permutation, SampleId
+from headrace.ring.declaration import MATCHED, TARGET
 from headrace.trainer.loop.attributes import guarded
 from headrace.trainer.loop.modes import outside_modes
 
@@ -96,9 +98,11 @@ class Samples:
             offsets[name] = np.zeros(self._count + 1, np.int64)
             np.cumsum(next(columns).view(LENGTH), dtype=np.int64, out=offsets[name][1:])
         self._fields: dict[str, Any] = {}
+        self._has_unmatched = self._was_target_read = self._was_mask_read = False
         for field, column in zip(fields, columns, strict=True):
             rows = int(offsets[field.name][-1]) if field.ragged else self._count
             array = np.ndarray((rows, *field.shape), field.dtype, column)
+            self._has_unmatched |= field.name == MATCHED and not array.all()
             values = array if field.name == POSITION else place.tensor(array)
             self._fields[field.name] = (
                 Ragged(values, place.tensor(offsets[field.name])) if field.ragged else values
@@ -113,6 +117,8 @@ class Samples:
     def __getitem__(self, name: str) -> Any:
         if name not in self._fields:
             raise KeyError(f"The kind {self.kind!r} has no field {name!r}: use one of {self.names}.")
+        self._was_mask_read |= name == MATCHED
+        self._was_target_read |= name.startswith(TARGET)
         self._place.wait()
         return self._fields[name]
 
@@ -243,6 +249,15 @@ class Batch:
     def fresh(self) -> NDArray[np.bool_]:
         """False for each sample that is replayed. Several kinds follow each other as in `kinds`."""
         return np.concatenate([np.empty(0, np.bool_), *(samples.fresh for samples in self.kinds.values())])
+
+    def _require_mask(self) -> None:
+        """Raises if a loss may have taken the zeros of a row that has no target for data."""
+        for kind, samples in self.kinds.items():
+            if samples._has_unmatched and samples._was_target_read and not samples._was_mask_read:
+                raise HeadraceError(
+                    f"Some rows of {kind!r} were not found again by their id, so their targets are zeros: "
+                    f'take the loss only where batch.kinds["{kind}"]["{MATCHED}"] is true.'
+                )
 
     def __repr__(self) -> str:
         return f"Batch({', '.join(map(repr, self.kinds.values()))})"

@@ -5,12 +5,13 @@ Some effects are *jobs*, which ask the model something. A job is always the last
 shell answers it with an event before it does anything else. Batches are named by their numbers.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from headrace.core.layout import ModelSpec
 from headrace.core.measures import Measures
 from headrace.core.messages import BatchRef, EvalBatch, Keep, Load, MeanArrived, Message, Save, Update
+from headrace.core.records import FirstWeights
 
 # Events from the link and from the training loop.
 
@@ -22,6 +23,8 @@ class Attached:
     model: ModelSpec
     pins: bool
     state_bytes: int
+    weights: FirstWeights = field(default_factory=FirstWeights)
+    joins: bool = False
 
 
 @dataclass(slots=True)

@@ -23,12 +23,12 @@ from headrace.trainer.frameworks import origin
 from headrace.trainer.loop.loader import Loader
 from headrace.trainer.loop.metrics import is_metric_name
 from headrace.trainer.loop.trainer import Trainer
+from headrace.trainer.state.step_hooks import StepHook, StepHooks
 
 try:
     import lightning.pytorch as pl
     from lightning.fabric.plugins.environments.lightning import LightningEnvironment
     from lightning.pytorch.accelerators import CUDAAccelerator
-    from lightning.pytorch.callbacks import BatchSizeFinder, GradientAccumulationScheduler, LearningRateFinder
     from lightning.pytorch.loggers import CSVLogger
     from lightning.pytorch.loggers.utilities import _log_hyperparams
     from lightning.pytorch.strategies import SingleDeviceStrategy
@@ -37,6 +37,7 @@ try:
     from lightning.pytorch.utilities.exceptions import SIGTERMException
     from lightning.pytorch.utilities.model_helpers import is_overridden
 
+    from headrace.trainer.frameworks import lightning_refusals as refusals
     from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
     from headrace.trainer.frameworks.lightning_schedules import Schedules, count_epochs, count_steps
 except ImportError:
@@ -78,7 +79,7 @@ class LightningStrategy(SingleDeviceStrategy):
         self._logged_before: dict[str, Any] = {}  # as the present batch began
         self._reported: dict[str, Any] = {}  # the logged values that a version has had
         self._is_over = False  # for every trainer: the stream has drained
-        self._has_failed = False
+        self._has_failed = self._has_loader = False
 
     @property
     def root_device(self) -> torch.device:
@@ -98,7 +99,8 @@ class LightningStrategy(SingleDeviceStrategy):
     def setup_environment(self) -> None:
         super().setup_environment()
         if self._module.trainer.state.fn == "fit":
-            _check_supported(self._module)
+            refusals.check_supported(self._module)
+            self._has_loader = False
             self._set_main(False)  # before any logger opens a file
             self._lists, self._began_with, self._is_over, self._has_failed = None, {}, False, False
             self._module.trainer.callbacks.insert(0, _Hooks(self))  # type: ignore[attr-defined]
@@ -116,13 +118,14 @@ class LightningStrategy(SingleDeviceStrategy):
                 "A stream has no known length, so `estimated_stepping_batches` has no answer: use "
                 "headrace.ProgressLR, or give Lightning max_steps and no max_epochs."
             )
+        self._has_loader = True
         return _Iterable(lambda: self._batches(dataloader))
 
     def batch_to_device(self, batch: Any, device: torch.device | None = None, dataloader_idx: int = 0) -> Any:
         """Lightning calls this once as it begins on each batch, whether or not that comes to a step."""
         is_lightnings = self._module._current_fx_name == "batch_to_device"  # a user's hook may call it too
         if is_lightnings and self._module.trainer.training and self.trainer and self._fetched:
-            _check_supported(self._module)  # a callback may have changed the settings
+            refusals.check_supported(self._module)  # a callback may have changed the settings
             self._skip_unstepped()
             self._batch, self._has_computed, self._loss = self._fetched.popleft(), False, None
             if self._schedules:
@@ -131,7 +134,21 @@ class LightningStrategy(SingleDeviceStrategy):
 
     def training_step(self, *arguments: Any, **options: Any) -> Any:
         self._has_computed, self._loss = True, None
-        return super().training_step(*arguments, **options)
+        output = super().training_step(*arguments, **options)
+        refusals.check_logged(self._module.trainer)
+        return output
+
+    def reduce(self, tensor: Any, *arguments: Any, **options: Any) -> Any:
+        """This and the next are right in a validation, since each trainer runs the whole of that."""
+        is_scripts = "group" in options or self._module._current_fx_name  # Lightning sums loaders' lengths
+        if self._module.trainer.training and is_scripts:
+            refusals.refuse_collective("sync_dist=True, or strategy.reduce,")
+        return super().reduce(tensor, *arguments, **options)
+
+    def all_gather(self, tensor: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
+        if self._module.trainer.training:
+            refusals.refuse_collective("all_gather")
+        return super().all_gather(tensor, *arguments, **options)
 
     def pre_backward(self, closure_loss: torch.Tensor) -> None:
         """A module may run the closure by itself, and then the step is not told the loss."""
@@ -231,8 +248,6 @@ class LightningStrategy(SingleDeviceStrategy):
             if trainer:
                 trainer.close()  # first, since Lightning moves the model off its GPU
                 self.trainer = None
-                if self._schedules:
-                    self._schedules.close()
             super().teardown()
             if trainer and lists and not self._has_failed:
                 # Otherwise this trainer has stopped by itself, and the main one may go on for long.
@@ -256,9 +271,7 @@ class LightningStrategy(SingleDeviceStrategy):
         elif self._lists:
             self._lists.adopt()
 
-    def _batches(self, loader: Loader) -> Iterator[Any]:
-        if self._is_over:  # beside other loaders, Lightning begins it again, and still holds its last batch
-            return
+    def _ensure_trainer(self) -> Trainer:
         lightning = self._module.trainer
         self.trainer = self.trainer or self._make_trainer()
         self._lists = self._lists or CheckpointLists(
@@ -266,9 +279,22 @@ class LightningStrategy(SingleDeviceStrategy):
         )
         self._run_id = origin.id_of(self.trainer._run)
         self._count_versions()
+        return self.trainer
+
+    def _join(self) -> None:
+        """With `limit_train_batches`, Lightning fetches no batch before the hooks that read its counters."""
+        if self._has_loader and self.trainer is None:
+            self._ensure_trainer()._join()
+        self._count_versions()
+
+    def _batches(self, loader: Loader) -> Iterator[Any]:
+        if self._is_over:  # beside other loaders, Lightning begins it again, and still holds its last batch
+            return
+        lightning = self._module.trainer
+        trainer = self._ensure_trainer()
         fetched = self._fetched = deque()
         self._batch = None
-        for batch, item in loader.with_batches(self.trainer):
+        for batch, item in loader.with_batches(trainer):
             fetched.append(batch)
             yield item
             if self._fetched is not fetched:  # what Lightning holds has gone back to the buffer
@@ -276,8 +302,8 @@ class LightningStrategy(SingleDeviceStrategy):
                     "Another loop took a batch from the Loader during an epoch: look at the batch that a "
                     "hook such as on_train_batch_end is given."
                 )
-            if self._batch is None:  # what a hook has set since the last step is not for the next batch alone
-                self.trainer._keep_set_buffers()
+            if self._batch is None:  # Lightning is between two batches
+                trainer._refuse_unshared_change()
             self._count_versions()  # updates may come during the next fetch
         self._is_over = True
         lightning.should_stop = True  # any further epoch would be empty
@@ -306,16 +332,18 @@ class LightningStrategy(SingleDeviceStrategy):
         return self._module.trainer.gradient_clip_val, self._module.trainer.gradient_clip_algorithm
 
     def _make_trainer(self) -> Trainer:
-        """At the first batch, so after whatever Lightning restores from a checkpoint of its own."""
+        """As training begins, so after whatever Lightning restores from a checkpoint of its own."""
         module, lightning, options = self._module, self._module.trainer, dict(self._options)
         self._in_charge = self._optimizing()
         (optimizer,) = self.optimizers
         self._clipping = limit, how = self._clipping_asked()
+        own = StepHooks(options.pop("before_step", None), options.pop("after_step", None))
+        before: list[StepHook | None] = [own.before]
         # Both ways clip the mean of all trainers' gradients, as under DDP.
         if is_overridden("configure_gradient_clipping", module) or (
             limit and how == GradClipAlgorithmType.VALUE
         ):
-            optimizer.register_step_pre_hook(
+            before.append(
                 lambda *_: call._call_lightning_module_hook(  # so that it may log, between epochs too
                     lightning, "configure_gradient_clipping", optimizer, limit, how, pl_module=module
                 )
@@ -323,9 +351,28 @@ class LightningStrategy(SingleDeviceStrategy):
         elif limit:
             options["clip_norm"] = limit
         configs, is_ahead = self.lr_scheduler_configs, bool(options.get("step_ahead"))
-        self._schedules = Schedules(module, configs, optimizer, is_ahead) if configs else None
+        self._schedules = schedules = Schedules(module, configs, is_ahead) if configs else None
+        if schedules and schedules.steps_before_optimizer:
+            before.append(lambda _: schedules.step_late())
+        options |= {"before_step": self._as_one_hook(before), "after_step": self._as_one_hook([own.after])}
         scaler = getattr(self.precision_plugin, "scaler", None)
         return Trainer(module, optimizer, self._schedules, scaler=scaler, on_version=self._follow, **options)
+
+    def _as_one_hook(self, hooks: list[StepHook | None]) -> StepHook | None:
+        """They see the counters of the version that is being stepped, also when an update is repeated."""
+        lightning = self._module.trainer
+
+        def run(optimizer: Optimizer) -> None:
+            steps, epoch = lightning.global_step, lightning.current_epoch
+            self._count_versions()
+            try:
+                for hook in filter(None, hooks):
+                    hook(optimizer)
+            finally:
+                count_steps(lightning, steps)
+                count_epochs(lightning, 0, at_least=epoch)
+
+        return run if any(hooks) else None
 
     def _metrics(self, logged: dict[str, Any]) -> dict[str, Any]:
         """The first few numbers that no version has had yet, beginning with any that a scheduler watches.
@@ -392,7 +439,7 @@ class _Hooks(pl.Callback):
         self._validated_at = -1
 
     def on_train_start(self, *_: Any) -> None:
-        self._strategy._count_versions()
+        self._strategy._join()
 
     def on_train_epoch_start(self, lightning: pl.Trainer, *_: Any) -> None:
         """Lightning has counted an epoch of this trainer's batches, which may have made fewer versions."""
@@ -434,23 +481,3 @@ def _is_number(value: Any) -> bool:
 
 def _is_same(value: torch.Tensor, earlier: Any) -> bool:
     return isinstance(earlier, torch.Tensor) and value.data_ptr() == earlier.data_ptr()
-
-
-def _check_supported(module: pl.LightningModule) -> None:
-    if not module.automatic_optimization:
-        raise HeadraceError(
-            "Manual optimization cannot work, since each batch gives one gradient for one shared step: "
-            "use automatic optimization, or a plain loop with headrace.Trainer."
-        )
-    callbacks = module.trainer.callbacks  # type: ignore[attr-defined]
-    if any(isinstance(each, LearningRateFinder | BatchSizeFinder) for each in callbacks):
-        raise HeadraceError(
-            "LearningRateFinder and BatchSizeFinder cannot work, since their trial steps would be versions "
-            "of the run: use them beforehand, on saved samples and without this strategy."
-        )
-    planned = [each.scheduling for each in callbacks if isinstance(each, GradientAccumulationScheduler)]
-    if {module.trainer.accumulate_grad_batches, *(n for plan in planned for n in plan.values())} != {1}:
-        raise HeadraceError(
-            "accumulate_grad_batches cannot work, since a gradient is credited to one batch: use a larger "
-            "batch or more trainers."
-        )

@@ -16,6 +16,9 @@ from torch import Tensor
 from headrace.storage import snapshot
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.stepping import Stepping
+from headrace.trainer.state.average import WeightAverage
+from headrace.trainer.state.extra_state import ExtraStates
+from headrace.trainer.state.model_buffers import ModelBuffers
 
 SHARE_OF_FREE = 0.25  # of a GPU's unreserved memory: a later batch may need more than any so far
 
@@ -32,7 +35,7 @@ class _Form(NamedTuple):
 
 
 class TensorCopies:
-    """Copies of a list of dense tensors, each on its original's device if that has room, or else on the host."""
+    """Copies of dense tensors, each on its original's device if that has room, or else on the host."""
 
     def __init__(self) -> None:
         self._forms: list[_Form] = []
@@ -80,16 +83,28 @@ def _copy(targets: list[Tensor], sources: list[Tensor]) -> None:
 
 
 class AgreedCopy:
-    """Of the optimizer and the scheduler, and of whatever other tensors it is given."""
-
-    def __init__(self, stepping: Stepping) -> None:
+    def __init__(
+        self, stepping: Stepping, buffers: ModelBuffers, extras: ExtraStates, average: WeightAverage | None
+    ) -> None:
+        """It is empty until `renew`."""
         self._stepping, self._optimizer = stepping, stepping.optimizer
+        self._buffers, self._extras, self._average = buffers, extras, average
+        self._fixed: list[Tensor] = []  # a hook may put other tensors in these buffers' places
+        self._settled_extras: list[Any] = []
+        self._averaged = 0
         self._copies = TensorCopies()
         self._in_place: list[Tensor] = []
         self._moments: dict[Tensor, dict[str, Any]] | None = None  # None if they are a part of the rest
         self._rest = b""
 
-    def keep(self, tensors: list[Tensor], knows_peak: bool) -> None:
+    def renew(self, knows_peak: bool) -> None:
+        self._fixed = [buffer.current for buffer in self._buffers.fixed]
+        self._settled_extras = self._extras.settled  # which is replaced, and never written to
+        statistics = [statistic.settled for statistic in self._buffers.statistics]
+        tensors = [*self._stepping.parameters, *self._fixed, *statistics]
+        if self._average:
+            self._averaged = self._average.updates
+            tensors += self._average.means
         self._moments = self._plain_moments()
         moments = [moment for entries in (self._moments or {}).values() for moment in entries.values()]
         self._in_place = [*tensors, *moments]
@@ -98,7 +113,13 @@ class AgreedCopy:
         self._copies.keep([*self._in_place, *others], knows_peak)
 
     def put_back(self) -> None:
+        """The model has the statistics and the extra state once they are reverted."""
         others = self._copies.put_back(self._in_place)
+        for buffer, tensor in zip(self._buffers.fixed, self._fixed, strict=True):
+            buffer.replace(tensor)
+        self._extras.settled = self._settled_extras
+        if self._average:
+            self._average.updates = self._averaged
         with self._moments_aside():
             like = snapshot.Lenient(self._stepping.state())  # a resumed scheduler may be another script's
             self._stepping.load(snapshot.unflatten(self._rest, others, like))

@@ -17,13 +17,10 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
-from torch.nn.modules.batchnorm import _BatchNorm
-from torch.nn.modules.instancenorm import _InstanceNorm
 
 from headrace.core.errors import HeadraceError
 from headrace.core.measures import MOST_MAXIMA, Maxima
 from headrace.trainer.gradients.gradients import as_real
-from headrace.trainer.state.normalization import RunningNorm
 
 log = logging.getLogger(__name__)
 
@@ -136,23 +133,6 @@ class Statistic(Buffer):
     def settle(self) -> None:
         self.settled.copy_(self.current.detach())
 
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
     def has_changed(self) -> bool:
         return self._wide(self.current).tobytes() != self._wide(self.settled).tobytes()
 
@@ -257,16 +237,7 @@ class Extreme(Statistic):
             is_sent |= now == before  # found again after a reset, so a peer's lesser one must not win
         return [(self._places[at], float(now[at])) for at in np.flatnonzero(is_sent)]
 
-
     def take_records(self, maxima: Maxima) -> None:
         for place, value in maxima:
             if place in self._places:
                 self.settled[place - self._places.start] = self._sign * value
-
-
-
-
-
-
-
-

@@ -1,9 +1,9 @@
-"""Sorts a model's persistent buffers into statistics, which are averaged, and the rest, which are like weights.
+"""Sorts a model's persistent buffers into statistics, which are averaged, and those that are like weights.
 
-A *statistic* is what forward passes move, such as batch norm's mean. What a batch does to it travels with that
-batch's gradient (buffers.py), and goes back if the batch does not count. A mean cannot tell a statistic from a
-value that the script has set, and would give only part of that. So only the buffers of known layers are
-statistics, and those that the script names. Any other is *fixed*: it is in the digest, and never in a round.
+A *statistic* is what forward passes move, such as batch norm's mean. What a batch does to it travels with
+that batch's gradient (buffers.py), and goes back if the batch does not count. A mean cannot tell a statistic
+from a value that the script has set, and would give only part of that. So only the buffers of known layers
+are statistics, and those that the script names. Any other is *fixed*: it is in the digest, and in no round.
 """
 
 from collections.abc import Iterable
@@ -103,17 +103,18 @@ class ModelBuffers:
         if changed := next((each for each in self.statistics if each.has_changed()), None):
             raise HeadraceError(
                 f"The statistic {changed.name} was changed with no step to share that change, so it would be "
-                "lost: call model.eval() for a forward pass that is not trained on, and set statistics before "
-                "the loop or in Trainer(after_step=...)."
+                "lost: call model.eval() for a forward pass that is not trained on, and set statistics "
+                "before the loop or in Trainer(after_step=...)."
             )
 
     def refuse_written_buffer(self) -> None:
         """Once a digest has shown a change: raises if PyTorch can tell which fixed buffer was written to."""
         if written := next((each for each in self.fixed if each.was_written()), None):
             raise HeadraceError(
-                f"The buffer {written.name} was changed outside trainer.step, which cannot take effect. If it "
-                f"is a statistic of the batches, pass Trainer(averaged_buffers=[{written.name!r}]). Otherwise "
-                "set it before the loop or in Trainer(after_step=...), or register it with persistent=False."
+                f"The buffer {written.name} was changed outside trainer.step, which cannot take effect. "
+                f"If it is a statistic of the batches, pass Trainer(averaged_buffers=[{written.name!r}]). "
+                "Otherwise set it before the loop or in Trainer(after_step=...), or register it with "
+                "persistent=False."
             )
 
 
