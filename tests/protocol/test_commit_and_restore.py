@@ -16,7 +16,9 @@ def checkpoint_one_copy_short(run: Run) -> Hold:
 @contextmanager
 def a_trainer_wakes_as_it_is_given_up() -> Iterator[tuple[Run, HeldSwap, Hold]]:
     """Yields the restore's swap, and the description of that trainer's snapshot, which are both held up."""
-    with story(homes=(0,), lost_after_s=1.0, checkpoint_every_s=3.0, waits={"wait_for_trainer_s": 2.0}) as run:
+    with story(
+        homes=(0,), lost_after_s=1.0, checkpoint_every_s=3.0, waits={"wait_for_trainer_s": 2.0}
+    ) as run:
         run.keep_busy("trainer-0", 0.01)
         run.pause("trainer-0")
         run.add_trainer(0)

@@ -1,6 +1,5 @@
 """A trainer is still evaluating when the run closes, or has evaluated a wrong step."""
 
-
 import pytest
 
 from headrace.core.messages import Assignment, EvalLoss

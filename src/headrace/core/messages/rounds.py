@@ -8,7 +8,7 @@ from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.samples import Stocking
 from headrace.core.messages.trainers import LeaveAnswer
 from headrace.core.metrics import StagerMetrics
-from headrace.core.records import Decision, EventBatch, FileRef, PartialSum, Phase
+from headrace.core.records import Decision, EventBatch, FileRef, FirstWeights, PartialSum, Phase
 
 
 class StagerJoin(Message):
@@ -63,6 +63,18 @@ class VoteTerms(Struct, frozen=True, array_like=True):
     is_abandoned: bool = False  # they put their copies back
 
 
+class RunWeights(Struct, frozen=True, array_like=True):
+    """What a new trainer's own weights are held against: see protocol/replica/first_weights.py."""
+
+    first: FirstWeights | None = FirstWeights()  # as in the latest commit
+    has_closed: bool = False  # the run has, since it took those
+    is_held: bool | None = None  # some live trainer has the run's state; None while that is not known
+
+    @property
+    def replacement(self) -> int:
+        return self.first.replacement if self.first else 0
+
+
 class Assignment(Message):
     """The state of the run, for one group. A Plan always goes with this epoch and these suspected members."""
 
@@ -105,7 +117,7 @@ class Assignment(Message):
     leave_answers: dict[int, LeaveAnswer] = field(default_factory=dict)  # by trainer
     vote: VoteTerms = VoteTerms()
     has_replica: bool = True  # a trainer that answers holds this version, and could give a snapshot of it
-    weights_may_change: bool = False  # a trainer with other first weights should wait, and not load the run's
+    weights: RunWeights = RunWeights()
     is_final: bool = False  # this version is saved, and the run will close without training again
 
 
@@ -187,7 +199,8 @@ class Status(Message):
     snapshot_source: int | None = None  # a stager, or 0 for a keeper
     passes_on: bool = False  # other joiners can have its chunks as they arrive
     main: int = 0  # the latest version's main trainer, if it is here and means to stay
-    has_served_model: bool = False  # a trainer with the run's model has attached, since this process began
+    has_served_model: bool = False  # a trainer with the run's model has held a version here
+    weights: FirstWeights | None = None  # of the trainer with `model`, unless it is to load the run's
     leavers: tuple[Leaver, ...] = ()
     absent: tuple[Absent, ...] = ()
     # The version and the digest of each active replica that lacks updates. The digest is 0 until it is known.

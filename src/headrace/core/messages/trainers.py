@@ -9,7 +9,7 @@ from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec
 from headrace.core.measures import Measures
 from headrace.core.messages.base import Message
-from headrace.core.records import Decision
+from headrace.core.records import Decision, FirstWeights
 from headrace.core.samples import Span
 
 MOST_OUTSTANDING = 4  # batches that a training loop has taken and not stepped; one more may be on its way
@@ -36,6 +36,8 @@ class Attach(Message):
     orphaned_base: int = -1  # the version that `orphaned_gradient` builds on
     has_copy: bool = False  # see Reached, as for the next
     is_repeated: bool = False
+    weights: FirstWeights = FirstWeights()
+    joins: bool = False  # the user has said that it is to load the run's weights, whatever its own
 
 
 class WantBatch(Message):
@@ -242,6 +244,7 @@ class Committed(Message):
     version: int
     restore: tuple[int, int] | None = (0, 0)  # as in Assignment; None if the sender does not know it
     state: int = 0  # the digest on record for `version`, or 0 if the sender does not know it
+    replacement: int = 0  # as in the commit's FirstWeights
 
 
 class Dismiss(Message):

@@ -353,6 +353,8 @@ class ReplicaMachine:
             orphaned_base=self.phase.base if isinstance(self.phase, AwaitingVerdict) else -1,
             has_copy=self._repeats.can_repeat(self.version),
             is_repeated=self._repeats.is_repeated(self.version),
+            weights=event.weights,
+            joins=event.joins,
         )
         return [attach, *self.departure.request(), *self._ask()]
 

@@ -5,7 +5,7 @@ Some effects are *jobs*, which ask the model something. A job is always the last
 shell answers it with an event before it does anything else. Batches are named by their numbers.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from headrace.core.layout import ModelSpec
@@ -22,6 +22,7 @@ from headrace.core.messages import (
     Save,
     Update,
 )
+from headrace.core.records import FirstWeights
 
 # Events from the link and from the training loop.
 
@@ -33,6 +34,8 @@ class Attached:
     model: ModelSpec
     pins: bool
     state_bytes: int
+    weights: FirstWeights = field(default_factory=FirstWeights)
+    joins: bool = False
 
 
 @dataclass(slots=True)

@@ -14,7 +14,7 @@ import random
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent import futures
 from numbers import Integral, Real
 from typing import Any, NoReturn
@@ -60,9 +60,10 @@ from headrace.trainer.loop.driver import Evaluator, ReplicaDriver
 from headrace.trainer.loop.evaluation import Evaluate, evaluator_for
 from headrace.trainer.loop.metrics import measures_of
 from headrace.trainer.loop.modes import outside_modes
+from headrace.trainer.loop.own_weights import OwnWeights
 from headrace.trainer.loop.tracing import with_spans
-from headrace.trainer.optimizer.optimizing import has_step_hooks
 from headrace.trainer.state.replica import TorchReplica
+from headrace.trainer.state.step_hooks import StepHook, StepHooks
 from headrace.transport.blocking import Connection
 from headrace.transport.logs import offer_logging
 from headrace.transport.machine import machine_bytes
@@ -89,8 +90,7 @@ class Trainer:
     begins.
 
     The constructor takes a few trial steps, with the optimizer's hooks suspended, and undoes them. It refuses
-    an optimizer that is not reproducible, and any `state_dict` that only pickling could save. A step hook
-    that changes anything is called twice for the first update, and refused if the results differ.
+    an optimizer that is not reproducible, and any `state_dict` that only pickling could save.
 
     Args:
         model: A `torch.nn.Module`, already on its device, and not wrapped in DDP.
@@ -98,9 +98,20 @@ class Trainer:
         scheduler: A learning-rate scheduler, which is stepped with each version.
         clip_norm: Clip the mean gradient to this norm.
         ema_decay: Keep a moving average of the weights, with this decay: see `ema_state_dict`.
+        averaged_buffers: The names of your own buffers that are statistics of the batches, as in
+            `model.named_buffers()`; `*` matches anything. Those of PyTorch's layers and of `RunningNorm` are
+            always averaged. Any other buffer is like a weight: only `step` may change it.
+        before_step: Called with the optimizer just before each of its steps, when `.grad` is the mean.
+        after_step: Likewise, just after. These two may change the gradients, the model and the optimizer,
+            and must change nothing else, since an update may be computed twice.
         scaler: A `torch.amp.GradScaler`, which `step` then owns too. A gradient that overflows is missed.
         step_ahead: Step the optimizer during the backward pass, on a hidden copy. It is faster for a large
             model on a CPU, and takes more memory. Only PyTorch's own optimizers gain from it.
+        restart_schedule: On a resume, begin this script's schedule as it is built, with the run's weights and
+            moments. That happens once, however often the script is run. Another number does it again.
+        replace_weights: Make this script's weights, optimizer and scheduler the run's next version, in place
+            of what it has trained. That happens once, however often the script is run. A higher number does
+            it again.
         fetch_to_device: If the model is on a GPU, so are its batches, unless this is false.
         on_version: Called as `on_version(version, how)` whenever the model has moved to another version.
             `how` is `"update"`, which is always by +1, or `"load"`, for a snapshot on joining, rejoining or a
@@ -132,11 +143,16 @@ class Trainer:
         # is one more copy of the weights to hold and save: set it if you would in plain PyTorch. See
         # journal/habits.md.
         ema_decay: float | None = None,
+        averaged_buffers: Iterable[str] = (),
+        before_step: StepHook | None = None,
+        after_step: StepHook | None = None,
         scaler: Any = None,
         # A version took 654 ms in place of 669 with 25 M parameters, and 2,396 in place of 2,552 with 100 M.
         # It is off because it lost with 1 M (94 against 81), and takes 6.2 copies of the model in place of
         # 3.0. Turn it on for a large model on a CPU with cores to spare. See journal/stepping-ahead.md.
         step_ahead: bool = False,
+        restart_schedule: bool | int = False,
+        replace_weights: bool | int = False,
         fetch_to_device: bool = True,
         on_version: Callable[[int, str], None] | None = None,
         evaluate: Evaluate | None = None,
@@ -151,7 +167,16 @@ class Trainer:
         config, wire_dtype = self._run.config, self._run.config.training.wire_dtype
         _check_room(self._run, model)
         self._replica = replica = TorchReplica(
-            model, optimizer, scheduler, clip_norm, wire_dtype, step_ahead, ema_decay, checks_hooks=True
+            model,
+            optimizer,
+            scheduler,
+            clip_norm,
+            wire_dtype,
+            step_ahead,
+            ema_decay,
+            restart_schedule,
+            averaged_buffers,
+            StepHooks(before_step, after_step),
         )
         self._device = replica.device
         self._scaling = None if scaler is None else Scaling(scaler, optimizer)
@@ -168,10 +193,11 @@ class Trainer:
             with_spans(replica, self._recorder),
             time.monotonic,
             lambda ref, memory: Batch(ref, memory, config, placement()),
-            on_version and self._giving_way()(on_version),
+            on_version and functools.partial(self._call_on_version, on_version),
             evaluator and Evaluator(evaluator.every, self._giving_way()(evaluator.score)),
             self._poll,
         )
+        self._own_weights = OwnWeights(model, optimizer, self._device.digest, replace_weights)
         self._connection: Connection | None = None
         self._seat = Seat(self._run, self._node, self._forget_link)
         self._deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
@@ -190,7 +216,8 @@ class Trainer:
     @property
     def version(self) -> int:
         """The version that the model holds; -1 before there is one."""
-        return self._driver.version
+        update = self._replica.update_under_way  # one that is repeated has gone back to the version before
+        return update.version - 1 if update else self._driver.version
 
     @property
     def committed(self) -> int:
@@ -216,7 +243,7 @@ class Trainer:
 
     def ema_state_dict(self) -> dict[str, Any]:
         """A copy of the model's `state_dict`, with the moving average of each trained weight in its place."""
-        return self._replica.averaged()
+        return self._replica.state.averaged()
 
     def batches(self, size: int, max_bytes: int | None = None) -> Iterator[Batch]:
         """Batches of at most `size` samples and `max_bytes` bytes, until the stream has been used up.
@@ -254,20 +281,18 @@ class Trainer:
         self._recorder.enter("step")
         if could_count := driver.could_count(batch):
             self._replica.require_gradient()
-            self._replica.check_extra_state()
+            self._replica.state.extras.refuse_change()
+            batch._require_mask()
         if self._device.busy():
             self._fetch_ahead()
         value = float(loss.detach() if hasattr(loss, "detach") else loss)
-        measures = measures_of(metrics, len(batch), self._replica.new_records())
+        measures = measures_of(metrics, len(batch), self._replica.state.buffers.new_records())
         with self._starting_over_if_interrupted():
-            is_redone = not self._closed and self._replica.end_batch(is_stepped=True) and could_count
             self._passed_over = self._outstanding[: self._outstanding.index(batch)]
             self._outstanding.remove(batch)
-            if self._scaling and (is_redone or not could_count):
+            if self._scaling and not could_count:
                 self._scaling.forget()
-            if is_redone or (
-                self._scaling and could_count and not self._scaling.unscale(value, driver.number_of(batch))
-            ):
+            if self._scaling and could_count and not self._scaling.unscale(value, driver.number_of(batch)):
                 driver.forgo(batch)
             else:
                 driver.submit(batch, value, measures)
@@ -281,8 +306,6 @@ class Trainer:
                     self._leave()
                 else:
                     self._receive(LOOK_UP_S)
-            if outcome.status != "missed":
-                self._replica.drop_set_buffers(outcome.applied)
             self._resume()
             if outcome.version and self.version < outcome.version:
                 self._do_without_update(outcome.version)
@@ -297,9 +320,7 @@ class Trainer:
         batch = self._resolve(batch, "skip(batch)")
         with self._starting_over_if_interrupted():
             if not (self._closed or self._replica.is_mid_gradient()):
-                self._replica.check_nothing_fitted()
-            if not self._closed:
-                self._replica.end_batch(is_stepped=False)
+                self._replica.refuse_unshared_change()
             self._put_down(batch, "skipped")
             self._resume()
 
@@ -455,9 +476,15 @@ class Trainer:
     def _handed_out(self) -> list[Batch]:
         return [batch for batch in self._outstanding if batch not in self._prefetched]
 
-    def _watch_passes(self) -> None:
-        """As the loop's own code goes on."""
-        self._replica.passes.switch(bool(self._handed_out()) and not self._closed)
+    def _is_mid_gradient(self) -> bool:
+        return bool(self._handed_out()) and self._replica.is_mid_gradient()
+
+    def _call_on_version(self, on_version: Callable[[int, str], None], version: int, how: str) -> None:
+        is_mid_gradient = self._is_mid_gradient()
+        with self._giving_way():
+            on_version(version, how)
+        if not (is_mid_gradient or self._closed):  # another update may follow at once
+            self._replica.refuse_unshared_change()
 
     def _resolve(self, batch: Batch | None, call: str) -> Batch:
         """The outstanding batch that a call of `step` or `skip` means."""
@@ -493,18 +520,29 @@ class Trainer:
                 self._start()
 
     @outside_modes
-    def _start(self) -> None:
-        spec = self._replica.spec
-        self._replica.start()
-        if self._connection and self._replica.spec != spec:  # the stager has been told the old one
-            self._disconnect()
+    def _join(self) -> None:
+        """For a framework whose hooks must know the version before the first batch."""
+        self._enter_loop()
+        with self._starting_over_if_interrupted():
+            for _ in self._whenever_read_up():
+                if self.version >= 0:
+                    break
+            self._driver.user_code_ran()
 
     @outside_modes
-    def _keep_set_buffers(self) -> None:
+    def _start(self) -> None:
+        self._replica.start()
+        weights = self._own_weights.begin_loop()
+        if self._connection and weights != self._driver.weights:  # the stager has been told of others
+            self._disconnect()
+        self._driver.weights, self._driver.joins = weights, self._own_weights.joins
+
+    @outside_modes
+    def _refuse_unshared_change(self) -> None:
         """For a framework that is between two batches, although it holds the next."""
         with self._starting_over_if_interrupted():
             if self.version >= 0 and not self._closed:
-                self._replica.keep_set_buffers()
+                self._replica.refuse_unshared_change()
 
     def _take(self, size: int, max_bytes: int, until: Callable[[], bool] | None = None) -> Batch | None:
         """The next batch. None at the end of the stream, or if `until` comes true first."""
@@ -531,23 +569,16 @@ class Trainer:
         driver = self._driver
         if self._closed or driver.dismissed:
             return None
-        if self.version >= 0 and not self._handed_out():
-            self._replica.keep_set_buffers()
+        is_mid_gradient = self._is_mid_gradient()
+        if self.version >= 0 and not is_mid_gradient:
+            self._replica.refuse_unshared_change()
         self._recorder.enter("waiting for a batch")
         driver.want(size, max_bytes)
         if self._outstanding:
             # An update would spoil a gradient that is under way, so read nothing unless we have to.
             if (batch := driver.begin()) is not None or (until and until()):
                 return batch
-            if self._handed_out():
-                self._replica.reserve_set_buffers()
-            driver.suspend(bool(self._handed_out()) and self._replica.is_mid_gradient())
-        if self._handed_out() and not driver.machine.is_suspended:
-            # A batch that has not been begun counts despite any update meanwhile, so it needs its changes.
-            show_again = self._replica.note_set_buffers()
-            batch = self._await_batch(size, max_bytes, until)
-            show_again()
-            return batch
+            driver.suspend(is_mid_gradient)
         with self._sparing_graphs(driver.machine.is_suspended):
             return self._await_batch(size, max_bytes, until)
 
@@ -584,6 +615,7 @@ class Trainer:
         if not driver.machine.has_version:
             raise HeadraceError(ending.MISSED_THE_END)
         self._has_final_version = True
+        self._own_weights.note(None, self.version)
 
     def _do_without_update(self, version: int) -> None:
         """It was dismissed between its verdict and the update, and "applied" vouches for the model too."""
@@ -651,12 +683,10 @@ class Trainer:
         try:
             with self._working():
                 self._loop_thread, self._driver.hands_off = threading.current_thread(), False
-                self._replica.passes.switch(False)  # `evaluate` or `on_version` may call or save the model
                 yield
                 if self._closed:
                     self._leave()
         finally:
-            self._watch_passes()
             self._in_use.release()
 
     @contextlib.contextmanager
@@ -684,8 +714,8 @@ class Trainer:
 
     @outside_modes
     def _return_outstanding(self) -> None:
-        if self.version >= 0 and not self._driver.dismissed:
-            self._replica.before_new_loop(holds_batches=bool(self._handed_out()))
+        if self.version >= 0 and not (self._driver.dismissed or self._is_mid_gradient()):
+            self._replica.refuse_unshared_change()
         self._prefetched.clear()
         while self._outstanding:
             self._put_down(self._outstanding[0], "unused")
@@ -701,10 +731,6 @@ class Trainer:
     def _put_back(self, batches: list[Batch]) -> None:
         """For a `Loader` or a framework: these outstanding batches return to the buffer, unused."""
         with self._starting_over_if_interrupted():
-            if self._handed_out():
-                self._replica.reserve_set_buffers()
-            else:
-                self._replica.keep_set_buffers()
             for batch in batches:
                 self._prefetched.pop(batch, None)
                 if batch in self._outstanding:
@@ -729,11 +755,7 @@ class Trainer:
         if received:
             if self._recorder.on or isinstance(received[0], Tracing):
                 self._trace(received[0])
-            if (
-                self._prefetched
-                and isinstance(received[0], Update | Repeat)
-                and has_step_hooks(self._optimizer)
-            ):
+            if self._prefetched and isinstance(received[0], Update | Repeat) and self._replica.has_step_hooks:
                 # A transform would share the generator that is seeded alike for every replica's hooks.
                 futures.wait(self._prefetched.values())
             if isinstance(received[0], Dismiss):
@@ -741,6 +763,7 @@ class Trainer:
             if isinstance(received[0], Save):
                 self._send(Present(is_saving=True))
             self._driver.on_message(*received)
+            self._own_weights.note(received[0], self.version)
         elif self._left_open and timeout_s:
             self._left_open.close_if_awaited()
         return received is not None
