@@ -533,7 +533,8 @@ class CheckpointSchedule:
         ):
             self._replica_seen_at = now.awake
         gone = not donors and now.awake - self._replica_seen_at > self._wait_for_replicas_s(statuses)
-        if gone and ruined and commit:
+        has_copies = any(ballot.may_go_back for status in statuses for ballot in status.ballots)
+        if gone and ruined and commit and not (best or has_copies):
             self.error = self.ruin = (
                 f"Checkpoint {commit.file.name} is damaged or missing on every keeper and "
                 "no trainer has its state: put a good copy back in a keeper's checkpoint directory."
@@ -551,7 +552,7 @@ class CheckpointSchedule:
         if vote.is_stuck and not vote.is_abandoned:
             return [] if is_coming else [AbandonVote()]
         # I20: a replica that has a copy of the version before puts that back, to have it committed first.
-        if vote.is_abandoned and any(ballot.may_go_back for s in statuses for ballot in s.ballots):
+        if vote.is_abandoned and has_copies:
             return []
         if best:  # I20: what a trainer that is left behind holds is committed first
             return self._salvage(*best, outlook, now)
