@@ -19,3 +19,5 @@ Neither other weights nor another model are taken while an absent trainer or an 
 
 **Tried by a second tester.** The finder's script passes. On real processes, pretrained first weights outlived their only holder. After everything was killed, corrected ones were taken: also if the trainer started before the keeper, or paused for 8 s before its loop.
 On another node they were taken after the 60 s, and `status` named the wait.
+
+**Ended** by [first and replaced weights](../first-and-replaced-weights.md). Its tests are now in `tests/protocol/test_first_weights.py`.

@@ -21,3 +21,5 @@ What stays is shown by `tests/known/admitted/corrected_first_weights_are_ignored
 **Tried and undone.** For a while the leader forgot a holder once every stager had said that none was left, which ended what stays. A second tester then killed, on real processes, the only trainer that had loaded pretrained weights, before its first update.
 The next trainer's random weights replaced the committed ones: the final weight was -0.074 in place of 1000, and the audit passed. One ordinary crash that loses a commit is worse than a correction that needs a restart, and the run cannot tell the two apart.
 `test_they_outlive_their_only_holder` in `tests/protocol/test_first_weights.py` now guards that. The first fix also caused bugs [242](bug-242-joiner-replaces-first-weights.md) and [765](bug-765-hung-first-batch-holds-newcomers.md).
+
+**Ended** by [first and replaced weights](../first-and-replaced-weights.md). Its tests are now in `tests/protocol/test_first_weights.py`.

@@ -35,3 +35,5 @@ A stand-in now converts to a number, and a function that fails inside the copy g
 It is now copied once, and an array over 64 MB is shown read-only. A statement of the schedule function's own that raises on some trainers only, such as a write past the end of a table, still gets them refused: move it into a function.
 The tests are `test_a_trainer_whose_schedule_reports_is_admitted_beside_one_whose_schedule_does_not` and the one after it.
 `tests/known/training/schedule_that_raises_on_one_trainer_gets_it_refused.py` shows what is left. Fingerprints are compared whole, so a value that is unknown cannot be let match any other.
+
+**Ended** by [resuming](../resuming.md). Its tests are now in `tests/trainer/test_resumed_schedule.py`.

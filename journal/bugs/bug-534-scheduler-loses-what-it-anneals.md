@@ -39,3 +39,5 @@ That would give a wrong answer to an unchanged script that now gets the right on
 
 **Tried by a second tester.** An older state was resumed at each of steps 0 to 8, with a joiner at each step from there to 9, and a peer that went back to the older state. These were replicas in one process.
 All three always had the same digest, and their scripts read the same values. Those were the annealed ones if the resume came before step 5, and otherwise the first, which is the part that is left.
+
+**Ended** by [resuming](../resuming.md). Its tests are now in `tests/trainer/test_resumed_schedule.py`.

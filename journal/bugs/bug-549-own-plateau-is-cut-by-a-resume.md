@@ -14,3 +14,5 @@ A replay of an unchanged scheduler could be taken back if it does not arrive at 
 **Cost.** None.
 
 **Test.** `tests/known/training/own_plateau_is_cut_by_a_resume.py`, which is expected to fail.
+
+**Ended** by [resuming](../resuming.md). Its tests are now in `tests/trainer/test_resumed_schedule.py`.

@@ -18,3 +18,5 @@ Of two trainers, one was killed. It never trained again, since it "does not repr
 so the same fix could lose moments there, and was not tried. `tests/known/training/own_optimizer_that_is_loaded_is_refused_after_a_restart.py` shows the case.
 
 **Tried by a second tester.** On real processes, with fused AdamW and with Adagrad, one of two trainers saved its optimizer and was killed. It loaded that, rejoined, and ended with the same sums of weights and of moments as its peer. So did both after a resume.
+
+**Ended** by [resuming](../resuming.md). Its tests are now in `tests/trainer/test_resumed_schedule.py`.

@@ -50,11 +50,11 @@ class Survivors:
 
     def __init__(self, summary: Summary, version: int) -> None:
         self._ranges: list[range] = []
-        trained_from = next((run.first for run in summary.versions if run.restores is None), version + 1)
+        trained_from = next((run.first for run in summary.versions if run.last > run.first), version)
         for run in reversed(summary.versions):
             if run.first <= version:
                 self._ranges.append(range(run.first, min(run.last, version) + 1))
-                if run.restores == run.first and run.first < trained_from:  # any before were only mistakes
+                if run.restores == run.first and run.first <= trained_from:  # any before never trained
                     break
                 # What was committed stays in the history, though the user has replaced its weights.
                 version = run.first - 1 if run.restores is None else min(run.restores, run.first - 1)
