@@ -77,7 +77,13 @@ def plain(notes, rate=RATE):
     scheduler = headrace.ProgressLR(optimizer, falling, steps=LAST_STEP)
     watcher = Watcher(notes, model, optimizer, lambda: trainer)
     trainer = headrace.Trainer(
-        model, optimizer, scheduler, clip_norm=CLIP_NORM, ema_decay=EMA_DECAY, on_version=on_version
+        model,
+        optimizer,
+        scheduler,
+        clip_norm=CLIP_NORM,
+        ema_decay=EMA_DECAY,
+        on_version=on_version,
+        restart_schedule=True,
     )
     for x, serial in headrace.Loader(16, transform, prefetch=2, trainer=trainer):
         notes.write("prefetched", batches=len(trainer._prefetched))

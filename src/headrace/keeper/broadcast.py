@@ -111,7 +111,7 @@ class Broadcaster(Receiver):
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
         overruling = commit_log.log_state.overruling  # as entered, so perhaps not published yet
-        if not commit_log.is_starting_afresh:  # I13: no stager acts on first weights that may never land
+        if not commit_log.is_starting_afresh:  # first weights may yet fail to land (I13)
             self._restore = commit_log.log_state.restore
         laggards = find_laggards(statuses) if last_samples else set()
         handovers = self._handovers.update(statuses, admission.stocks, laggards, now)

@@ -57,7 +57,7 @@ def choose(
 ) -> Choice:
     """For a new trainer with these weights and this model. The rest is the run's."""
     first = weights.first or FirstWeights()
-    if own.replacement > first.replacement:  # C4: each word of the user's replaces trained weights only once
+    if own.replacement > first.replacement:
         return Choice.OFFER
     if not decision.is_untrained:
         return Choice.LOAD
@@ -110,14 +110,14 @@ class Newcomer:
         is_old_news = now - self._news_at < OLD_NEWS_S
         is_sure = self._is_held is not None and not is_old_news
         self._joins |= is_sure and bool(self._is_held)
-        match self.choice(run):
-            case Choice.UNKNOWN if is_sure:  # C4: committed first weights neither give way nor win by a guess
-                return OTHER_WEIGHTS
-            case Choice.OFFER if is_sure and self._is_held:
-                return STILL_HELD if self._replaces(run) else WRONG_MODEL
-            case Choice.LOAD if self.waits(run):
-                has_hope = run.assignment.model_may_change if self.fits(run) else self._is_held is None
-                return "" if has_hope or is_old_news else WRONG_MODEL
+        choice = self.choice(run)
+        if choice is Choice.UNKNOWN and is_sure:  # I18: one whose wish is unknown does not wait for ever
+            return OTHER_WEIGHTS
+        if choice is Choice.OFFER and is_sure and self._is_held:
+            return STILL_HELD if self._replaces(run) else WRONG_MODEL
+        if choice is Choice.LOAD and self.waits(run):
+            has_hope = run.assignment.model_may_change if self.fits(run) else self._is_held is None
+            return "" if has_hope or is_old_news else WRONG_MODEL
         return ""
 
     def _replaces(self, run: RunFacts) -> bool:
