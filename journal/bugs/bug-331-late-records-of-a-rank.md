@@ -34,3 +34,5 @@ It costs a field in an event batch and a bitmap in etcd. A doubled rank whose tr
 The test is the last in `tests/protocol/test_starts_out_of_order.py`.
 
 The clock that stood still has no fix. Its report has the same bytes, and arrives at the same time, as one that was written a minute earlier and held up on its link, and the two need opposite answers.
+
+**Ended** by [numbering the starts](../start-numbers.md). No two nodes' clocks are compared any more.

@@ -8,6 +8,7 @@ import time
 import numpy as np
 import pytest
 
+from headrace.core.errors import HeadraceError
 from headrace.core.records import Ended, Offered, RankClosed
 from headrace.ring.endings import endings_of_node, leave_ending
 from tests.producer.rig import each_client
@@ -19,7 +20,10 @@ def notes(world):
 
 @each_client
 @pytest.mark.parametrize("how, news", [("finished", "finished"), ("aborted", "failed")])
-def test_the_next_feeder_tells_how_it_ended_and_keeps_the_note_until_that_is_filed(world, how, news):
+def test_the_next_feeder_tells_how_it_ended_and_keeps_the_note_until_that_is_filed(
+    world, how, news, monkeypatch
+):
+    monkeypatch.setenv("HEADRACE_START", "7")
     feeder = world.spawn()
     out = world.producer()
     receipt = out.put(0, x=np.ones(3))
@@ -34,7 +38,8 @@ def test_the_next_feeder_tells_how_it_ended_and_keeps_the_note_until_that_is_fil
     opened, *_, ended = world.keeper.sightings
     assert (ended.news, ended.began_ns, ended.continues) == (news, opened.began_ns, True)
     assert not world.keeper.counts["unread_starts"]
-    assert 0 < opened.began_ns / 1e9 <= opened.at < ended.at and notes(world)
+    assert 0 < opened.began_ns / 1e9 <= opened.alive_at < ended.alive_at and notes(world)
+    assert (opened.number, ended.number, ended.clock) == (7, 7, opened.clock)
     world.keeper.confirming = True
     world.until(lambda: not notes(world))
 
@@ -49,6 +54,22 @@ def test_an_ending_from_before_a_resume_does_not_end_the_new_stream(world):
         out.put(0, x=np.ones(3))
         world.until(lambda: world.keeper.of(Offered) and not notes(world))
     assert not world.keeper.of(Ended)
+
+
+@each_client
+def test_an_ending_since_the_resume_is_reported_though_no_feeder_saw_the_rank(world):
+    world.producer().close()
+    world.keeper.assignment.resumes, world.keeper.assignment.open_s = 1, 3600.0
+    world.feeder()
+    world.until(lambda: world.keeper.of(Ended))
+
+
+@each_client
+@pytest.mark.parametrize("text", ["-1", "second", "1.5", str(1 << 48)])
+def test_a_start_whose_number_is_none_is_refused(world, monkeypatch, text):
+    monkeypatch.setenv("HEADRACE_START", text)
+    with pytest.raises(HeadraceError, match=f"Set HEADRACE_START to this start's number, not '{text}'"):
+        world.producer()
 
 
 @each_client

@@ -1,4 +1,4 @@
-"""Two starts of one rank whose records reach the leader in the wrong order (bug 331)."""
+"""Two starts of one rank whose records reach the leader in the wrong order."""
 
 from functools import partial
 
@@ -13,9 +13,11 @@ from tests.simulator.world import Process
 ENDINGS = [("finishes", "dies"), ("dies", "finishes")]
 
 
-def run_once(run, node, how, steps=1):
+def run_once(run, node, how, steps=1, number=0):
     """As rank 2, of which the story has no process of its own."""
     post = run.site._add("rank", f"sim-{node}", partial(run.site._rank, 2))
+    run.until("it has begun", lambda: post.program)
+    post.program._rank.writer.note_start(number)
     run.until("it has put", lambda: post.program and post.program.step > 2 + steps, within_s=300)
     if how == "dies":
         run.kill(post.name)
@@ -56,8 +58,8 @@ def test_the_later_start_counts_whatever_the_time_of_day(fault, first, second, m
             run.cut("sim-0", [*KEEPERS, "sim-1"])
         else:
             run.kill(*KEEPERS)
-        run_once(run, 0, first)
-        run_once(run, 1, second)
+        run_once(run, 0, first, number=1)
+        run_once(run, 1, second, number=2)
         if fault == "pause":
             run.resume("feeder-0")
         elif fault == "cut":
@@ -96,6 +98,15 @@ def test_a_new_leader_that_cannot_tell_says_so_until_the_rank_runs_again(first, 
             if runs_again:
                 run_once(run, 1, "finishes")
             assert outcome(run) == (("finishes", True) if runs_again else ("dies", False))
+
+
+@pytest.mark.parametrize("first, second", ENDINGS)
+def test_with_no_numbers_a_start_follows_one_whose_ending_was_on_record(first, second):
+    with story(feeders=2, ranks=2) as run:
+        run_once(run, 0, first)
+        run.wait(1.0)
+        run_once(run, 1, second)
+        assert outcome(run) == (second, True)
 
 
 def test_a_rank_that_is_run_again_while_no_keeper_leads_is_in_no_doubt():

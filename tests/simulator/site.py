@@ -1,5 +1,6 @@
 """All the processes of a run, wired as each role's service.py wires them, and restarted when they die."""
 
+import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -163,6 +164,7 @@ class Site:
         feeder: Feeder = Feeder(
             process, self._config, process.machine, lambda: self._end(process, feeder.is_outdated)
         )
+        feeder.clock = zlib.crc32(process.machine.encode())
         feeder.take_last_rings = Doorstep()
         feeder.report_starts(self.truth.notes[process.machine])
         self.world.say(f"is {feeder.id}")

@@ -231,9 +231,10 @@ void hr_leave_ending(const Settings *settings, const Header *header) {
     int file = open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC);
     if (file < 0 || read(file, boot, sizeof boot - 1) != sizeof boot - 1) boot[0] = 0;
     close_descriptor(&file);
-    snprintf(line, sizeof line, "\n%ld %ld %ld %ld %ld %ld %ld %s .\n", settings->rank,
+    snprintf(line, sizeof line, "\n%ld %ld %ld %ld %ld %ld %ld %ld %s .\n", settings->rank,
              load(&header->incarnation), load(&header->closed), load(&header->stopped),
-             load(&header->opening), load(&header->opened_ns), load(&header->closed_ns), boot);
+             load(&header->opening), load(&header->opened_ns), load(&header->closed_ns), settings->start,
+             boot);
     append_line(settings, ".ends", line);
 }
 

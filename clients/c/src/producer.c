@@ -116,6 +116,7 @@ static headrace_status start(headrace *out, const char *run, int64_t member, int
     TRY(hr_create_ring(&out->handover, &rank->settings, data_at, data_at + rank->share.bytes));
     TRY(hr_start_writer(&rank->writer, out->handover.memory, out->handover.bytes, rank->settings.rank));
     store(&rank->writer.ring->header.opened_ns, (int64_t)(now_s() * 1e9));
+    store(&rank->writer.ring->header.start, rank->settings.start);
     hr_reset_chains(&rank->chains, &rank->writer);
     rank->budget.deadline_s = rank->settings.deadline_s;
     rank->step = NO_STEP;

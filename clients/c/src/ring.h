@@ -8,9 +8,9 @@
 #error "Headrace needs 64-bit little-endian Linux."
 #endif
 
-#define RING_MAGIC "HEADRNG6" /* a new one for every change of layout */
+#define RING_MAGIC "HEADRNG7" /* a new one for every change of layout */
 #define OTHER_SETTINGS 1      /* in `refused`, where otherwise the feeder's magic would be */
-enum { SLOTS = 8192, NAMES_BYTES = 1084 << 10, NO_SLOT = -1, PAGE_BYTES = 4096, SHOWN_UNOPENED = 120 };
+enum { SLOTS = 8192, NAMES_BYTES = 1084 << 10, NO_SLOT = -1, PAGE_BYTES = 4096, SHOWN_UNOPENED = 119 };
 typedef enum { OPEN_ENTRY = 1, PUT_ENTRY, CHUNK_ENTRY, TALLY_ENTRY } EntryType;
 typedef enum { CUT_DEADLINE, CUT_RING_FULL, CUT_RUN_ENDED } CutReason;
 
@@ -31,7 +31,8 @@ typedef struct {
     Word unopened_first, unopened_end; /* from here on, the rank writes again */
     Word opened_ns, closed_ns;
     _Alignas(32) Word latest_unopened[4]; /* the last of those that do not fit below */
-    _Alignas(256) Word unopened[SHOWN_UNOPENED][4];
+    Word start;                           /* the number in HEADRACE_START, or 0 */
+    _Alignas(32) Word unopened[SHOWN_UNOPENED][4];
 } Header;
 
 typedef struct {
@@ -49,7 +50,7 @@ typedef struct {
 
 _Static_assert(offsetof(Header, keep_rate) == 16 * 8 && sizeof(Slot) == 24 * 8, "see docs/ring.md");
 _Static_assert(offsetof(Header, latest_unopened) == 28 * 8, "see docs/ring.md");
-_Static_assert(offsetof(Header, unopened) == 32 * 8 && sizeof(Header) == PAGE_BYTES, "see docs/ring.md");
+_Static_assert(offsetof(Header, unopened) == 36 * 8 && sizeof(Header) == PAGE_BYTES, "see docs/ring.md");
 _Static_assert(offsetof(Ring, data) % (64 << 10) == 0, "madvise needs whole pages, which may have 64 KiB");
 _Static_assert(ATOMIC_LONG_LOCK_FREE == 2, "a lock would not be shared with the feeder");
 

@@ -232,6 +232,12 @@ static headrace_status member_from_environment(int64_t *member) {
     return hr_fail(HEADRACE_BAD_RUN, "Set HEADRACE_MEMBER to this member's number, not '%s'.", text);
 }
 
+static headrace_status start_from_environment(int64_t *start) {
+    const char *text = given(getenv("HEADRACE_START")), *end = text ? read_natural(text, 10, start) : "";
+    if (end && !*end && *start < (int64_t)1 << 48) return HEADRACE_OK;
+    return hr_fail(HEADRACE_BAD_RUN, "Set HEADRACE_START to this start's number, not '%s'.", text);
+}
+
 headrace_status hr_read_settings(Settings *settings, const char *run, int64_t member, int64_t rank,
                                  const char *node) {
     *settings = (Settings){
@@ -244,6 +250,7 @@ headrace_status hr_read_settings(Settings *settings, const char *run, int64_t me
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give a rank from 0 to %d, not %ld.", MAX_COUNT, rank);
     settings->rank = rank;
     if (member == HEADRACE_ANY_MEMBER) TRY(member_from_environment(&member));
+    TRY(start_from_environment(&settings->start));
     settings->directory = realpath(run, NULL); /* the simulation may change directory before it closes */
     if (!settings->directory && !(settings->directory = strdup(run))) return hr_no_memory();
     TRY(read_toml(settings, run, member));

@@ -21,6 +21,7 @@ typedef struct KindWeight {
 typedef struct {
     int64_t rank, ring_bytes, memory_bytes; /* the last is 0 if run.toml leaves it to the machine */
     int64_t ranks, ranks_per_member;        /* `rank` counts through all members: see core/ensemble.py */
+    int64_t start;                          /* the number in HEADRACE_START, or 0 */
     bool has_ring_mb;
     uint64_t seed;
     int64_t run_id; /* 0 if run.toml has none */

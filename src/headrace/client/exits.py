@@ -50,6 +50,7 @@ class Exits(msgspec.Struct, frozen=True):
     earlier: "Exits | None" = (
         None  # of the launch before, which holds if this one dies before opening the run
     )
+    last_start: int = 0  # the highest HEADRACE_START that any launch has given
     taken_over: bool = False  # it died before the close, and the run went on by hand
 
 
@@ -60,6 +61,7 @@ class ExitsWriter:
         self._directory, self._changing = run.directory, threading.Lock()
         self.before = _with_unseen_close(run, last_launch(run))
         earlier = self.before and _answering_for(exits.earlier_close, self.before)
+        exits = replace(exits, last_start=self.before.last_start if self.before else 0)
         self.exits = replace(exits, final=False, earlier=earlier and replace(earlier, earlier=None))
         self._lock = _take_lock(run.directory / LOCK_FILE)
         self._write()
@@ -75,7 +77,7 @@ class ExitsWriter:
 
     def withdraw(self) -> None:
         """This launch has started nothing, so the record of the one before holds."""
-        self.exits = replace(self.before or Exits(), job=self.exits.job)
+        self.exits = replace(self.before or Exits(), job=self.exits.job, last_start=self.exits.last_start)
         self._write()
         self.exits = replace(self.exits, final=True)
         self.release()

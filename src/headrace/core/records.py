@@ -250,7 +250,6 @@ class Correction(Struct, array_like=True):
     once_filed: Batches = ()
 
 
-LeaderTime = tuple[Natural, Reading]  # a term, and seconds since it began
 RankNews = Literal["running", "finished", "failed", "failed_when_told"]  # the last: told of a stop
 
 
@@ -261,8 +260,10 @@ class Sighting(Struct, array_like=True, gc=False):
     incarnation: int
     began_ns: int  # names the start, which may go through several incarnations
     news: RankNews
-    at: Reading | None = None  # by its node's clock, when it was last known to be alive
-    after: LeaderTime | None = None  # which was no earlier than this
+    number: Natural = 0  # its HEADRACE_START, or 0 if it had none
+    clock: int | None = None  # names a node's monotonic clock. None if the node has booted since.
+    alive_at: Reading = 0.0  # by that clock, when it was last known to be alive
+    alive_after: Natural = 0  # a segment that was in the ledger by then
     continues: bool = False  # its opening was in an earlier event batch, perhaps another feeder's
 
 
@@ -293,8 +294,6 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     sightings: tuple[Sighting, ...] = ()
     latest: tuple[tuple[Int31, int], ...] = ()  # ranks, each with its latest incarnation, or 0 for as before
     unordered_ranks: tuple[Int31, ...] = ()  # of those: another start, with better news, may be the later
-    settled_at: LeaderTime | None = None
-    doubled_ranks: tuple[Int31, ...] = ()  # one start was heard of while another had no ending on record
 
     @property
     def memory_bytes(self) -> int:
@@ -496,6 +495,7 @@ class CommitPointer(Struct, frozen=True):
     attendance: bytes = b""  # while the run is closed: see protocol/log/log_state.py
     others: int = 0  # the checksum of etcd's other keys: see protocol/log/swap.py
     run: int = 0  # its id, if it has one
+    last_start: int = 0  # the highest HEADRACE_START since the run was last opened
     is_agreed: bool = False  # two replicas or more voted for `state`, which is not committed yet
 
     def is_of(self, run_id: int) -> bool:

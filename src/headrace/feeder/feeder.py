@@ -14,7 +14,6 @@ from headrace.core.config import Config
 from headrace.core.event_buffer import EventBuffer
 from headrace.core.host import Host, new_id
 from headrace.core.layout import Layout
-from headrace.core.leader_clock import LeaderClock
 from headrace.core.messages import FeederAssignment, FeederReport
 from headrace.core.messages.relay import cycle_s
 from headrace.core.records import Ended, Followed, Phase, Reason, Sighting, Started
@@ -29,6 +28,7 @@ from headrace.ring.reader import RingReader
 LINGER_S = 0.2  # for the last assignment to reach the children
 DRAIN_S = 2.0  # for which the ring of a rank that has gone is kept in any case
 OVERDUE_S = 0.5  # or a step, if that is longer: samples unsent for so long are queueing
+DRIFT = 1e-3  # between two monotonic clocks: NTP may slew each by half of this
 
 
 class Feeder:
@@ -41,7 +41,8 @@ class Feeder:
         self._holdout = Holdout(config)
         self.id = new_id(host.random)
         self._event_buffer = EventBuffer(self.id)
-        self._clock = LeaderClock(host.now)
+        self.clock = self.id  # names the node's clock. Give its feeders one name, for as long as that runs.
+        self._heard_at = 0.0  # the latest assignment
         self._endings: list[tuple[LastWords, bool]] = []  # that wait for news of the run
         self._endings_in = 0  # their event batch, until that is durable
         self._on_endings_filed: Callable[[], None] = lambda: None
@@ -84,16 +85,15 @@ class Feeder:
         attached = {(source.reader.rank, source.reader.opened_ns) for source in self._sources}
         for words, is_dated in self._endings:
             how = news_of_ending(words.how, was_told=bool(words.stopped))
-            at = min(self._host.now(), words.closed_ns / 1e9) if is_dated else None
-            after = None if at is None else self._clock.at_least(at)
+            now = self._host.now()
+            clock, at = self.clock if is_dated else None, min(now, words.closed_ns / 1e9)
             # An ending from before the run was resumed must not end the new stream.
-            is_recent = not words.opening and after is not None and after[1] > news.resumed_s
+            is_recent = not words.opening and is_dated and (now - at) * (1 + DRIFT) < news.open_s
             if is_recent or max(1, words.opening) == 1 + news.resumes:
                 self._event_buffer.write(Ended(words.rank, words.incarnation, words.how))
+                start = words.rank, words.incarnation, words.opened_ns
                 self._event_buffer.note_sighting(
-                    Sighting(
-                        words.rank, words.incarnation, words.opened_ns, how, at, after, words.opening > 0
-                    )
+                    Sighting(*start, how, words.start, clock, at, continues=words.opening > 0)
                 )
                 # No count of samples shows this loss, and the run is now free to end as if all were well.
                 if not words.opening and (words.rank, words.opened_ns) not in attached:
@@ -103,7 +103,7 @@ class Feeder:
     def attach(self, reader: RingReader, on_done: Callable[[], None] = lambda: None) -> RingSource:
         """Take over a ring. `on_done` is called when neither the rank nor the feeder needs it any more."""
         source = RingSource(
-            reader, self._event_buffer, self._backlog, self._config, self._holdout, self._clock
+            reader, self._event_buffer, self._backlog, self._config, self._holdout, self._host.now, self.clock
         )
         self._sources[source] = on_done
         running = sum(other.reader.capacity_bytes for other in self._sources if not other.hung_up)
@@ -147,6 +147,7 @@ class Feeder:
     def _steer(self, source: RingSource) -> None:
         if self._news is not None and self._resumes is not None:
             source.steer(self._news.keep_rate, self._news.phase != Phase.RUNNING, self._resumes)
+            source.note_segment(self._news.segment, self._heard_at)
             if self._holdout.hear_of_long_pairs(source.reader.rank, self._news.long_pairs):
                 self._backlog.drop_leaks(self._holdout)
 
@@ -163,7 +164,7 @@ class Feeder:
             return self._on_closed()
         is_new_leader = self._news is None or self._news.term != news.term
         self._news, self._steered = news, False
-        self._clock.hear(news.term, news.sent_s)
+        self._heard_at = self._host.now()
         self._backlog.affordable_bytes = news.block_bytes
         self._event_buffer.confirm(news.durable.get(self.id, 0), self._host.now())
         for source in self._sources:
@@ -250,8 +251,6 @@ class Feeder:
                 )
             ),
             resumes=self._resumes,
-            sent_at=now,
-            sent_after=self._clock.at_least(now),
             long_pairs=self._holdout.long_pairs(source.reader.rank for source in self._sources),
         )
 

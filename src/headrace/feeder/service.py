@@ -21,7 +21,7 @@ from headrace.feeder.note_taker import NoteTaker
 from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT
 from headrace.ledger.traces import note_idle, swap_trace
-from headrace.ring.endings import endings_of_node, forget_bytes
+from headrace.ring.endings import clock_of_node, endings_of_node, forget_bytes
 from headrace.ring.handover import OtherSettings, find_rings, receive_ring
 from headrace.ring.notes import notes_of_node
 from headrace.ring.reader import OtherVersion, RingReader
@@ -83,6 +83,7 @@ class FeederService:
         self._complain = ThrottledLog()
         self._notes = NoteTaker(run, node)
         self.feeder = Feeder(host, run.config, node_name(node), on_closed)
+        self.feeder.clock = clock_of_node(node_name(node)) or self.feeder.id
         self.feeder.take_last_rings = self._take_last_rings
         # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
         self.feeder.report_starts(notes_of_node(run, node))

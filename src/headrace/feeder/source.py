@@ -13,7 +13,6 @@ from typing import Literal
 from headrace.core.columns import Bytes
 from headrace.core.config import Config
 from headrace.core.event_buffer import EventBuffer
-from headrace.core.leader_clock import LeaderClock
 from headrace.core.records import (
     Batches,
     Doubted,
@@ -64,7 +63,8 @@ class RingSource:
         backlog: Backlog,
         config: Config,
         holdout: Holdout | None = None,
-        clock: LeaderClock | None = None,
+        now: Callable[[], float] = lambda: 0.0,
+        clock: int | None = None,
     ) -> None:
         """A feeder's rings share one `holdout`, so that one rank's pairs are kept from another's kinds."""
         self.reader, self._event_buffer, self._backlog = reader, event_buffer, backlog
@@ -86,8 +86,10 @@ class RingSource:
         self._predecessor = reader.take_over(event_buffer.writer)
         self._incarnation = reader.incarnation
         self._opened = False
-        self._clock = clock or LeaderClock()
-        self._alive_at, self._sighted_in = 0.0, 0  # when it was last seen running, and the last event batch
+        self._now, self._clock = now, clock
+        self._alive_at, self._alive_after = 0.0, 0  # as in Sighting
+        self._segment = 0  # the last that was heard of before the rank closed
+        self._sighted_in = 0  # the event batch with its last sighting
         self._tallied, self._tally_batch = reader.counted_tally(), 0  # the last tally written, and where
         self._awaits_news = reader.may_have_missed_a_close  # and until it knows, nothing is read
         if self._predecessor not in (0, event_buffer.writer):
@@ -182,8 +184,12 @@ class RingSource:
                 self._event_buffer.write(Stalled(self.reader.rank, max(0, step), blocked_ms, raw))
                 self._event_buffer.note_put(self.reader.rank, max(0, step), 0, 0, blocked_ms, unexcused_ms)
 
+    def note_segment(self, segment: int, heard_at: float) -> None:
+        if not self.reader.ending or heard_at < self.reader.last_active_at:
+            self._segment = segment
+
     def meet_leader(self) -> None:
-        """A new leader cannot date an opening from before its term, so it hears that the rank still runs."""
+        """A new leader cannot place an opening from before its term, so it hears that the rank still runs."""
         if self._sighted_in > self._event_buffer.durable and not self.ended:
             self._sight("running")
 
@@ -208,12 +214,15 @@ class RingSource:
 
     def _sight(self, news: RankNews) -> None:
         """A ring may be read long after its rank has gone, so now is not always when it was alive."""
-        reader, now = self.reader, self._clock.now()
-        if not (reader.ending or self.hung_up or self.has_gone()):
-            self._alive_at = now
+        reader, now = self.reader, self._now()
+        if reader.ending:
+            self._alive_after = self._segment
+        elif not (self.hung_up or self.has_gone()):
+            self._alive_at, self._alive_after = now, self._segment
         at = min(now, max(self._alive_at, reader.last_active_at))
-        continues, after = bool(self._predecessor or self._sighted_in), self._clock.at_least(at)
-        seen = Sighting(reader.rank, self._incarnation, reader.opened_ns, news, at, after, continues)
+        start = reader.rank, self._incarnation, reader.opened_ns
+        continues = bool(self._predecessor or self._sighted_in)
+        seen = Sighting(*start, news, reader.start_number, self._clock, at, self._alive_after, continues)
         self._event_buffer.note_sighting(seen)
         self._sighted_in = self._event_buffer.open_batch
 

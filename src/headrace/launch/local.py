@@ -452,7 +452,7 @@ class LocalRun:
             child.env.setdefault(RANKS_VARIABLE, str(-(-self._ranks_at_once // self._feeders)))
             if not self._mpi:  # or every rank would inherit the one number
                 child.env["HEADRACE_RANK"] = str(rank)
-            child.restart = self._restart_ranks
+            child.restart, child.env_of_start = self._restart_ranks, self._launch.number_start
             children.append(child)
         if len(self._first_simulations) < self._at_once:
             self._first_simulations.append(children)

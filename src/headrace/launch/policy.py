@@ -27,6 +27,7 @@ from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import lives_since
 from headrace.ledger.source import Source
 from headrace.protocol.log.log_state import FinalAttendance
+from headrace.ring.layout import START_VARIABLE
 from headrace.ring.notes import all_notes
 from headrace.transport.keepers import ask
 
@@ -92,6 +93,7 @@ class Launch:
                 members=earlier.members,
             )
         self.record = ExitsWriter(run, exits)
+        self._first_start = 0
         if pointer and pointer.phase is Phase.RUNNING:  # a crash leaves no mark in the ledger to count from
             offered = 0
             with contextlib.suppress(HeadraceError, OSError):
@@ -117,6 +119,14 @@ class Launch:
             is_later = max(updated, committed) > self._after_version
             self._has_trained = is_later and not pointer.decision.is_untrained
         return self._has_trained
+
+    def number_start(self, restarts: int) -> dict[str, str]:
+        """The variable for a simulation, or a rank, that this launch has started so many times before."""
+        if not self._first_start:  # the ledger knows of numbers that were given by hand
+            pointer = latest_pointer(self.run)
+            self._first_start = 1 + max(self.record.exits.last_start, pointer.last_start if pointer else 0)
+        self.record.note(last_start=max(self.record.exits.last_start, self._first_start + restarts))
+        return {START_VARIABLE: str(self._first_start + restarts)}
 
     def gives_up(self, dead_end: str, is_simulating: bool) -> bool:
         goes_on = self.has_trained() and is_simulating

@@ -65,6 +65,7 @@ class Child:
     log: Path
     is_role: bool = False  # one of Headrace's own processes, and not the user's code
     restart: bool = True
+    env_of_start: Callable[[int], dict[str, str]] = lambda restarts: {}  # added to `env`
     later_argv: Callable[[], list[str]] | None = None  # asked at each restart
 
     process: subprocess.Popen[bytes] | None = field(default=None, init=False)
@@ -242,7 +243,7 @@ class Supervisor:
             child.log_start = output.tell()
             child.process = subprocess.Popen(
                 [*self._guard_command, *argv],
-                env=child.env | {self._mark: child.name},
+                env=child.env | child.env_of_start(child.starts) | {self._mark: child.name},
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,

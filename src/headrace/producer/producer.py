@@ -31,9 +31,11 @@ from headrace.ring.handover import Doorbell, create_ring_file
 from headrace.ring.layout import (
     CLOSED_NS,
     MAX_RELAYED,
+    MAX_START,
     OPENED_NS,
     OTHER_SETTINGS,
     PAGE_BYTES,
+    START_VARIABLE,
     STREAM_ENDED,
     Ending,
     Geometry,
@@ -113,6 +115,8 @@ class Producer:
         if member is not None:
             rank = _rank_in_run(opened.config.simulation, member, rank)
         self._member = opened.config.simulation.member_of(rank)
+        if (start := _number_in(START_VARIABLE) or 0) > MAX_START:
+            raise HeadraceError(f"Set {START_VARIABLE} to this start's number, not '{start}'.")
         geometry = Geometry()
         self._data_at = geometry.data_at
         most_bytes = min(ring_bytes(opened.config, node_bytes(), local_ranks(), self._data_at), RAM_BYTES)
@@ -141,6 +145,7 @@ class Producer:
             opened.config, rank, self._memory, geometry, stopwatch, Random(), remind, share.most_bytes
         )
         self._rank.writer.note_time(OPENED_NS, time.monotonic())
+        self._rank.writer.note_start(start)
         self._leave_ending = partial(leave_ending, opened, node)
         is_member = opened.config.simulation.ranks_per_member > 0
         self._leave_bytes = partial(leave_bytes, opened, node) if is_member else None
@@ -357,7 +362,7 @@ def _number_in(*variables: str) -> int | None:
     if name is None:
         return None
     if not os.environ[name].isdecimal():
-        what = "member" if name == MEMBER_VARIABLE else "rank"
+        what = {MEMBER_VARIABLE: "member", START_VARIABLE: "start"}.get(name, "rank")
         raise HeadraceError(f"Set {name} to this {what}'s number, not {os.environ[name]!r}.")
     return int(os.environ[name])
 

@@ -15,6 +15,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+import xxhash
+
 from headrace.core.atomics import Words
 from headrace.core.run import Run
 from headrace.core.samples import MAX_COUNT
@@ -22,7 +24,7 @@ from headrace.ring import layout as ring
 from headrace.ring.layout import ENDINGS, Ending
 from headrace.ring.notes import MOST_BYTES, append_line, notes_path
 
-_LINE = re.compile(rb"^" + rb"(\d{1,19}) " * 7 + rb"(\S*) \.$", re.MULTILINE)
+_LINE = re.compile(rb"^" + rb"(\d{1,19}) " * 8 + rb"(\S*) \.$", re.MULTILINE)
 _BYTES = re.compile(rb"^(\d{1,15}) \.$", re.MULTILINE)
 
 
@@ -36,11 +38,12 @@ class LastWords(NamedTuple):
     opening: int
     opened_ns: int
     closed_ns: int
+    start: int
 
     @classmethod
     def of(cls, header: Words[int]) -> "LastWords":
         words = ring.RANK, ring.INCARNATION, ring.CLOSED, ring.STOPPED, ring.OPENING
-        return cls(*(header[word] for word in (*words, ring.OPENED_NS, ring.CLOSED_NS)))
+        return cls(*(header[word] for word in (*words, ring.OPENED_NS, ring.CLOSED_NS, ring.START)))
 
     @property
     def how(self) -> Ending:
@@ -48,7 +51,7 @@ class LastWords(NamedTuple):
 
 
 def leave_ending(run: Run, node: str | None, words: LastWords) -> None:
-    append_line(_path(run, node), b"%d %d %d %d %d %d %d %s ." % (*words, _boot()))
+    append_line(_path(run, node), b"%d %d %d %d %d %d %d %d %s ." % (*words, _boot()))
 
 
 def endings_of_node(run: Run, node: str | None) -> list[tuple[LastWords, bool]]:
@@ -57,6 +60,11 @@ def endings_of_node(run: Run, node: str | None) -> list[tuple[LastWords, bool]]:
     boot = _boot() if lines else b""
     notes = [(LastWords(*map(int, line[:-1])), line[-1] == boot != b"") for line in lines]
     return [note for note in notes if _is_sensible(note[0])]
+
+
+def clock_of_node(name: str) -> int | None:
+    """A name for the node's monotonic clock, which lasts until the machine boots again."""
+    return xxhash.xxh3_64_intdigest(boot + os.fsencode(name)) >> 1 if (boot := _boot()) else None
 
 
 def forget_endings(run: Run, node: str | None) -> None:
@@ -87,7 +95,7 @@ def _read(path: Path) -> bytes:
 
 
 def _is_sensible(words: LastWords) -> bool:
-    in_range = words.rank <= MAX_COUNT and max(words) <= 1 << 62
+    in_range = words.rank <= MAX_COUNT and words.start <= ring.MAX_START and max(words) <= 1 << 62
     return in_range and words.incarnation > 0 and words.closed in ENDINGS
 
 

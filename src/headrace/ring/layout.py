@@ -15,9 +15,10 @@ from headrace.core import atomics
 from headrace.core.columns import Bytes
 from headrace.core.records import Reason
 
-MAGIC = int.from_bytes(b"HEADRNG6", "little")  # a new one for every change of layout
+MAGIC = int.from_bytes(b"HEADRNG7", "little")  # a new one for every change of layout
 OTHER_SETTINGS = 1  # in REFUSED, where otherwise the feeder's MAGIC would be
 PAGE_BYTES = 4096
+START_VARIABLE, MAX_START = "HEADRACE_START", (1 << 48) - 1  # see protocol/run/rank_order.py
 
 # The header's words, written by the rank,
 VERSION, RANK, SLOTS, NAMES_BYTES, INCARNATION, PUBLISHED, SLOTS_USED, CLOSED, BLOCKED_US = range(9)
@@ -27,8 +28,9 @@ KEEP_RATE, STOPPED, FEEDER, RELEASES, REFUSED, COUNTED_SERIAL, COUNTED_SAMPLES, 
 # The rank's again: a tally for each incarnation that waits for a slot, and which of them are in use.
 UNOPENED_FIRST, UNOPENED_END = 24, 25
 LATEST_UNOPENED = 28  # the tally of the last of those that do not fit below
-UNOPENED = range(32, PAGE_BYTES // 8, 4)
-OPENED_NS, CLOSED_NS = 26, 27  # by the node's monotonic clock, which puts a rank's starts in order
+START = 32  # the number in START_VARIABLE, or 0
+UNOPENED = range(36, PAGE_BYTES // 8, 4)
+OPENED_NS, CLOSED_NS = 26, 27  # by the node's monotonic clock
 
 # A slot's words: the entry,
 SERIAL, CHECK, TYPE, BODY = range(4)

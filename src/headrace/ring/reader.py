@@ -201,6 +201,10 @@ class RingReader:
         return self._header[ring.OPENED_NS]
 
     @property
+    def start_number(self) -> int:
+        return number if 0 <= (number := self._header[ring.START]) <= ring.MAX_START else 0
+
+    @property
     def last_active_at(self) -> float:
         """When the rank closed or, if it has not, opened."""
         return max(0, self.opened_ns, self._header[ring.CLOSED_NS]) / 1e9

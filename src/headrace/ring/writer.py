@@ -235,6 +235,10 @@ class RingWriter:
         if (unexcused_us := int((seconds - excused_s) * 1e6)) >= header[ring.UNEXCUSED_US]:
             header[ring.UNEXCUSED_STEP], header[ring.UNEXCUSED_US] = step, unexcused_us
 
+    def note_start(self, number: int) -> None:
+        """Before the first offer."""
+        self._header[ring.START] = number
+
     def note_time(self, word: int, at: float) -> None:
         """OPENED_NS before the first offer, and CLOSED_NS before `close`."""
         self._header[word] = int(at * 1e9)

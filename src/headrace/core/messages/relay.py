@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from headrace.core.bounds import Amount, Int31, Name, Natural, Process, Reading
 from headrace.core.messages.base import Message
-from headrace.core.records import EventBatch, LeaderTime, Phase
+from headrace.core.records import EventBatch, Phase
 
 
 class FeederJoin(Message):
@@ -39,8 +39,8 @@ class FeederAssignment(Message):
     feeders: Int31 = 0
     block_bytes: Amount = 0.0  # blocks as small as this are affordable at the present flow; 0 if unknown
     resumes: Natural = 0  # how often the run has closed and been opened again
-    sent_s: Reading = 0.0  # since the term began
-    resumed_s: Reading = 0.0  # likewise: the run has not been opened again since then
+    segment: Natural = 0  # the last one in the ledger
+    open_s: Reading = 0.0  # the run was last opened at least this long ago
     long_pairs: tuple[tuple[Natural, Natural], ...] = ()  # all that the feeders have reported
 
 
@@ -61,8 +61,6 @@ class FeederReport(Struct, array_like=True):
     overdue_bytes: Amount = 0.0  # kept, and still in the rings a step later
     latest_demand: Amount = 0.0  # as `demand`, if each rank's latest step were the rule
     resumes: Natural | None = 0  # as in the first assignment that it heard, if it has heard one
-    sent_at: Reading = 0.0  # by its node's clock
-    sent_after: LeaderTime | None = None
     # Each member and `target_after` that its ranks must heed: see `Holdout.note_kind`.
     long_pairs: tuple[tuple[Natural, Natural], ...] = ()
 

@@ -26,7 +26,6 @@ from headrace.keeper.flow.horizon import Flows, Horizon
 from headrace.keeper.log_writer import LogWriter
 from headrace.protocol.log.commit_log_events import Append, BatchesArrived, SetKeepRate
 from headrace.protocol.round.coordinator import Coordinator
-from headrace.protocol.run.rank_order import ClockReadings
 from headrace.protocol.run.shutdown import FIND_KEEPER_S
 
 log = logging.getLogger(__name__)
@@ -54,9 +53,8 @@ class Admission:
         self._serving_clock = serving_clock
         self._writer, commit_log = writer, writer.commit_log
         self._commit_log, self._rounds, self._config, self._clock = commit_log, rounds, config, clock
-        began_at = host.now()
-        self._term_s: Callable[[], float] = lambda: host.now() - began_at  # unlike `clock`, it counts pauses
-        self._resumes, self._resumed_s = commit_log.log_state.resumes, 0.0
+        self._now = host.now  # unlike `clock`, it counts pauses
+        self._resumes, self._open_since = commit_log.log_state.resumes, host.now()
         self.children = Children(host, FANOUT, self._on_reports)
         self.throttle = Throttle(commit_log.log_state.keep_rate)
         self._horizon = Horizon(1.0, clock())
@@ -159,7 +157,7 @@ class Admission:
             sum(wanted.get(member.id, 0.0) for member in group) for group in rounds.layout.groups
         ]
         if self._resumes != self._commit_log.log_state.resumes:
-            self._resumes, self._resumed_s = self._commit_log.log_state.resumes, self._term_s()
+            self._resumes, self._open_since = self._commit_log.log_state.resumes, self._now()
         event_batches = published.event_batches
         trainers = max(len(statuses), sum(status.active for status in statuses.values()))
         self.children.broadcast(
@@ -175,8 +173,8 @@ class Admission:
                 feeders=len(self._heard_at),
                 block_bytes=self._block_bytes(max(1, trainers)),
                 resumes=self._commit_log.log_state.resumes,
-                sent_s=self._term_s(),
-                resumed_s=self._resumed_s,
+                segment=published.pointer.segment.number if published.pointer.segment else 0,
+                open_s=self._now() - self._open_since,
                 long_pairs=tuple(
                     sorted({pair for each in self.reports.values() for pair in each.long_pairs})
                 ),
@@ -226,8 +224,7 @@ class Admission:
             account = commit_log.log_state.accounts.get(report.feeder)
             if account is None or account.lost:
                 self._writer.step(Append(Joined(report.feeder, "feeder", report.name)))
-            clocks = ClockReadings(report.sent_at, report.sent_after, self._term_s())
-            self._writer.step(BatchesArrived(report.feeder, report.durable, report.event_batches, clocks))
+            self._writer.step(BatchesArrived(report.feeder, report.durable, report.event_batches))
             report.event_batches = []
             self._first_heard_at.setdefault(report.feeder, now)
             self.reports[report.feeder], self._heard_at[report.feeder] = report, now

@@ -257,6 +257,7 @@ class SlurmJob:
         self._nodes = Nodes(supervisor, allocation, run, spec)
         self._simulations: list[Simulation] = []  # one, unless the run is an ensemble
         self._failures: Counter[int | None] = Counter()  # by member
+        self._starts: Counter[int | None] = Counter()  # likewise
         self._status: dict[str, Any] = {}
         self._ask_slurm_at = 0.0
         self._pause_mark = run.directory / PAUSE_FILE
@@ -496,6 +497,8 @@ class SlurmJob:
         options = self._options
         # Slurm would bind the members that share a node to the same cores.
         srun = ["--cpu-bind=none"] * (on_each < options.ranks_per_node) + options.srun
+        variables = (variables or {}) | self._launch.number_start(self._starts[member])
+        self._starts[member] += 1
         try:
             simulation = Simulation(
                 self._supervisor, self._allocation, self._run, nodes, on_each, srun, options.simulation,

@@ -80,7 +80,7 @@ from headrace.protocol.log.swap import (
     checksums_of,
     combined,
 )
-from headrace.protocol.run.rank_order import ClockReadings, RankOrder
+from headrace.protocol.run.rank_order import RankOrder
 
 VERSION_PREFIX = "version/"
 MAX_INLINE_RECEIPT_BYTES = 32 << 10  # etcd keeps its recent swaps in memory
@@ -112,6 +112,7 @@ class _Filing:
     file: FileRef
     entries: list[Entry]
     attendance: bytes
+    last_start: int
     log_state: dict[str, bytes]  # the keys in etcd that have changed since the segment before
     archived: list[str]  # the keys of its versions
 
@@ -206,8 +207,8 @@ class CommitLog:
         """`wall` is the time of day, which is only written down."""
         log_state = self.log_state
         match event:
-            case BatchesArrived(writer, durable, batches, clocks):
-                self._take_batches(writer, durable, batches, clocks)
+            case BatchesArrived(writer, durable, batches):
+                self._take_batches(writer, durable, batches)
             case Append(entry):
                 self._append(entry)
             case SetLayout(layout):
@@ -273,15 +274,11 @@ class CommitLog:
             if len(self.states) > MAX_STATES:
                 self.states.popitem(last=False)
 
-    def _take_batches(
-        self, writer: int, durable: int, batches: list[EventBatch], clocks: ClockReadings | None
-    ) -> None:
+    def _take_batches(self, writer: int, durable: int, batches: list[EventBatch]) -> None:
         """Takes each event batch once and in order. The writer repeats what is not confirmed."""
         account = self.log_state.accounts[writer]
         if self.log_state.closed:
             return
-        if clocks:
-            self._rank_order.hear(writer, clocks)
         account.last_batch = max(account.last_batch, durable)
         for batch in batches:
             is_next = (batch.writer, batch.number) == (writer, account.last_batch + 1)
@@ -289,7 +286,7 @@ class CommitLog:
                 self._unfiled_bytes += batch.memory_bytes
                 if batch.scores:  # these make the live figures. The ledger reads the rows, which all stay.
                     batch = replace(batch, scores=tuple(filter(self._is_sound, batch.scores)))
-                self._append(self._rank_order.settle(batch, clocks) if clocks and batch.sightings else batch)
+                self._append(self._rank_order.settle(batch) if batch.sightings else batch)
 
     def _is_sound(self, score: Evaluated) -> bool:
         """Whether it is known to be of its version's weights. Its stager may have missed the vote."""
@@ -321,7 +318,7 @@ class CommitLog:
         attendance = log_state.attendance.at_close(*ending) if log_state.closed else b""
         before, self._packed_log_state = self._packed_log_state, log_state.pack()
         changed = {key: value for key, value in self._packed_log_state.items() if value != before.get(key)}
-        self._filing = _Filing(file, entries, attendance, changed, archived)
+        self._filing = _Filing(file, entries, attendance, log_state.starts.highest, changed, archived)
         self._unpublished = self._snapshot()
         return [StoreSegment(file, data)]
 
@@ -464,4 +461,4 @@ def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:
             pointer = pointer if entry.overrules else _with_state(pointer, entry.file.number, entry.state)
         elif isinstance(entry, PhaseChange):
             pointer = replace(pointer, phase=entry.phase)
-    return replace(pointer, segment=filing.file, attendance=filing.attendance)
+    return replace(pointer, segment=filing.file, attendance=filing.attendance, last_start=filing.last_start)

@@ -8,7 +8,6 @@ from headrace.protocol.effects import FileReceipts, Then
 from headrace.protocol.log.late_votes import LateVoter
 from headrace.protocol.log.peers import Learn, PointerCopied
 from headrace.protocol.log.swap import CompareAndSwap, SwapEnded
-from headrace.protocol.run.rank_order import ClockReadings
 
 # Writes. Each takes effect in the log state at once, and becomes durable with the next segment.
 
@@ -23,7 +22,6 @@ class BatchesArrived:
     writer: int
     durable: int  # the last event batch that the writer has been told is durable
     batches: list[EventBatch]
-    clocks: ClockReadings | None = None  # of a feeder's report
 
 
 @dataclass(slots=True)

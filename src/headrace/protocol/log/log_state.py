@@ -29,7 +29,6 @@ from headrace.core.records import (
     EventBatch,
     Handoff,
     Joined,
-    LeaderTime,
     Lost,
     PassedOn,
     Phase,
@@ -41,6 +40,7 @@ from headrace.core.records import (
 )
 from headrace.protocol.log.late_votes import LateVoter
 from headrace.protocol.log.losses import LOST, Balance, LinkId
+from headrace.protocol.log.starts import StartsOnRecord
 
 # Attendance: which ranks have ended and which trainers have trained, for launchers that wait for their
 # processes. Every node of a job needs it at the close, and none can afford to read the ledger for it. So the
@@ -188,9 +188,8 @@ class LogState(Struct):
     outages: list[Outage] = field(default_factory=list)  # since the run was last opened, the oldest first
     is_set_back: bool = False  # a restore undid samples or came in the drain, and none has been used since
     is_training_on_cut: bool = False  # it ended early, as no reservoir had a sample left after that restore
-    last_sighting_at: LeaderTime = (0, 0.0)  # see rank_order.py
+    starts: StartsOnRecord = field(default_factory=StartsOnRecord)
     overruling: tuple[int, int] = (0, 0)  # the version and digest of the latest commit that overrules
-    doubled_ranks: bytes = BitMap().serialize()  # as in EventBatch, since the run was last opened
     stop_drains: bool = True  # no stop has asked to do without
     agreed: bytes = BitMap().serialize()  # the uncommitted versions that two replicas voted for
     late_voters: list[LateVoter] = field(default_factory=list)  # on the other uncommitted versions
@@ -320,7 +319,8 @@ class LogState(Struct):
                 self.resumes += self.closed and phase is Phase.RUNNING
                 self.phase = phase
                 if phase is Phase.RUNNING:
-                    self.opened_ranks = self.finished_ranks = self.doubled_ranks = BitMap().serialize()
+                    self.opened_ranks = self.finished_ranks = BitMap().serialize()
+                    self.starts = StartsOnRecord()
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
                     self.stop_train_on = self.training_on_from = self.stop_undo_at = None
                     self.outages, self.doubted_load, self.stop_drains = [], 0.0, True
@@ -385,10 +385,6 @@ class LogState(Struct):
         for correction in batch.corrections:
             self._enter_correction(correction)
         self.attendance.enter(batch)
-        self.last_sighting_at = batch.settled_at or self.last_sighting_at
-        if batch.doubled_ranks:
-            doubled = BitMap.deserialize(self.doubled_ranks) | BitMap(batch.doubled_ranks)
-            self.doubled_ranks = doubled.serialize()
         self.furthest_step = max([self.furthest_step, *(put[1] for put in batch.puts)])
         for score in batch.scores:
             self._enter_score(score)
