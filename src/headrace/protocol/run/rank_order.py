@@ -20,6 +20,7 @@ from headrace.protocol.log.log_state import LogState
 
 MOST_RANKS = 1 << 17  # that are remembered. The rest are treated as inherited.
 MOST_RIVALS = 8
+UNNAMED = -1  # as `began_ns`, for a start that is inherited
 BEST_TO_WORST: tuple[RankNews, ...] = ("finished", "running", "failed_when_told", "failed")
 
 
@@ -83,7 +84,8 @@ class RankOrder:
     def _enter(self, new: Start) -> bool:
         """Returns whether an ending that is still to come could be taken for another start's."""
         seen = new.seen
-        starts = self._rivals.pop(seen.rank, None) or self._inherited(seen)
+        starts = self._rivals.pop(seen.rank, None) or self._inherited(seen.rank)
+        starts = [start for start in starts if not self._stands_in_for(start.seen, seen)]
         if same := next((start for start in starts if start.seen.began_ns == seen.began_ns), None):
             starts.remove(same)
             new = _joined(same, new)
@@ -95,18 +97,20 @@ class RankOrder:
         alike = [start.seen for start in starts if not _numbers_tell(start.seen, seen)]
         return any(is_hidden or other.news == "running" for other in alike)
 
-    def _inherited(self, seen: Sighting) -> list[Start]:
-        """The start that an earlier leader took for this rank's latest, unless it is the one that is seen."""
-        log_state, rank = self._log_state, seen.rank
+    def _inherited(self, rank: int) -> list[Start]:
+        """The start that an earlier leader took for this rank's latest, if it heard of any."""
+        log_state = self._log_state
         if rank not in BitMap.deserialize(log_state.opened_ranks):
             return []
         finished, failed = BitMap.deserialize(log_state.finished_ranks), log_state.attendance.ranks.failed
         news: RankNews = "finished" if rank in finished else "failed" if rank in failed else "running"
-        on_record = Sighting(rank, 0, -1, news, log_state.starts.number_of(rank))
-        may_be_another = _numbers_tell(on_record, seen) or log_state.starts.have_overlapped(rank)
-        if news == "running" and seen.continues and not may_be_another:
-            return []
-        return [Start(on_record, self._inherited_by)]
+        return [Start(Sighting(rank, 0, UNNAMED, news, log_state.starts.number_of(rank)), self._inherited_by)]
+
+    def _stands_in_for(self, inherited: Sighting, seen: Sighting) -> bool:
+        """A start that had opened before is the one that was running, unless another was open too."""
+        if not (inherited.began_ns == UNNAMED and inherited.news == "running" and seen.continues):
+            return False
+        return not _numbers_tell(inherited, seen) and not self._log_state.starts.have_overlapped(seen.rank)
 
 
 def _numbers_tell(one: Sighting, other: Sighting) -> bool:
