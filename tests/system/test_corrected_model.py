@@ -1,6 +1,7 @@
 """A model that is corrected before it has ever trained is taken, while the roles go on running."""
 
 import copy
+import os
 import subprocess
 import sys
 
@@ -47,7 +48,9 @@ def test_its_first_weights_are_not_exported_as_if_they_were_trained(site):  # no
     assert is_refused()
     _, _, code = training(4, step="trainer.step(loss).applied and os._exit(0)")
     code = "import os" + code.replace("0.01))", f"0.01), run={str(directory)!r}, node='stager-0')")
-    subprocess.run([sys.executable, "-c", code], check=True, timeout=120)
+    subprocess.run(
+        [sys.executable, "-c", code], check=True, timeout=120, env=os.environ | {"HEADRACE_JOIN": "1"}
+    )
     assert is_refused()  # what was trained has no checkpoint
     headrace.stop(directory, 0)
     assert [each.restores for each in site.ledger().versions()][:3] == [0, 1, None]

@@ -70,6 +70,7 @@ def test_a_step_that_cannot_be_shared_is_refused(run):
             def optimizer_step(self, epoch, index, optimizer, closure, step=step):
                 step(optimizer, closure)
 
+        torch.manual_seed(0)  # the run has first weights by the second time
         with pytest.raises(HeadraceError, match=words):
             run.fitter().fit(Stepping(), headrace.Loader(4))
 

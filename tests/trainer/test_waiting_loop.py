@@ -49,6 +49,7 @@ def test_a_save_is_answered_while_the_loop_waits(waits_for, holds_a_batch):
     driver.on_message(Keep(VERSION, STATE), b"")
     driver.want(1)
     trainer = Trainer.__new__(Trainer)  # with no run behind it
+    trainer._own_weights = Mock()
     trainer._driver, trainer._replica, trainer._connection = driver, replica, stager
     trainer._recorder, trainer._deferred, trainer._closed = Mock(on=False), deque(), False
     trainer._outstanding, trainer._prefetched, trainer._seat = [], {}, Mock()

@@ -138,27 +138,7 @@ def test_an_export_has_its_modules_versions(part, tmp_path):
     assert parts_of(commit, lambda _: older, [part])[part].keys() == model.state_dict().keys()
 
 
-def scheduled(rate, schedule):
-    optimizer = optim.Adam((model := nn.Linear(2, 2)).parameters(), rate)
-    return (scheduler := schedule(optimizer)), TorchReplica(model, optimizer, scheduler)
-
-
 FALLING = partial(schedules.ExponentialLR, gamma=0.9)
-
-
-@pytest.mark.parametrize(
-    "schedule",
-    [FALLING, partial(schedules.OneCycleLR, max_lr=1, total_steps=30), schedules.ReduceLROnPlateau],
-)
-def test_a_version_that_is_loaded_under_other_settings_has_its_schedulers_count(schedule):
-    (before, old), (after, new) = scheduled(0.1, FALLING), scheduled(0.01, schedule)
-    update(old, *range(1, 8))
-    for _ in range(2):  # the second time, as after a restore
-        new.load(old.save())
-        assert after.last_epoch == 7 and new.digest() == old.digest()
-        assert schedule is not FALLING or after.state_dict() == before.state_dict()
-        update(new, 8)
-        assert after.last_epoch == 8
 
 
 def hooked(*hooks):

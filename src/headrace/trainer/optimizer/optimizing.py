@@ -62,14 +62,12 @@ def nested(first: Any, is_alike: Callable[[Any], bool]) -> list[Any]:
     return found
 
 
-def contents(value: Any) -> list[Any]:
+def contents(value: Any, within: tuple[int, ...] = ()) -> Iterator[Any]:
     """A value and all that its lists, tuples, deques and dictionaries hold, at any depth."""
-    found, seen = [value], set()
-    for each in found:
-        if isinstance(each, dict | list | tuple | deque) and id(each) not in seen:
-            seen.add(id(each))
-            found += each.values() if isinstance(each, dict) else each
-    return found
+    yield value
+    if isinstance(value, dict | list | tuple | deque) and id(value) not in within:
+        for each in value.values() if isinstance(value, dict) else value:
+            yield from contents(each, (*within, id(value)))
 
 
 def _is_optimizer(value: Any) -> bool:
