@@ -8,7 +8,8 @@ from torch import optim
 from headrace.trainer.cuda.gpu import Gpu, warn_of_a_shared_gpu
 from headrace.trainer.loop.evaluation import score
 from headrace.trainer.state.replica import TorchReplica
-from tests.trainer.test_replica import Zoo, make, mlp
+from tests.trainer.test_agreed_copy import mean_of, twice
+from tests.trainer.test_replica import Both, Zoo, make, mlp
 
 
 def train(pairs, device):
@@ -55,6 +56,24 @@ def test_a_joiner_becomes_the_same_replica_and_stays_so(device, build, optimizer
     assert all(tensor.device == device for tensor in (*joiner[0].parameters(), *joiner[0].buffers()))
     next(joiner[0].parameters()).detach().view(-1).view(torch.int32)[1] ^= 1
     assert first[1].digest() != joiner[1].digest()
+
+
+@pytest.mark.parametrize("has_room", [False, True])
+@pytest.mark.parametrize(("build", "optimizer"), [(Zoo, optim.AdamW), (mlp, capturable), (mlp, Both)])
+def test_an_update_is_repeated_from_a_copy_on_the_device_or_the_host(
+    device, build, optimizer, has_room, monkeypatch
+):
+    monkeypatch.setattr("headrace.trainer.state.replica.device_of", lambda _: Gpu(device))
+    if not has_room:
+        monkeypatch.setattr("headrace.trainer.state.agreed_copy.SHARE_OF_FREE", 0)
+    model, replica = pair = make(lambda: build().to(device), optimizer, clip_norm=0.1)
+    for version in (1, 2, 3):
+        first, second = twice(replica, np.abs(mean_of(replica, version)))
+        assert first == second
+        places = {copy.device for copy in replica._copy._copies._copies}
+        assert (device in places) == (device.type == "cpu" or (has_room and version > 1))
+        train([pair], device)
+    assert all(tensor.device == device for tensor in (*model.parameters(), *model.buffers()))
 
 
 class Shift(torch.nn.Linear):

@@ -2,14 +2,15 @@
 
 import pytest
 import torch
+from lightning.pytorch.callbacks import LambdaCallback
 from torch import nn
 
 import headrace
 from headrace import HeadraceError, RunningNorm
 from tests.system.test_frameworks_as_alone import prepared
 from tests.system.test_lightning_options import Module
-from tests.system.test_outstanding import ahead, backward
-from tests.system.test_script_takes_effect import BATCHES, after_each_batch, site  # noqa: F401
+from tests.system.test_outstanding import backward
+from tests.system.test_script_takes_effect import BATCHES, site  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -19,46 +20,51 @@ def run(site):  # noqa: F811
     return site
 
 
-@pytest.fixture
-def every_fetch_waits(monkeypatch):
-    """No batch is ready when the loop asks, and the wait puts the buffers back, as a peer's version does."""
-    next_batch, await_batch = headrace.Trainer._next_batch, headrace.Trainer._await_batch
-
-    def not_ready(trainer, *arguments):
-        trainer._driver.begin = lambda: None
-        return next_batch(trainer, *arguments)
-
-    def overtaken(trainer, *arguments):
-        del trainer._driver.begin
-        trainer._replica.discard()
-        return await_batch(trainer, *arguments)
-
-    monkeypatch.setattr(headrace.Trainer, "_next_batch", not_ready)
-    monkeypatch.setattr(headrace.Trainer, "_await_batch", overtaken)
+@pytest.mark.parametrize("limit", [None, 1])
+@pytest.mark.parametrize(("averaged", "words"), [([], "buffer level"), (["level"], "statistic level")])
+def test_a_buffer_that_a_lightning_hook_sets_between_batches_is_refused(run, limit, averaged, words):
+    (module := Module()).register_buffer("level", torch.zeros(()))
+    hook = LambdaCallback(on_train_epoch_start=lambda *_: module.level.add_(1))
+    run.options["averaged_buffers"] = averaged
+    with pytest.raises(HeadraceError, match=words):
+        run.fitter(callbacks=[hook], limit_train_batches=limit).fit(module, headrace.Loader(4))
 
 
-def test_a_buffer_that_is_set_before_a_fetch_ahead_outlasts_the_wait(run, every_fetch_waits):
-    model = nn.Linear(2, 1)
-    model.register_buffer("unlocked", torch.zeros(6))
-    trainer = run.trainer(model)
-    for number, batch in zip(range(6), ahead(trainer.batches(4), 1), strict=False):
-        assert trainer.step(backward(model, batch), batch).applied
-        model.unlocked[number] = number % 2 == 0
-    assert trainer._replica._state()["model"]["unlocked"].tolist() == [1, 0] * 3
+def test_lightnings_first_hooks_and_its_step_hooks_see_the_runs_version_after_a_restart(run):
+    def note(fitter, _):
+        seen.append((fitter.global_step, fitter.current_epoch))
+
+    run.options["after_step"] = lambda _: module.level.add_(100 * module.current_epoch + module.global_step)
+    for first, last in ((0, 5), (5, 8)):
+        (module := Module()).register_buffer("level", torch.zeros(()))
+        hooks, seen = LambdaCallback(on_train_start=note, on_train_epoch_start=note), []
+        run.fitter(callbacks=[hooks], limit_train_batches=2, max_steps=last).fit(module, headrace.Loader(4))
+        assert seen[:2] == [(first, first // 2)] * 2
+        assert module.level == sum(100 * (step // 2) + step for step in range(last))
 
 
-@pytest.mark.parametrize("skips", [False, True])
-def test_what_a_lightning_hook_sets_between_batches_all_counts(run, every_fetch_waits, skips):
-    class Counting(Module):
-        def training_step(self, batch, index):
-            self.moves.append(self.batches.item())
-            loss = super().training_step(batch)
-            return None if skips and index == 2 else loss
+@pytest.mark.parametrize(
+    "share",
+    [
+        lambda module, x: module.log("x", x, sync_dist=True, batch_size=4),
+        lambda module, x: module.log("x", x, sync_dist=True, batch_size=4, on_step=False, on_epoch=True),
+        lambda module, x: module.all_gather(x),
+        lambda module, x: module.trainer.strategy.reduce(x),
+    ],
+)
+def test_lightning_refuses_a_collective_in_training_but_not_in_a_validation(run, share):
+    class Sharing(Module):
+        def training_step(self, batch):
+            share(self, torch.ones(()))
+            return super().training_step(batch)
 
-    (module := Counting()).register_buffer("batches", torch.zeros(()))
-    counting = after_each_batch(lambda *_: module.batches.add_(1))
-    run.fitter(callbacks=[counting], max_steps=6).fit(module, headrace.Loader(4))
-    assert module.moves == [*range(6 + skips)]
+        def validation_step(self, batch):
+            validated.append(share(self, torch.ones(())))
+
+    fitter, validated = run.fitter(limit_train_batches=2, num_sanity_val_steps=1), []
+    with pytest.raises(HeadraceError, match="only this trainer's batches"):
+        fitter.fit(Sharing(), headrace.Loader(4), torch.utils.data.DataLoader(torch.ones(1)))
+    assert validated and fitter.global_step == 0
 
 
 def test_a_rate_that_is_set_after_making_the_trainer_is_refused(run):
@@ -138,33 +144,22 @@ def test_accelerate_leaves_a_discarded_gradients_loss_out(run):
         accelerator.trainer.close()
 
 
-@pytest.mark.parametrize("then", ["step", "skip", "step without the norm"])
-def test_a_reset_of_running_statistics_takes_effect(run, then):
+def test_a_reset_of_running_statistics_in_a_step_hook_takes_effect(run):
+    def reset(_):
+        if trainer.version == 1:
+            norm.load_state_dict(RunningNorm(2).state_dict())
+            batch_norm.reset_running_stats()
+
     model = nn.ModuleList([norm := RunningNorm(2), batch_norm := nn.BatchNorm1d(2), net := nn.Linear(2, 1)])
-    trainer = run.trainer(model)
-    batches = trainer.batches(4)
-
-    def loss(factor, uses_norm=True):
-        x = next(batches)["x"] * torch.arange(1.0, 5)[:, None] * factor
-        (mean := net(norm(x) + batch_norm(x) if uses_norm else x).mean()).backward()
-        return mean
-
-    for _ in range(2):
-        assert trainer.step(loss(1000)).applied
-    norm.load_state_dict(RunningNorm(2).state_dict())
-    batch_norm.reset_running_stats()
-    if then == "skip":
-        loss(7)
-        trainer.skip()
-    elif then != "step":
-        assert trainer.step(loss(1, uses_norm=False)).applied
-        assert trainer._replica._state()["model"]["0.maximum"].tolist() == [-torch.inf] * 2
-    assert trainer.step(loss(-1)).applied
-    version = trainer._replica._state()["model"]
+    trainer = run.trainer(model, after_step=reset)
+    for factor, batch in zip([1000, 1000, -1], trainer.batches(4), strict=False):
+        x = batch["x"] * torch.arange(1.0, 5)[:, None] * factor
+        (loss := net(norm(x) + batch_norm(x)).mean()).backward()
+        assert trainer.step(loss).applied
     names = "0.minimum", "0.maximum", "0.mean", "0.count", "1.num_batches_tracked"
-    assert [version[name].max().item() for name in names] == [-4, -1, -2.5, 4, 1]
-    for batch in batches:
+    assert [model.state_dict()[name].max().item() for name in names] == [-4, -1, -2.5, 4, 1]
+    for batch in trainer.batches(4):
         trainer.step(backward(net, batch))
     trainer.close()
     ledger = run.ledger()
-    assert ledger.audit() == [] and [*ledger.versions()][-1].version == BATCHES - (then == "skip")
+    assert ledger.audit() == [] and [*ledger.versions()][-1].version == BATCHES

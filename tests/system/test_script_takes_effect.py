@@ -83,22 +83,6 @@ def test_the_scale_comes_down_though_no_batch_is_tried_again(site):
     assert trainer.version > 0 and scaler.get_scale() == 2.0**15
 
 
-def test_buffers_that_were_fitted_to_a_look_at_the_data_are_not_lost_in_silence(site):
-    model = nn.Sequential(nn.BatchNorm1d(2), nn.Linear(2, 1))
-    model.register_buffer("mean", torch.zeros(2))
-    trainer = site.trainer(model)
-    with torch.no_grad():
-        model(next(trainer.batches(4))["x"])  # what this does to the batch norm goes with its batch
-    for go_on in (lambda: next(trainer.batches(4)), trainer.skip):
-        model.mean.copy_(next(trainer.batches(4))["x"].mean(0))
-        with pytest.raises(HeadraceError, match="buffer mean was changed"):
-            go_on()
-
-    batch = next(trainer.batches(4))  # a step carries the change
-    model.mean.copy_(batch["x"].mean(0))
-    assert trainer.step(backward(model, batch)).applied and model.mean.tolist() == [1, 1]
-
-
 class Annealed(nn.Linear):
     """The script sets its temperature, and its forward pass counts the samples."""
 
@@ -112,50 +96,56 @@ class Annealed(nn.Linear):
         return super().forward(x)
 
 
-@pytest.mark.parametrize("takes_one_more", [False, True])
-def test_a_buffer_that_is_set_between_two_loops_takes_effect(site, takes_one_more):
-    trainer = site.trainer(model := Annealed())
-    for epoch in range(1, 4):
-        batches = trainer.batches(4)
-        assert trainer.step(backward(model, next(batches))).applied
-        assert trainer._replica._state()["model"]["temperature"] == epoch
-        if takes_one_more:
-            next(batches)
+def test_statistics_that_were_fitted_to_a_look_at_the_data_are_not_lost_in_silence(site):
+    trainer = site.trainer(model := Annealed(), averaged_buffers=["seen"])
+    for go_on in (lambda: next(trainer.batches(4)), trainer.skip):
+        model.seen.copy_(next(trainer.batches(4))["x"].sum())
+        with pytest.raises(HeadraceError, match="statistic seen was changed"):
+            go_on()
+
+    batch = next(trainer.batches(4))  # a step carries the change
+    model.seen.copy_(batch["x"].sum())
+    assert trainer.step(backward(model, batch)).applied and model.seen == 8 + 4
+
+
+@pytest.mark.parametrize("when", ["between batches", "with a batch fetched", "between loops", "on_version"])
+def test_a_statistic_that_is_changed_with_no_step_to_share_it_is_refused(site, when):
+    def on_version(version, _):
+        if when == "on_version" and version:
+            model.seen.zero_()
+
+    trainer = site.trainer(model := Annealed(), averaged_buffers=["seen"], on_version=on_version)
+    batches = ahead(trainer.batches(4), int(when == "with a batch fetched"))
+    with pytest.raises(HeadraceError, match="statistic seen was changed"):
+        trainer.step(backward(model, batch := next(batches)), batch)
+        if when != "on_version":
+            model.seen.zero_()
+            next(trainer.batches(4) if when == "between loops" else batches)
+    assert (trainer.version, model.seen) == (1, 4)
+
+
+@pytest.mark.parametrize(("averaged", "named"), [([], "seen"), (["seen"], "temperature")])
+def test_a_buffer_that_is_not_averaged_may_not_change_outside_the_step(site, averaged, named):
+    trainer = site.trainer(model := Annealed(), averaged_buffers=averaged)
+    batch = next(trainer.batches(4))
+    if named == "temperature":
         model.temperature += 1
-    assert model.seen == 12
-
-
-def test_a_buffer_that_is_set_between_batches_outlasts_a_miss_and_a_skip(site):
-    model, scaler = Annealed(), torch.amp.GradScaler("cpu")
-    trainer = site.trainer(model, scaler=scaler)
-    batches = trainer.batches(4)
-
-    def step(slope):
-        scaler.scale(model(next(batches)["x"]).mean() * slope).backward()
-        return trainer.step(1.0).status
-
-    assert step(1.0) == "applied"
-    model.temperature.fill_(0.5)
-    assert step(1e38) == "missed"
-    with torch.no_grad():  # what this does to `seen` goes with its batch
-        model(next(batches)["x"])
-    trainer.skip()
-    assert step(1.0) == "applied" and (model.temperature, model.seen) == (0.5, 8)
-
-    model.temperature.fill_(np.nan)  # or no later gradient would be finite
-    assert [step(1.0), step(1.0)] == ["refused", "applied"] and model.temperature == 0.5
+    with pytest.raises(HeadraceError, match=f"buffer {named} .*averaged_buffers.*after_step"):
+        trainer.step(backward(model, batch))
+    assert trainer.version == 0
 
 
 @pytest.mark.parametrize("prefetch", [0, 1])
-def test_a_buffer_that_is_set_for_a_batch_that_does_not_count_takes_effect(site, prefetch):
+def test_statistics_and_hooks_count_only_the_batches_that_are_applied(site, prefetch):
+    def anneal(_):
+        model.temperature += trainer.version
+
     model, scaler = Annealed(), torch.amp.GradScaler("cpu")
-    trainer = site.trainer(model, scaler=scaler)
+    trainer = site.trainer(model, scaler=scaler, averaged_buffers=["seen"], after_step=anneal)
     loader = headrace.Loader(4, lambda batch: batch["x"], prefetch=prefetch, trainer=trainer)
     batches = iter(loader)
-    for applied, fate in enumerate(["missed", "skipped", "refused", "left"]):
-        x = next(batches)
-        model.temperature += 1
-        loss = model(x).mean()
+    for applied, fate in enumerate(["missed", "skipped", "refused", "left"], start=1):
+        loss = model(next(batches)).mean()
         if fate == "skipped":
             trainer.skip()
         elif fate == "left":
@@ -164,30 +154,9 @@ def test_a_buffer_that_is_set_for_a_batch_that_does_not_count_takes_effect(site,
         else:
             scaler.scale(loss * (1e38 if fate == "missed" else np.nan)).backward()
             assert trainer.step(1.0 if fate == "missed" else np.nan).status == fate
-        # Until a batch has gone without, the change may be a statistic of each, so one lacks it.
-        for status in ("applied",) if applied else ("missed", "applied"):
-            scaler.scale(model(next(batches)).mean()).backward()
-            assert trainer.step(1.0).status == status
-        version = trainer._replica._state()["model"]
-        assert (version["temperature"], version["seen"]) == (2 + applied, 4 + 4 * applied), fate
-
-
-@pytest.mark.parametrize("fate", ["missed", "skipped"])
-@pytest.mark.parametrize(("raised_for", "counted"), [((2, 3), 2), ((1, 2, 3), 3), (range(5), 4)])
-def test_additions_for_batches_running_all_count_unless_every_batch_has_one(site, fate, raised_for, counted):
-    model, scaler = Annealed(), torch.amp.GradScaler("cpu")
-    trainer = site.trainer(model, scaler=scaler)
-    for number, batch in zip(range(5), trainer.batches(4), strict=False):
-        if number in raised_for:
-            model.temperature += 1
-        loss = model(batch["x"]).mean()
-        if number == 2 and fate == "skipped":
-            trainer.skip()
-        else:
-            scaler.scale(loss * (1e38 if number == 2 else 1)).backward()
-            assert trainer.step(1.0).status == (fate if number == 2 else "applied")
-    version = trainer._replica._state()["model"]
-    assert (version["temperature"], version["seen"]) == (1 + counted, 16)
+        scaler.scale(model(next(batches)).mean()).backward()
+        assert trainer.step(1.0).applied
+        assert (model.temperature, model.seen) == (1 + sum(range(applied)), 4 * applied), fate
 
 
 def test_extra_state_that_a_forward_pass_changes_is_refused(site):
@@ -271,6 +240,20 @@ def test_accelerate_refuses_a_plateau_that_is_meant_for_epochs_before_it_cuts_th
         assert optimizer.param_groups[0]["lr"] == 1e-9 * 0.1 * 0.1
     finally:
         accelerator.trainer.close()
+
+
+@pytest.mark.parametrize(
+    ("method", "instead"),
+    [
+        ("clip_grad_norm_", "clip_norm"),
+        ("clip_grad_value_", "before_step"),
+        *((name, "metrics=") for name in ("gather", "gather_for_metrics", "pad_across_processes", "reduce")),
+        *((name, "headrace.stop") for name in ("set_trigger", "check_trigger")),
+    ],
+)
+def test_accelerate_refuses_what_would_act_on_one_trainer_alone(method, instead):
+    with pytest.raises(HeadraceError, match=f"{method} would.*{instead}"):
+        getattr(headrace.Accelerator(), method)(torch.ones(1))
 
 
 def test_accelerate_does_the_main_trainers_set_up_before_the_loop():

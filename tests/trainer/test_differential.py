@@ -1,6 +1,7 @@
 """One replica against plain PyTorch on the same batches, over mixes that are drawn at random.
 
-Each goes through batches that do not count, a resume and an export. `HEADRACE_MIXES=200` runs so many.
+Each goes through batches that do not count, updates that are repeated, a resume and an export.
+`HEADRACE_MIXES=200` runs so many.
 """
 
 import os
@@ -14,6 +15,7 @@ from torch.optim import lr_scheduler as schedules
 
 from headrace.trainer.gradients.scaling import Scaling
 from headrace.trainer.state.replica import TorchReplica
+from headrace.trainer.state.step_hooks import StepHooks
 from tests.trainer.test_like_pytorch import FORMATS, exported
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
@@ -43,7 +45,7 @@ NORMS = [nn.Identity, nn.BatchNorm2d, lambda channels: nn.InstanceNorm2d(channel
 
 
 class Net(nn.Module):
-    """The script sets `level`, the forward pass moves `drift`, and only some batches use `rare`."""
+    """A hook sets `level`, the forward pass moves `drift`, and only some batches use `rare`."""
 
     def __init__(self, norm):
         super().__init__()
@@ -70,10 +72,17 @@ class Mix:
         self.scheduler = draw.choice(SCHEDULERS)(self.optimizer)
         self.scaler = torch.amp.GradScaler("cpu", growth_interval=3, enabled=draw.random() < 0.5)
         self.clip_norm, ahead = draw.choice([(None, False), (None, True), (0.1, False)])
-        self.replica, self._has_always_set = None, True
+        self.has_hooks, self.ema_decay = not ahead and draw.random() < 0.6, draw.choice([None, 0.6])
+        self.replica, self.history, self.calls = None, [], 0
+        if not ahead:
+            self.optimizer.register_step_post_hook(self._count)
         if joins:
             self.replica = TorchReplica(
-                self.model, self.optimizer, self.scheduler, self.clip_norm, step_ahead=ahead
+                *(self.model, self.optimizer, self.scheduler, self.clip_norm),
+                step_ahead=ahead,
+                ema_decay=self.ema_decay,
+                averaged_buffers=["drift"],
+                hooks=StepHooks(self._before, self._after) if self.has_hooks else StepHooks(),
             )
             self.scaling = Scaling(self.scaler, self.optimizer)
 
@@ -81,41 +90,49 @@ class Mix:
         for step in steps:
             draw = random.Random(f"{self.seed}/{step}")
             x = torch.randn(2, 3, 5, 5, generator=torch.Generator().manual_seed(step)).double()
-            sets, is_rare, is_lost_first = (draw.random() < 0.4 for _ in range(3))
-            if sets:
-                self.model.level += 0.1
+            is_repeated, is_rare, is_lost_first = (draw.random() < 0.4 for _ in range(3))
             if self.replica and is_lost_first:
                 self._compute(x, is_rare)
                 self.replica.discard()
-                if sets and self._has_always_set:  # only the next try shows that the change was meant to last
-                    self._compute(x, is_rare, is_redone=True)
-                    self.replica.discard()
-            self._has_always_set &= sets and not is_lost_first
             loss = self._compute(x, is_rare)
-            self._apply(loss) if self.replica else self._step(loss)
+            self._apply(loss, is_repeated) if self.replica else self._step(loss)
 
-    def _compute(self, x, is_rare, is_redone=False):
+    def _before(self, _):
+        self.model.head.bias.grad.mul_(0.5)
+
+    def _after(self, _):
+        self.model.level += 0.1
+        self.model.head.weight.data.clamp_(-0.15, 0.15)
+
+    def _count(self, *_):
+        self.calls += 1
+
+    def _compute(self, x, is_rare):
         self.model.zero_grad()
-        if self.replica:
-            self.replica.passes.switch(True)
         self.scaler.scale(loss := self.model(x, is_rare)).backward()
-        if self.replica:
-            self.replica.passes.switch(False)
-            assert self.replica.end_batch(is_stepped=True) == is_redone
         return loss.item()
 
-    def _apply(self, loss):
+    def _apply(self, loss, is_repeated):
         vector = np.empty(self.replica.spec.elements, self.replica.spec.dtype)
         assert self.scaling.unscale(loss) and self.replica.write_gradient(vector, 2)
         self.replica.discard()
+        self.replica.keep_copy()
         self.replica.apply(vector / 2, loss)
-        self.replica.drop_set_buffers(are_carried=True)
+        if is_repeated:
+            first = self.replica.digest()
+            self.replica.repeat(vector / 2, loss)
+            assert self.replica.digest() == first
 
     def _step(self, loss):
         self.scaler.unscale_(self.optimizer)
         if self.clip_norm:
             nn.utils.clip_grad_norm_(self.model.parameters(), self.clip_norm)
+        if self.has_hooks:
+            self._before(self.optimizer)
         self.optimizer.step()
+        if self.has_hooks:
+            self._after(self.optimizer)
+        self.history.append(self.model.head.weight.detach().clone())
         self.scaler.update()
         if self.scheduler:
             self.scheduler.step(*[loss] * isinstance(self.scheduler, schedules.ReduceLROnPlateau))
@@ -129,6 +146,12 @@ def test_a_mix_gives_plain_pytorchs_weights(seed):
     resumed.train(range(4, 8))
     plain.train(range(8))
     torch.testing.assert_close(resumed.model.state_dict(), plain.model.state_dict())
+    assert first.calls + resumed.calls == plain.calls
+    if plain.ema_decay:
+        average = sum(plain.history[:2]) / 2
+        for weight in plain.history[2:]:
+            average = 0.6 * average + 0.4 * weight
+        torch.testing.assert_close(resumed.replica.state.averaged()["head.weight"], average)
 
     saved = exported(resumed.replica)
     for mix in (first, resumed):

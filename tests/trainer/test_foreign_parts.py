@@ -127,8 +127,8 @@ def test_compiling_makes_no_difference_to_a_resume_or_an_export(before, after, i
     for replica, version in (always, 1), (always, 2), (resumed, 2):
         update(replica, version)
     parts = parts_of(Commit, lambda _: resumed.save(), ["model", "ema"])
-    torch.testing.assert_close(parts, {"model": plain.state_dict(), "ema": always.averaged()})
-    assert resumed.averaged().keys() == model.state_dict().keys()
+    torch.testing.assert_close(parts, {"model": plain.state_dict(), "ema": always.state.averaged()})
+    assert resumed.state.averaged().keys() == model.state_dict().keys()
 
 
 def test_a_module_may_save_an_entry_that_only_it_takes_back():

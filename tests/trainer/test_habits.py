@@ -39,7 +39,7 @@ def test_the_average_is_of_every_version_and_is_part_of_the_state():
         return model, TorchReplica(model, optim.SGD(model.parameters(), 0.1), ema_decay=0.75, **options)
 
     (model, replica), (_, joiner), (_, ahead) = make(), make(), make(step_ahead=True)
-    assert torch.equal(replica.averaged()["0.weight"], model[0].weight)
+    assert torch.equal(replica.state.averaged()["0.weight"], model[0].weight)
     history = []
     for version in range(1, 7):
         if version == 4:
@@ -50,11 +50,11 @@ def test_the_average_is_of_every_version_and_is_part_of_the_state():
     ahead.close()
     assert replica.digest() == joiner.digest() == ahead.digest()
     shares = [0.75**2 / 4] * 4 + [0.75 * 0.25, 0.25]  # a plain mean of the first four
-    for name, value in joiner.averaged().items():
+    for name, value in joiner.state.averaged().items():
         expected = sum(share * weights[name] for share, weights in zip(shares, history, strict=True))
         assert value.dtype == model.state_dict()[name].dtype
         assert torch.allclose(value.to(expected), expected, atol=0.02 if name == "brain" else 1e-5)
-    replica._average._means[0][0] += 1
+    replica.state.average.means[0][0] += 1
     assert replica.digest() != joiner.digest()
 
 
@@ -77,7 +77,7 @@ def test_running_statistics_are_those_of_all_trainers_samples(by):
             model(x).square().mean().backward()
             vectors.append(np.empty(replica.spec.elements, np.float32))
             assert replica.write_gradient(vectors[-1], len(x))
-            measures.append(measures_of(None, len(x), replica.new_records()))
+            measures.append(measures_of(None, len(x), replica.state.buffers.new_records()))
             seen += [x] * (6 // (3 - version % 2))  # every version counts alike
         maxima = (pool(measures) or Measures()).maxima
         listed.append(len(maxima))
@@ -242,7 +242,7 @@ def test_a_constant_channel_is_not_scaled_by_the_rounding_of_its_mean():
     for version in range(1, 4):
         model[1]((scaled := norm(x)).float()).sum().backward()
         assert not scaled.any() and replica.write_gradient(vector, 1)
-        replica.apply(vector, 0.0, 0, Decision(version, maxima=replica.new_records()))
+        replica.apply(vector, 0.0, 0, Decision(version, maxima=replica.state.buffers.new_records()))
     assert norm.eval()(x + 0.01)[0].item() == pytest.approx(0.01)
     norm.variance.fill_(4)  # as a script may, which knows better
     assert norm(x + 0.01)[0].item() == pytest.approx(0.005)
@@ -253,7 +253,7 @@ def test_an_old_extreme_that_is_found_again_after_a_reset_is_sent():
     model = nn.ModuleList([norm := RunningNorm(1), nn.Linear(1, 1)])
     norm(torch.tensor([[0.0], [1], [2]]))
     replica = TorchReplica(model, optim.SGD(model.parameters(), 0.1))
-    assert replica.new_records() == ()
+    assert replica.state.buffers.new_records() == ()
     norm.load_state_dict(RunningNorm(1).state_dict())
     norm(torch.tensor([[0.0], [1]]))
-    assert replica.new_records() == ((0, 0), (1, 1))
+    assert replica.state.buffers.new_records() == ((0, 0), (1, 1))

@@ -1,6 +1,5 @@
 """What a script does to its optimizer, scheduler and model takes effect as in plain PyTorch, or raises."""
 
-import contextlib
 import functools
 import itertools
 
@@ -161,30 +160,6 @@ def test_running_moments_are_of_those_trainers_that_saw_any_values():
     norm, values = models[0][0], torch.cat(seen).double()
     assert float(norm.mean) == pytest.approx(float(values.mean()), abs=0.05)
     assert float(norm.variance) == pytest.approx(float(values.var()), rel=0.03)
-
-
-def test_a_buffer_that_the_script_has_set_waits_for_a_version_and_is_in_none_before():
-    scripts = [Script(), Script()]
-    for script in scripts:
-        script.model.register_buffer("level", torch.zeros(()))
-    (own, other), (lagging, leading) = (s.model for s in scripts), (s.replica() for s in scripts)
-    own.level += 1
-    lagging.keep_set_buffers()
-
-    def round_without_it():
-        vector = np.empty(leading.spec.elements, np.float32)
-        other(torch.ones(1, 3, 3, 3)).sum().backward()
-        assert leading.write_gradient(vector, 1)
-        for replica in (lagging, leading):
-            replica.apply(vector, 1.0)
-        assert (lagging.digest(), lagging.save()) == (leading.digest(), leading.save())
-
-    round_without_it()
-    lagging.load(leading.save())
-    assert (own.level, other.level) == (1, 0) and lagging.digest() == leading.digest()
-    other.level += 2
-    round_without_it()
-    assert own.level == 2
 
 
 def test_a_good_batch_that_was_computed_at_a_bad_ones_scale_is_tried_again():
@@ -397,21 +372,3 @@ class Named:
     def load_state_dict(self, saved):
         for name, each in self._schedulers.items():
             each.load_state_dict(saved[name])
-
-
-@pytest.mark.parametrize("step_ahead", [False, True])
-@pytest.mark.parametrize("spares_graphs", [False, True])
-def test_a_flipped_bit_is_not_taken_for_the_scripts_change(step_ahead, spares_graphs):
-    script = Script("fused", memory_format="channels_last")
-    replica = TorchReplica(script.model, script.optimizer, step_ahead=step_ahead)
-    script.train(range(2), replica)
-    saved = replica.save()
-    with replica.sparing_graphs() if spares_graphs else contextlib.nullcontext():
-        replica.load(saved)
-    script.train([] if spares_graphs else [2], replica)
-    script.model.weight.data.view(torch.int32)[0, 0, 0, 0] ^= 1
-    replica.refuse_scripts_change()
-    script.model.weight.data[1] = 0
-    with pytest.raises(HeadraceError, match="step hook"):
-        replica.refuse_scripts_change()
-    replica.close()

@@ -15,6 +15,8 @@ from headrace import HeadraceError
 from headrace.storage import snapshot
 from headrace.trainer.state.replica import TorchReplica
 
+STATISTICS = {"odd", "least", "calls", "seen", "peak", "scale", "kept"}  # of the models here
+
 
 class Zoo(nn.Module):
     def __init__(self):
@@ -58,7 +60,8 @@ def make(build=mlp, optimizer=optim.Adam, scheduler=lambda o: None, seed=0, clip
     torch.manual_seed(seed)
     model = build()
     made = optimizer(model.parameters(), lr=0.01)
-    return model, TorchReplica(model, made, scheduler(made), clip_norm)
+    averaged = STATISTICS & model.state_dict().keys()
+    return model, TorchReplica(model, made, scheduler(made), clip_norm, averaged_buffers=averaged)
 
 
 def gradient(model, replica, x):

@@ -1,8 +1,6 @@
 """A checkpoint holds all of a replica's state, or the replica is refused with the fix."""
 
 import enum
-import itertools
-import random
 from functools import partial
 
 import numpy as np
@@ -129,7 +127,7 @@ def test_an_export_has_its_modules_versions(part, tmp_path):
     update(replica, 1)
     commit = Commit(FileRef("checkpoint", 1, 0, 0), 0, 0.0)
     write_weights(parts_of(commit, lambda _: replica.save(), [part])[part], tmp_path / "model.pt")
-    for weights in (torch.load(tmp_path / "model.pt", weights_only=True), replica.averaged()):
+    for weights in (torch.load(tmp_path / "model.pt", weights_only=True), replica.state.averaged()):
         (loaded := nn.Sequential(Versioned(2, 2))).load_state_dict(weights)
         assert loaded[0].loaded_version == 3
 
@@ -161,49 +159,6 @@ def test_a_version_that_is_loaded_under_other_settings_has_its_schedulers_count(
         assert after.last_epoch == 8
 
 
-def hooked(*hooks):
-    torch.manual_seed(0)
-    optimizer = optim.Adam((model := nn.Linear(2, 2)).parameters())
-    model.register_buffer("steps", torch.zeros(()))
-    for hook in hooks:
-        optimizer.register_step_post_hook(lambda *_, hook=hook: hook(model) and None)
-    return model, partial(TorchReplica, model, optimizer, FALLING(optimizer), ema_decay=0.9)
-
-
-@pytest.mark.parametrize("draw", [random.random, np.random.random, itertools.count().__next__])
-def test_a_step_hook_that_is_not_reproducible_is_refused_at_the_first_update(draw):
-    replica = hooked(lambda model: model.bias.data.add_(draw()) is None)[1](checks_hooks=True)
-    before = replica.digest()
-    with pytest.raises(HeadraceError, match="step hook is not reproducible"):
-        update(replica, 1)
-    assert replica.digest() == before
-
-
-def test_checking_a_sound_hook_changes_nothing_and_one_that_only_reads_is_called_once():
-    def shake(model):
-        model.bias.data.add_(torch.randn(2) / model.steps.add_(1))
-
-    calls = []
-    checked, plain = hooked(shake, calls.append)[1](checks_hooks=True), hooked(shake)[1]()
-    for replica in (checked, plain):
-        update(replica, 1, 2)
-    assert checked.digest() == plain.digest() and len(calls) == 2
-
-
-def test_a_hook_may_use_up_what_one_that_only_reads_has_put_by_for_it():
-    def make(**options):
-        kept = []
-        return hooked(
-            lambda model: kept.append(model.bias.detach().clone()),
-            lambda model: model.bias.data.add_(kept.pop()) is None,
-        )[1](**options)
-
-    checked, plain = make(checks_hooks=True), make()
-    for replica in (checked, plain):
-        update(replica, 1, 2)
-    assert checked.digest() == plain.digest()
-
-
 def test_a_checkpoint_from_before_enums_were_saved_is_refused_as_that():
     with pytest.raises(HeadraceError, match="before Enums were saved, and lacks the Stage"):
         staged(Stage.WARM, Stage.COOL)[1].load(staged(abs, abs)[1].save())
@@ -214,8 +169,8 @@ def test_a_forward_pass_on_another_thread_does_not_get_into_a_save():
         if passes:
             model.steps = model.steps + passes.pop()
 
-    model, make = hooked()
-    replica, passes = make(), []
+    (model := nn.Linear(2, 2)).register_buffer("steps", torch.zeros(()))
+    replica, passes = TorchReplica(model, optim.Adam(model.parameters()), averaged_buffers=["steps"]), []
     model.register_state_dict_pre_hook(pass_once)
     expected, room = replica.save(), np.empty(1 << 20, np.uint8)
     passes += [1, 1]  # while its entries are checked, and while they are read

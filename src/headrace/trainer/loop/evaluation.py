@@ -7,7 +7,6 @@ import logging
 import random
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import partial
 from typing import Any
 
 import numpy as np
@@ -33,7 +32,13 @@ def evaluator_for(
     if not settings.holds_out:
         log.warning("Nothing is held out, so `evaluate` is not called: set held_out_share in run.toml.")
         return None
-    return Evaluator(settings.evaluate_every, partial(score, model, evaluate))
+
+    def masked_score(batch: Batch) -> float:
+        loss = score(model, evaluate, batch)
+        batch._require_mask()
+        return loss
+
+    return Evaluator(settings.evaluate_every, masked_score)
 
 
 def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> float:
@@ -46,7 +51,6 @@ def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> float:
         for module, training in modes:  # parents first, so a layer that was left in eval mode stays so
             if module.training != training:
                 module.train(training)
-    batch._require_mask()
     try:
         return float(loss.detach() if isinstance(loss, torch.Tensor) else loss)
     except (TypeError, ValueError, RuntimeError):
