@@ -249,7 +249,13 @@ def join():
         "evaluate": within(evaluate, False) if mix["held_out"] else None,
     }
     trainer = headrace.Trainer(
-        model, optimizer, scheduler, on_version=within(on_version, False), name=job["name"], **options
+        model,
+        optimizer,
+        scheduler,
+        on_version=within(on_version, False),
+        name=job["name"],
+        averaged_buffers=["drift"],
+        **options,
     )
     record("start", id=trainer.id, style=style, rate=job["rate"])
     return trainer

@@ -43,6 +43,7 @@ class SilentStager:
 def test_a_save_is_answered_while_the_loop_waits(waits_for, holds_a_batch):
     stager = SilentStager()
     replica = Mock(digest=lambda: STATE, check_digest=lambda: STATE, is_mid_gradient=lambda: False)
+    replica.update_under_way = None
     replica.begin_save.return_value.done = lambda: stager.silences >= POLLS_TO_SAVE
     driver = ReplicaDriver(1, "trainer", replica, lambda: 0.0, lambda ref, memory: object(), None)
     driver.connected(stager.send, np.zeros(64, np.uint8), False)

@@ -55,6 +55,7 @@ class LightningStrategy(SingleDeviceStrategy):
     """
 
     strategy_name = "headrace"
+    is_distributed = True  # or Lightning would ignore `sync_dist`, which must be refused
 
     def __init__(self, **options: Any) -> None:
         super().__init__()
@@ -98,6 +99,7 @@ class LightningStrategy(SingleDeviceStrategy):
 
     def setup_environment(self) -> None:
         super().setup_environment()
+        self._module.trainer._accelerator_connector.use_distributed_sampler = False
         if self._module.trainer.state.fn == "fit":
             refusals.check_supported(self._module)
             self._has_loader = False

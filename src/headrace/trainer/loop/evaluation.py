@@ -7,6 +7,7 @@ import logging
 import random
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -32,13 +33,7 @@ def evaluator_for(
     if not settings.holds_out:
         log.warning("Nothing is held out, so `evaluate` is not called: set held_out_share in run.toml.")
         return None
-
-    def masked_score(batch: Batch) -> float:
-        loss = score(model, evaluate, batch)
-        batch._require_mask()
-        return loss
-
-    return Evaluator(settings.evaluate_every, masked_score)
+    return Evaluator(settings.evaluate_every, partial(score, model, evaluate))
 
 
 def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> float:

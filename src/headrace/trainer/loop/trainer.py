@@ -194,7 +194,7 @@ class Trainer:
             time.monotonic,
             lambda ref, memory: Batch(ref, memory, config, placement()),
             on_version and functools.partial(self._call_on_version, on_version),
-            evaluator and Evaluator(evaluator.every, self._giving_way()(evaluator.score)),
+            evaluator and Evaluator(evaluator.every, functools.partial(self._score, evaluator)),
             self._poll,
         )
         self._own_weights = OwnWeights(model, optimizer, self._device.digest, replace_weights)
@@ -494,6 +494,12 @@ class Trainer:
             on_version(version, how)
         if not (is_mid_gradient or self._closed):  # another update may follow at once
             self._replica.refuse_unshared_change()
+
+    def _score(self, evaluator: Evaluator[Batch], batch: Batch) -> float:
+        with self._giving_way():
+            loss = evaluator.score(batch)
+        batch._require_mask()
+        return loss
 
     def _resolve(self, batch: Batch | None, call: str) -> Batch:
         """The outstanding batch that a call of `step` or `skip` means."""
