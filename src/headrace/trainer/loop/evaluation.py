@@ -46,7 +46,6 @@ def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> float:
         for module, training in modes:  # parents first, so a layer that was left in eval mode stays so
             if module.training != training:
                 module.train(training)
-    batch._require_mask()
     try:
         return float(loss.detach() if isinstance(loss, torch.Tensor) else loss)
     except (TypeError, ValueError, RuntimeError):
