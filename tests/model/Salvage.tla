@@ -1,5 +1,5 @@
 ------------------------------ MODULE Salvage ------------------------------
-(* What is committed before a restore, so that no more is undone than must be: protocol/recovery/checkpoint_schedule.py.
+(* What is committed before a restore, so that no more is undone than must be: protocol/recovery/restores.py.
 
    Recovery.tla lets a restore begin at any time. This says how much is lost when one does, because those who
    held the latest version have died. Every step is right, so a state is only its version. A behaviour ends at

@@ -20,7 +20,7 @@ from headrace.core.host import Receiver
 from headrace.core.messages import Answer, Assignment, Begin, Keep, Message, Stop, WantBatch
 from headrace.core.records import CommitPointer, Phase
 from headrace.protocol.log.swap import POINTER_KEY
-from headrace.protocol.replica.replica import Integrity
+from headrace.protocol.replica.held import Integrity
 from headrace.storage.etcd.checked_store import unseal
 from tests.simulator.checks import Checks
 from tests.simulator.network import End
@@ -269,7 +269,7 @@ class Run:
         for trainer in trainers:
             driver = self.loop(trainer).driver
             self.loop(trainer).replica.state += 1
-            driver.machine.integrity = Integrity.BLANK
+            driver.machine._held.integrity = Integrity.BLANK
             driver.on_message(Keep(driver.version, state=1), b"")
 
     def spoil_next_update(self, trainer: str) -> None:

@@ -241,8 +241,8 @@ def test_a_frozen_trainer_does_not_keep_the_last_samples_from_the_others():
         run.wait(20)  # until no batch is left, even of replays
         run.pause("trainer-0", "trainer-1")
         run.resume("rank-0")
-        run.until("a batch is served", lambda: any(session.batches for session in sessions))
-        frozen = next(session for session in sessions if session.batches)
+        run.until("a batch is served", lambda: any(session.supply.batches for session in sessions))
+        frozen = next(session for session in sessions if session.supply.batches)
         run.stop()
         run.site.posts["rank-0"].program.finishing = True
         assert not frozen.obliged

@@ -108,7 +108,7 @@ def test_trainers_that_are_killed_before_they_take_a_batch_say_nothing_of_it():
         for _ in TRAINERS:
             run.wait(1.5)
             sessions = run.site.posts["stager-0"].program.trainers.sessions.values()
-            (holder,) = (session.name for session in sessions if session.batches)
+            (holder,) = (session.name for session in sessions if session.supply.batches)
             run.kill(holder)
         run.start(*TRAINERS)
         run.resume("rank-0")

@@ -47,7 +47,7 @@ def test_it_goes_no_further_than_its_own_last_gradient_while_others_train_on(bus
 
 
 def test_trainers_that_leave_together_are_not_asked_for_a_version_that_will_never_come():
-    in_shares = patch("headrace.protocol.recovery.checkpoint_schedule.LEAST_SHARE_BYTES", 1)
+    in_shares = patch("headrace.protocol.recovery.commits.LEAST_SHARE_BYTES", 1)
     with story(homes=(0, 1), grace_ms=3000) as run, in_shares:
         for name in ("trainer-0", "trainer-1"):
             run.loop(name).slowness = 15

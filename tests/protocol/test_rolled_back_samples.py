@@ -29,7 +29,7 @@ def test_a_batch_that_a_trainer_already_holds_does_not_count_if_it_has_any():
 
 def test_nor_are_they_replayed_by_a_stager_that_slept_through_one_restore_and_wakes_to_a_second():
     """Its assignment names only the second, whose checkpoint is later than all that the first undid."""
-    soon = patch("headrace.protocol.recovery.checkpoint_schedule.NO_REPLICA_SHARE", 0.02)
+    soon = patch("headrace.protocol.recovery.restores.NO_REPLICA_SHARE", 0.02)
     with story(homes=(0, 1, 2, 0), lost_after_s=20.0) as run, soon:
         run.wait(2.0)
         run.kill("trainer-2", "trainer-3")  # the run would wait for a live one, and nothing would be undone

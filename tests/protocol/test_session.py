@@ -134,7 +134,7 @@ def test_a_paused_trainer_is_sent_a_bounded_run_of_updates_and_is_then_not_count
     session, run = session_at(0), run_at(9)
     while version := session.next_update(run):
         session.step(ev.UpdateAtHand(Decision(version), "vector", 0, 0), run, 100.0)
-    assert session.sent == BUDGET.backlog_updates
+    assert session.replica.sent == BUDGET.backlog_updates
     assert session.is_active(run, 104.0) and not session.is_active(run, 106.0)
     session.step(Reached(1, STATE, answers=True), run, 106.0)
     assert session.is_active(run, 106.0) and session.next_update(run) == 3

@@ -7,7 +7,7 @@ import pytest
 
 from headrace.core.messages import Answer, Repeat
 from headrace.core.records import Phase
-from headrace.protocol.recovery.checkpoint_schedule import EVENLY_SPLIT
+from headrace.protocol.recovery.restores import EVENLY_SPLIT
 from tests.protocol.script import KEEPERS, Run, story
 from tests.simulator.model import CHANGED, NOT_REPRODUCIBLE
 

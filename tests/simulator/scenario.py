@@ -27,7 +27,7 @@ from headrace.feeder import backlog, held_put, sender, uplink
 from headrace.keeper.flow import admission
 from headrace.producer import rank
 from headrace.protocol.log import commit_log
-from headrace.protocol.recovery import checkpoint_schedule, donor
+from headrace.protocol.recovery import commits, donor
 from headrace.protocol.run import membership
 from headrace.stager import view
 from headrace.stager.samples import shuffle
@@ -88,7 +88,7 @@ class Scenario:
             (files, "CHUNK_BYTES", 4096),
             (chunks, "LEAST_CHUNK_BYTES", max(16, model_bytes // 5 + 3)),
             (fetch, "WINDOW", 4),
-            (checkpoint_schedule, "LEAST_SHARE_BYTES", 3 * model_bytes // min(self.slices, 8)),
+            (commits, "LEAST_SHARE_BYTES", 3 * model_bytes // min(self.slices, 8)),
             (donor, "LARGE_MODEL_BYTES", 0 if self.threads else model_bytes + 1),
             (donor, "HEADER_BYTES", 8),
             (held_put, "MIN_BLOCK_BYTES", 1),

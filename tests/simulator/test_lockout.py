@@ -9,6 +9,7 @@ from msgspec import structs
 
 from headrace.core.config import SimulationSettings
 from headrace.protocol.replica.replica import ReplicaMachine
+from headrace.protocol.replica.replica_events import LoopReady
 from headrace.protocol.replica.session import TrainerSession
 from tests.simulator.scenario import draw
 from tests.simulator.site import Post, Site
@@ -95,16 +96,17 @@ def test_a_trainer_is_soon_back_after_one_pause(exchange, homes, paused):
 
 
 def test_a_trainer_that_sits_out_for_too_long_is_noticed(monkeypatch):
-    on_judged, may_compute, missed_at = TrainerSession._on_judged, ReplicaMachine._may_compute, {}
+    on_judged, step, missed_at = TrainerSession._on_judged, ReplicaMachine.step, {}
 
     def noting(session, judged, run):
         if not judged.applied:
-            missed_at[session.trainer] = session.version
+            missed_at[session.trainer] = session.replica.version
         return on_judged(session, judged, run)
 
-    def sitting_out(machine, now):
-        return machine.version > missed_at.get(machine.id, -9) + 6 and may_compute(machine, now)
+    def sitting_out(machine, event, now):
+        sits_out = isinstance(event, LoopReady) and machine.version <= missed_at.get(machine.id, -9) + 6
+        return [] if sits_out else step(machine, event, now)
 
     monkeypatch.setattr(TrainerSession, "_on_judged", noting)
-    monkeypatch.setattr(ReplicaMachine, "_may_compute", sitting_out)
+    monkeypatch.setattr(ReplicaMachine, "step", sitting_out)
     assert "was back in" in next(lock_outs(1e-4, HOMES["a node each"], "trainer"))

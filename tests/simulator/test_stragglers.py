@@ -90,10 +90,10 @@ def test_nothing_is_undone_if_the_only_other_trainer_dies_while_one_waits_to_ski
     with grid(2, compute_s=0.05) as site:
         outpace(site)
         (session,) = site.posts["stager-1"].program.trainers.sessions.values()
-        site.world.run(30, lambda: session.skips_ahead and len(session.owed) <= 1)
-        assert session.skips_ahead
+        site.world.run(30, lambda: session.replica.skips_ahead and len(session.replica.owed) <= 1)
+        assert session.replica.skips_ahead
         site.posts["trainer-0"].process.pause()  # so that it gives no snapshot
-        site.world.run(30, lambda: not session.owed)
+        site.world.run(30, lambda: not session.replica.owed)
         site.posts["trainer-0"].holds = 1  # it is not started again
         site.posts["trainer-0"].process.exit()
         since = site.world.now

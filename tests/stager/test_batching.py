@@ -25,7 +25,7 @@ class Node:
         assignment, host = SimpleNamespace(batch_s=batch_s), SimpleNamespace(random=Random(1))
         view = SimpleNamespace(assignment=assignment, host=host, config=Config(), clock=lambda: 0.0)
         self.batcher = Batcher(view, self.buffer)
-        self.session = SimpleNamespace(size=size, max_bytes=max_bytes, speed=Speed())
+        self.session = SimpleNamespace(supply=SimpleNamespace(size=size, max_bytes=max_bytes), speed=Speed())
         self.offered = np.random.default_rng(0).lognormal(np.log(MEAN_BYTES) - 0.5, 1, 40_000).astype(LENGTH)
         for step, lengths in enumerate(self.offered.reshape(-1, BLOCK)):
             data = np.concatenate([lengths.view(np.uint8), np.empty(lengths.sum(), np.uint8)])

@@ -116,7 +116,7 @@ def test_a_trainer_that_is_closed_in_a_step_has_that_steps_version_committed(sit
 
     def submit_and_be_closed(*arguments):
         submit(*arguments)
-        while trainer._driver.machine.phase.__class__.__name__ == "Submitting":
+        while trainer._driver.machine._gradients.is_submitting:
             trainer._receive(1.0)
         closer.start()
         until(lambda: trainer._closed)

@@ -9,7 +9,7 @@ from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import Collect, Hello, Message, Snapshot, Stored, WantSnapshot
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.recovery.checkpoint import CheckpointEvent, Collected, Described, DonorLost
-from headrace.protocol.recovery.checkpoint_schedule import AskDonors
+from headrace.protocol.recovery.schedule_events import AskDonors
 from headrace.storage.blobs import CheckpointFiles
 
 

@@ -42,10 +42,12 @@ from headrace.protocol.log.commit_log_events import Confirm, Decide, FileSegment
 from headrace.protocol.log.election import UNHEARD_SILENCE_S
 from headrace.protocol.log.swap import Contents
 from headrace.protocol.recovery.checkpoint import StartCollecting, StopCollecting
-from headrace.protocol.recovery.checkpoint_schedule import (
+from headrace.protocol.recovery.checkpoint_schedule import CheckpointSchedule
+from headrace.protocol.recovery.leavers import Leavers
+from headrace.protocol.recovery.restores import RestorePhase
+from headrace.protocol.recovery.schedule_events import (
     AskDonors,
     CheckpointRead,
-    CheckpointSchedule,
     CloseAttempt,
     ConsiderCommit,
     ConsiderRestore,
@@ -54,11 +56,9 @@ from headrace.protocol.recovery.checkpoint_schedule import (
     Outlook,
     ReadCheckpoint,
     ReleaseDonors,
-    RestorePhase,
     ScheduleEffect,
     ScheduleEvent,
 )
-from headrace.protocol.recovery.leavers import Leavers
 from headrace.protocol.round.coordinator import (
     AbandonVote,
     Coordinator,
@@ -235,11 +235,11 @@ class Leader:
         # keepers whose disks all hang would take turns without pause.
         cannot_compact = min(self._blobs.disk_overdue_s, self._clock()) > MAKE_WAY_AFTER_S
         return LeaderReach(
-            cannot_commit=hears_too_few or self._checkpoints.is_cut_from_donors or cannot_compact,
+            cannot_commit=hears_too_few or self._checkpoints.commits.is_cut_from_donors or cannot_compact,
             hears_no_feeder=self._admission.hears_no_feeder and not self._shutdown.is_near(self._now()),
             is_uncalled=self._clock() - self._called_at > UNCALLED_S,
             feeder=self._admission.children.some_address(),
-            lacks_after=self._checkpoints.lacks_after,
+            lacks_after=self._checkpoints.restores.lacks_after,
         )
 
     def end(self) -> None:
@@ -339,8 +339,8 @@ class Leader:
             )
             self._step_checkpoints(ConsiderCommit(outlook))
             self._step_checkpoints(ConsiderRestore(outlook))
-            self._leavers.survey(outlook.statuses, self._checkpoints.is_missing, now.monotonic)
-        saved = self._checkpoints.saved and self._has_checked_last_commit()
+            self._leavers.survey(outlook.statuses, self._checkpoints.commits.is_missing, now.monotonic)
+        saved = self._checkpoints.commits.saved and self._has_checked_last_commit()
         served_s = self._serving_clock()
         self._step_shutdown(ProgressChecked(admission.open_ranks, admission.drained, saved, served_s))
 
@@ -476,9 +476,9 @@ class Leader:
                 shutdown.last_samples,
                 bool(shutdown.train_on),
                 shutdown.trains_no_more(self._now()),
-                checkpoints.error,
-                checkpoints.model_may_change,
-                checkpoints.weights,
+                checkpoints.restores.error,
+                checkpoints.commits.offers.model_may_change,
+                checkpoints.commits.offers.weights,
                 self._admission,
                 self._leavers.answers,
             )
@@ -489,12 +489,12 @@ class Leader:
         status = describe(
             self.commit_log, self._membership, self._rounds, self._broadcaster.links, self._admission
         )
-        error = self._checkpoints.error or self._checkpoints.ruin
+        error = self._checkpoints.restores.error or self._checkpoints.restores.ruin
         status["members"] = describe_members(self._config, self.commit_log.log_state.attendance.ranks)
         status |= {"etcd_leader": self._store.leader, "error": error or None}
         status["stop_pending"] = self.commit_log.is_stop_pending
         status["waiting_for"] = self._checkpoints.waiting_for or None
-        if self._checkpoints.restore_phase is RestorePhase.READING and self._blobs.disk_hangs:
+        if self._checkpoints.restores.phase is RestorePhase.READING and self._blobs.disk_hangs:
             status["waiting_for"] = HUNG_DISK.format(self._peers.index)
         trains_on = bool(self.commit_log.log_state.training_on_from)
         status["training_on"] = status["phase"] == "draining" and trains_on

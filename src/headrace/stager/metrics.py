@@ -60,10 +60,10 @@ class MetricsSampler:
                 own_s[each] *= kept
             self._watched_s[session] = kept * watched_s.get(session, 0.0) + elapsed_s
             self._starved[session] = 0.85 * before.get(session, 0.0) + 0.15 * (activity == "starved")
-            if session.version < 0 or self._view.version - session.version >= BEHIND_VERSIONS:
+            if session.replica.version < 0 or self._view.version - session.replica.version >= BEHIND_VERSIONS:
                 self._behind_at[session] = now
             elif not self._is_silent(session):
-                replaying_s = 0.0 if activity == "starved" else session.filled_share * elapsed_s
+                replaying_s = 0.0 if activity == "starved" else session.supply.filled_share * elapsed_s
                 for spent_s in self._spent_s, own_s:
                     spent_s[activity] += elapsed_s - replaying_s
                     spent_s["replaying"] += replaying_s
@@ -80,10 +80,10 @@ class MetricsSampler:
                 session.trainer,
                 session.name,
                 self._state(session),
-                session.version,
+                session.replica.version,
                 view.clock() - session.heard_at,
                 self._compute_s[session],
-                session.scale,
+                session.supply.scale,
                 self._time_percent(session),
             )
             for session in self._starved
@@ -109,17 +109,19 @@ class MetricsSampler:
     def _activity(self, session: TrainerSession) -> Activity:
         if session.is_computing:
             return "computing"
-        has_applied = session.submitted_on < session.version == self._view.version and not session.owed
-        if has_applied and session.supplied:
+        has_applied = (
+            session.submitted_on < session.replica.version == self._view.version and not session.replica.owed
+        )
+        if has_applied and session.supply.is_complete:
             return "between"
         short = self._buffer.ready < self._buffer.fresh_in(self._batcher.usual_size(session))
         # One whose last batch was filled with replays gets its next only when the round is over.
-        in_round = session.filled_share and session.submitted_on >= self._view.version
-        return "starved" if session.wants and short and not in_round else "exchanging"
+        in_round = session.supply.filled_share and session.submitted_on >= self._view.version
+        return "starved" if session.supply.wants and short and not in_round else "exchanging"
 
     def _is_silent(self, session: TrainerSession) -> bool:
         """It owes us something, and has taken far longer than usual. A first batch may take any time."""
-        if not session.speed.turnaround_s and session.version == self._view.version:
+        if not session.speed.turnaround_s and session.replica.version == self._view.version:
             return False
         patience_s = SILENT_S + 3 * session.speed.turnaround_s
         return session.obliged and self._view.clock() - session.heard_at > patience_s
@@ -130,21 +132,21 @@ class MetricsSampler:
         is_between = session.speed.turnaround_s and not session.is_computing
         if not (is_between and session.is_awaited(view.version, view.host.now())):
             return False
-        since = max([session.heard_at, *(batch.served_at for batch in session.batches.values())])
+        since = max([session.heard_at, *(batch.served_at for batch in session.supply.batches.values())])
         return view.clock() - since > SILENT_BETWEEN_S + 3 * session.speed.turnaround_s
 
     def _state(self, session: TrainerSession) -> TrainerState:
         if self._is_silent(session) or self._leaves_its_batch(session):
             return "silent"
         if (
-            session.version >= 0
+            session.replica.version >= 0
             and session.speed.too_slow
-            and (session.scale < SLOW_SCALE or session.speed.misses >= SLOW_MISSES)
+            and (session.supply.scale < SLOW_SCALE or session.speed.misses >= SLOW_MISSES)
         ):
             return "slow"
         if session in self._behind_at:
             return "catching_up"
-        if session.scale < SLOW_SCALE:
+        if session.supply.scale < SLOW_SCALE:
             return "slow"
         return "waiting" if self._starved[session] > WAITING_SHARE else "training"
 

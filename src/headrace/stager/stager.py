@@ -15,7 +15,7 @@ from headrace.core.messages import Assignment, Hello, Message, Status, Trace, Tr
 from headrace.core.records import Phase
 from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.recovery.donor import DigestsRecorded, TrainerMoved
-from headrace.protocol.replica.session import cast_ballots, count_yet_to_vote, wanting_snapshot
+from headrace.protocol.replica.node import cast_ballots, count_yet_to_vote, wanting_snapshot
 from headrace.protocol.replica.session_events import Ticked
 from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
 from headrace.stager.control import Uplink
@@ -170,7 +170,9 @@ class Stager(Receiver):
         buffer.resize(view.budget.unseen_bytes, view.budget.reservoir_bytes)
         self._warm(has_shrunk)
         self._idle_memory.tick()
-        holds = max((s.version for s in self.trainers.sessions.values() if not s.dismissed), default=-1)
+        holds = max(
+            (s.replica.version for s in self.trainers.sessions.values() if not s.dismissed), default=-1
+        )
         self._uplink.tick(has_trainers=bool(self.trainers.active()), holds=holds)
         self._reducer.links.tick()
         self.trainers.tick()
@@ -241,9 +243,13 @@ class Stager(Receiver):
             trainers=len(trainers.sessions) - len(candidates),
             active=len(active),
             blank=len(wanting_snapshot(active, view.facts)),
-            replicas=sum(session.sent >= max(version, 0) for session in active),
-            leaving=max((s.leaving for s in trainers.sessions.values() if not s.dismissed), default=-1),
-            leavers=tuple(s.leaver for s in trainers.sessions.values() if s.leaver and not s.dismissed),
+            replicas=sum(session.replica.sent >= max(version, 0) for session in active),
+            leaving=max(
+                (s.replica.leaving for s in trainers.sessions.values() if not s.dismissed), default=-1
+            ),
+            leavers=tuple(
+                s.replica.leaver for s in trainers.sessions.values() if s.replica.leaver and not s.dismissed
+            ),
             ballots=cast_ballots(trainers.sessions.values(), active, view.facts),
             working=len(working) + trainers.submissions.waiting,
             compute_s=max((session.speed.turnaround_s for session in active), default=0.0),
@@ -267,10 +273,10 @@ class Stager(Receiver):
             lacks=self._lacks(),
             snapshot_source=self._joiner.machine.source,
             passes_on=self._donor.machine.passes_on,
-            main=main if any(s.trainer == main and s.leaving < 0 for s in active) else 0,
+            main=main if any(s.trainer == main and s.replica.leaving < 0 for s in active) else 0,
             unseen=self._shuffler.held_samples if assignment.phase is Phase.DRAINING else buffer.ready,
             fill=self._peak_fill + self._overflow,
-            demand_weight=demand_weight(sum(session.scale for session in active), max(0.0, 1 - fill)),
+            demand_weight=demand_weight(sum(session.supply.scale for session in active), max(0.0, 1 - fill)),
             payload=buffer.payload,
             seen=buffer.seen,
             grain=buffer.grain,
@@ -280,8 +286,12 @@ class Stager(Receiver):
             intake=self._intake.rate,
             capacity=buffer.capacity,
             absent=trainers.absent(),
-            behind=tuple((s.sent, 0 if s.owed else s.state) for s in active if 0 <= s.sent < version),
-            holds=max((session.version for session in active), default=-1),
+            behind=tuple(
+                (s.replica.sent, 0 if s.replica.owed else s.replica.state)
+                for s in active
+                if 0 <= s.replica.sent < version
+            ),
+            holds=max((session.replica.version for session in active), default=-1),
             yet_to_vote=count_yet_to_vote(active, view.facts),
         )
         self._uplink.send_status(status)

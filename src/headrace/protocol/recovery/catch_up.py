@@ -259,7 +259,9 @@ class Joiner:
         if donor in run.members:
             first, last = polled.log
             oldest = max(first - 1, run.version - FRESH_VERSIONS) if last == run.version else run.version
-            request = WantSnapshot(max(oldest, 0, assignment.committed, *(each.furthest for each in wanting)))
+            request = WantSnapshot(
+                max(oldest, 0, assignment.committed, *(each.replica.furthest for each in wanting))
+            )
             saving_s = transfer_time_s(wanting[0].model.nbytes) - transfer_time_s(0)
             self.phase = AskingDonor(donor)
             return [AskDonor(donor, request, self._timeout_s + saving_s)]

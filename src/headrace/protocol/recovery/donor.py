@@ -24,7 +24,8 @@ from headrace.core.memory_budget import MOST_UPDATES
 from headrace.core.messages import Snapshot, Unavailable, WantChunk, WantSnapshot
 from headrace.core.records import FileRef, FirstWeights
 from headrace.protocol.effects import Buffer
-from headrace.protocol.replica.session import TrainerSession, needing_snapshot
+from headrace.protocol.replica.node import needing_snapshot
+from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import RunFacts, ShareSaved, Ticked
 
 KEEP_S = 2.0  # after its last reader, since joiners come in crowds and can share a snapshot
@@ -231,18 +232,23 @@ class SnapshotDonor:
     def _choose_saver(
         self, wanted: WantSnapshot, waited_s: float, free: list[TrainerSession], run: RunFacts
     ) -> TrainerSession | None:
-        ready = [each for each in free if each.sent >= wanted.version and not self._is_off_record(each, run)]
+        ready = [
+            each
+            for each in free
+            if each.replica.sent >= wanted.version and not self._is_off_record(each, run)
+        ]
         if (session := max(ready, key=lambda each: each.heard_at, default=None)) is None:
             return None
         # A trainer that is in a round would save just before its update, which has to wait for that. Just
         # after the update, it has a whole gradient's time. The shares of one version cannot wait, though.
-        in_round = not session.owed and (session.is_computing or session.submitted_on == session.sent >= 0)
+        has_submitted = session.submitted_on == session.replica.sent >= 0
+        in_round = not session.replica.owed and (session.is_computing or has_submitted)
         is_worth_waiting = in_round and session.model.nbytes >= LARGE_MODEL_BYTES and wanted.share.parts == 1
         return None if is_worth_waiting and waited_s < 2 * session.speed.turnaround_s else session
 
     def _ask_to_save(self, session: TrainerSession, wanted: WantSnapshot, now: float) -> Effects:
         file_bytes = max(self._file_bytes, session.state_bytes + HEADER_BYTES)  # Saved says if it is too few
-        self._saved.append(session.sent)
+        self._saved.append(session.replica.sent)
         ask = AskToSave(session, wanted.version < 0, wanted.share, wanted.share.room(file_bytes))
         return [*self._make_room(wanted.share, now), ask]
 
@@ -291,7 +297,8 @@ class SnapshotDonor:
 
     def _is_off_record(self, session: TrainerSession, run: RunFacts) -> bool:
         """Whatever it saved now would be thrown away."""
-        return session.sent == session.version >= 0 and self._is_refuted(session.version, session.state, run)
+        held = session.replica
+        return held.sent == held.version >= 0 and self._is_refuted(held.version, held.state, run)
 
     # Chunks.
 
@@ -378,12 +385,13 @@ class SnapshotDonor:
 def _able_to_save(wanted: WantSnapshot, active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:
     """The trainers that hold this version, or will if it is decided. Its update may still be arriving."""
     if (version := wanted.version) < 0:
-        return [session for session in active[:1] if session.sent < 0]
+        return [session for session in active[:1] if session.replica.sent < 0]
     due, stranded = min(version, run.version), needing_snapshot(active, run)
     return [
         session
         for session in active
-        if session.sent >= max(0, due - 1)
-        if session.sent >= due or session not in stranded  # I18: nobody has the update that it would need
-        if session.sent >= due or not session.stays_put(run)
+        if session.replica.sent >= max(0, due - 1)
+        # I18: nobody has the update that it would need.
+        if session.replica.sent >= due or session not in stranded
+        if session.replica.sent >= due or not session.replica.stays_put(run)
     ]

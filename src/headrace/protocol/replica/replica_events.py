@@ -337,3 +337,5 @@ ReplicaEffect = (
     | (StepAhead | LoadSnapshot | WarnUser | RaiseError | GiveFiller)
     | (KeepCopy | DropCopy | RepeatUpdate | PutCopyBack)
 )
+
+Effects = list[ReplicaEffect]

@@ -1,6 +1,6 @@
 """A stager's side of one trainer: the state machine of its session, from its Attach until its link goes down.
 
-A session knows which version its trainer holds and which it has been sent, which batches it has, and the
+A session knows which version its trainer holds (remote_replica.py), which batches it has (supply.py), and the
 gradient that it is computing. Nothing here waits for a trainer. One that is paused holds only its own few
 batches and a bounded run of updates, and is left out of the counts that the leader waits on.
 
@@ -12,60 +12,52 @@ session_events.py, and stager/training/trainers.py is the shell.
 """
 
 import math
-from collections import deque
-from collections.abc import Iterable
 from dataclasses import dataclass
 from random import Random
 
 from headrace.core.messages import (
     Abandon,
     Attach,
-    BatchRef,
     Begin,
-    Committed,
     Dismiss,
     EvalLoss,
     Exhausted,
-    GoBack,
     Gradient,
     Keep,
     Leave,
     LeaveAnswer,
     Load,
-    MeanArrived,
     Message,
     Present,
     Probe,
     Reached,
-    Repeat,
     Saved,
     Slot,
     StartBy,
     Trace,
-    Update,
     Verdict,
     WantBatch,
     WantEvalBatch,
     Written,
 )
-from headrace.core.messages.rounds import FORGOTTEN, Ballot, Leaver, VoteTerms
+from headrace.core.messages.rounds import FORGOTTEN, Leaver
 from headrace.core.messages.trainers import MOST_OUTSTANDING
-from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
+from headrace.core.records import Phase, TrainerEvent, TrainerNews
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica import session_events as ev
 from headrace.protocol.replica.first_weights import WRONG_MODEL, Choice, Newcomer
-from headrace.protocol.replica.session_events import RunFacts, ServedBatch
+from headrace.protocol.replica.node import wanting_snapshot
+from headrace.protocol.replica.remote_replica import RemoteReplica
+from headrace.protocol.replica.session_events import Effects, RunFacts
 from headrace.protocol.replica.speed import EXTENSION_AFTER_MISSES, MOST_MISSES_IN_A_ROW, Speed
+from headrace.protocol.replica.supply import Supply
 
-LONG_COMPUTE_S = 0.1
 PROBE_AFTER_S = 1.0
 NO_VERDICT = "The run closed while this trainer was cut off: look its last gradient up in the ledger."
 FORGOTTEN_VERDICT = (
     "The part of the ledger that says whether this trainer's last gradient was applied is damaged or missing "
     "on every keeper: put a good copy back if there is one, and start the trainer again."
 )
-
-Effects = list[ev.SessionEffect]
 
 
 @dataclass(slots=True)
@@ -84,35 +76,16 @@ class TrainerSession:
     def __init__(self, attach: Attach, random: Random, now: float, mark: int | None = None) -> None:
         self.trainer, self.name, self.model = attach.trainer, attach.name, attach.model
         self.state_bytes, self.steps_ahead = attach.state_bytes, attach.steps_ahead
-        self._random = random
         self.heard_at = now
         self.offer, self._newcomer = (attach.model, attach.weights), Newcomer(attach, now)
         self._is_probed = False  # until it is next heard
         self._longest_probe_s = 0.0  # that it has taken to answer one
-        self.leaver: Leaver | None = None  # once it has asked to leave
         self._told_fate: LeaveAnswer | None = None
         self.dismissed = False
-        self._told_committed = Committed(-1)
-        # Its replica.
-        self.version, self.state = attach.version, attach.state  # as it last said; version -1 for nothing
-        self.sent = attach.version  # what it will hold once it has read its messages
-        self.furthest = attach.furthest  # the latest version that it has ever held
-        self.has_copy, self.is_repeated = attach.has_copy, attach.is_repeated  # see Reached
-        self._undone_by = 0  # the latest restore that it has seen undo its version
-        # What it has not answered yet: an update's vector, or None for a message that needs none.
-        self.owed: deque[Buffer | None] = deque()
+        self.speed = Speed()
+        self.replica, self.supply = RemoteReplica(attach, self.speed), Supply(random, mark)
         self.saving: ev.SaveWanted | None = None  # until it has answered
         self.has_begun_save = False
-        self.skips_ahead = False  # it is sent no more updates, and is to load a snapshot: see UpdateLag
-        self._loading: Buffer | None = None  # a snapshot that it may be reading
-        self._told_of_mean = 0, 0  # the last MeanArrived: its token, and the slices so far
-        # Its batches.
-        self.size = self.max_bytes = 0  # its limits, as it last asked; 0 bytes for no limit
-        self.wants, self.wanted_at = False, 0.0
-        self.batches: dict[int, ServedBatch] = {}
-        self._untaken: int | None = None  # the last, until it asks for another, as it does on taking one
-        self.mark = mark  # see BatchRef
-        self.scale, self.filled_share = 1.0, 0.0  # see BatchServed
         # Its gradients.
         self.phase: Between | Computing = Between()
         self.submitted_on = -1  # the latest version whose round it is done with
@@ -122,7 +95,6 @@ class TrainerSession:
         self._is_unjudged = False  # that one is with this stager, and has no verdict yet
         self._applied_in = 0  # the latest version that has one of its gradients
         self._start_by = -1, 0.0  # the last StartBy that it was sent
-        self.speed = Speed()
 
     @property
     def is_computing(self) -> bool:
@@ -131,18 +103,7 @@ class TrainerSession:
     @property
     def obliged(self) -> bool:
         """Whether it owes the stager a message, so that its silence means something."""
-        return bool(self.owed) or self.saving is not None or self.is_computing or self._is_probed
-
-    @property
-    def leaving(self) -> int:
-        """The version that it wants committed before it goes, or -1."""
-        return self.leaver.version if self.leaver else -1
-
-    def stays_put(self, run: RunFacts) -> bool:
-        """It is leaving, and has been sent the version that it leaves with, or else that is undone."""
-        restored_at, checkpoint = run.assignment.restore if run.assignment else (0, 0)
-        is_there = not 0 <= self.sent < self.leaving or checkpoint < self.leaving < restored_at
-        return self.leaver is not None and is_there
+        return bool(self.replica.owed) or self.saving is not None or self.is_computing or self._is_probed
 
     @property
     def _awaits_verdict(self) -> bool:
@@ -150,14 +111,9 @@ class TrainerSession:
         return self._is_unjudged or self.orphaned_gradient > 0
 
     @property
-    def supplied(self) -> bool:
-        """It has every batch that it asked for. A loop that fetches ahead holds some while it waits."""
-        return bool(self.batches) and not self.wants
-
-    @property
     def usual_s(self) -> float:
         """What the gradient of its next batch should take; 0 if that is not known."""
-        batch = next(iter(self.batches.values()), None)
+        batch = next(iter(self.supply.batches.values()), None)
         if batch is None or not batch.parts:
             return min(self.speed.compute_s, self.speed.turnaround_s)
         return self.speed.cost.predict_s(batch.samples, batch.nbytes)
@@ -170,19 +126,6 @@ class TrainerSession:
         """It is not reading. So it is sent no news that is soon outdated, which would only pile up."""
         is_silent = now - self.heard_at > max(run.lost_after_s, 3 * self.speed.compute_s)
         return is_silent and (self.obliged or self.dismissed)
-
-    def keeps_undone_training(self, run: RunFacts) -> bool:
-        """A snapshot would destroy what may be the only copy, for a run that has no more use for it.
-
-        So it is left as it is until the close, at which its loop raises: see trainer/loop/ending.py.
-        """
-        is_undone = self.version >= 0 and self.sent < self._find_undoing(run)
-        return is_undone and run.assignment is not None and run.assignment.is_final
-
-    def _find_undoing(self, run: RunFacts) -> int:
-        """An assignment names only the latest restore, whose checkpoint may be past what an earlier undid."""
-        restored_at, checkpoint = run.assignment.restore if run.assignment else (0, 0)
-        return restored_at if checkpoint < self.sent < restored_at else self._undone_by
 
     def is_candidate(self, run: RunFacts) -> bool:
         """A new trainer that takes no part until the leader has its hyperparameters or its weights."""
@@ -197,7 +140,7 @@ class TrainerSession:
 
     @property
     def _is_new(self) -> bool:
-        return self.furthest < 0 and self.sent < 0 and not self.dismissed
+        return self.replica.furthest < 0 and self.replica.sent < 0 and not self.dismissed
 
     def is_awaited(self, version: int, node_time: float) -> bool:
         """Whether the round that builds on this version has reason to wait for it, if it is active."""
@@ -206,16 +149,16 @@ class TrainerSession:
         if self.phase.base == version:
             return True
         is_too_late = self._start_by[0] == version and node_time > self._start_by[1]
-        is_ready = not self.is_computing and self.supplied and self.version >= max(0, version - 1)
+        is_near = self.replica.version >= max(0, version - 1)
+        is_ready = is_near and self.supply.is_complete and not self.is_computing
         # After one miss it is told that it may begin, so the round must not close before it can (I11).
         return is_ready and self.speed.misses <= 1 and not is_too_late
 
     def extension_s(self, run: RunFacts, node_time: float) -> float:
         """How long the open round would have to wait for it, if it is locked out of rounds; otherwise 0."""
-        is_on_its_way = self.version >= 0 and self._loading is None and not self.skips_ahead
-        if not is_on_its_way or self.submitted_on >= run.version or self.leaving >= 0:
+        if not self.replica.follows_updates or self.replica.skips_ahead or self.submitted_on >= run.version:
             return 0.0
-        lag = run.version - self.version
+        lag = run.version - self.replica.version
         return self.speed.extension_s(lag, self.usual_s, self.is_awaited(run.version, node_time))
 
     def joining_s(self, run: RunFacts, now: float) -> float:
@@ -227,29 +170,26 @@ class TrainerSession:
     def owed_s(self, run: RunFacts, now: float) -> float:
         """What its gradient should take, if one more miss would be too many and it has yet to submit."""
         is_stalled = self.obliged and now - self.heard_at > 2 * self.speed.turnaround_s
-        is_coming = self.version >= 0 and self.submitted_on < run.version and self.leaving < 0
-        is_fed = self.is_computing or self.supplied or self.sent < run.version
+        is_coming = self.replica.version >= 0 and self.submitted_on < run.version and self.replica.leaving < 0
+        is_fed = self.is_computing or self.supply.is_complete or self.replica.sent < run.version
         is_owed = self.speed.misses == MOST_MISSES_IN_A_ROW and is_coming and is_fed and not is_stalled
         return self.usual_s if is_owed else 0.0
 
     def is_hungry(self, run: RunFacts, now: float) -> bool:
         """Whether to serve it a batch now. A gradient on an older version than the run's would be wasted."""
-        is_due = self.wants and (not self.is_computing or self.wanted_at <= now)
-        return is_due and 0 <= self.sent == run.version and not self.dismissed
+        is_due = self.supply.wants and (not self.is_computing or self.supply.wanted_at <= now)
+        return is_due and 0 <= self.replica.sent == run.version and not self.dismissed
 
     def next_update(self, run: RunFacts) -> int:
-        """The version whose update it is ready to be sent, for the first time or to repeat it; or 0."""
-        terms = _vote_terms(run)
-        if self.dismissed:
-            return 0
-        if self.sent == run.version:
-            is_able = self.has_copy and not (self.is_repeated or self.owed)
-            return run.version if terms.wants_repeats and is_able else 0
-        has_room = len(self.owed) < run.budget.backlog_updates and not self.skips_ahead
-        is_behind = 0 <= self.sent < run.version - terms.is_abandoned
-        return self.sent + 1 if has_room and is_behind and not self.stays_put(run) else 0
+        return 0 if self.dismissed else self.replica.next_update(run)
 
     def step(self, event: ev.SessionEvent, run: RunFacts, now: float) -> Effects:
+        was_obliged, effects = self.obliged, self._on_event(event, run, now)
+        if self.obliged and not was_obliged:  # its silence until now says nothing
+            self.heard_at = now
+        return effects
+
+    def _on_event(self, event: ev.SessionEvent, run: RunFacts, now: float) -> Effects:
         match event:
             case Message():
                 if self._is_probed:
@@ -257,18 +197,9 @@ class TrainerSession:
                 self.heard_at, self._is_probed = now, False
                 return self._on_message(event, run, now)
             case ev.Reassigned(node_time):
-                self.skips_ahead, self._undone_by = self._should_skip(run), self._find_undoing(run)
-                if wanting_snapshot([self], run):
-                    self.speed.joining.note_wanting(run.version, now)
-                is_reading, told = not self._is_hung(run, now), self._told_committed
-                is_restored = run.assignment is not None and run.assignment.restore != told.restore
-                # It may leave as soon as it wakes, and the keepers or this stager may be gone by then.
-                is_awaited = run.closing or max(self.leaving, self.sent) > told.version or is_restored
-                effects = self._tell_committed(run) if is_reading or is_awaited else []
-                effects += self._answer_orphan(run) + self._answer_leave(run) + self._reconcile(run, now)
-                return effects + self._set_deadline(run, node_time) if is_reading else effects
-            case ev.MeanGrew():
-                return self._tell_of_mean(event)
+                return self._on_reassigned(run, node_time, now)
+            case ev.MeanGrew() if self.steps_ahead:
+                return self.replica.tell_of_mean(event)
             case ev.SlotLent():
                 return self._on_slot(event)
             case ev.BatchServed():
@@ -276,57 +207,66 @@ class TrainerSession:
             case ev.Judged():
                 return self._on_judged(event, run)
             case ev.UpdateAtHand():
-                return self._send_update(event, run, now)
+                return [self.replica.send_update(event, run, self._applied_in)]
             case ev.Ticked() if run.assignment and run.assignment.phase is Phase.DRAINING:
                 return self._watch_in_drain(run, now)
             case ev.SnapshotAtHand():
-                return self._load(event, now)
+                load = self.replica.load(event)
+                return [load, self._record_load(load)] if load else []
             case ev.SaveWanted(request):
-                self._start_clock(now)
                 self.saving = event
                 return [request]
             case ev.NoBatchLeft():
-                self.wants = False
+                self.supply.wants = False
                 return [Exhausted()]
             case ev.OrphanFound(base):
                 self.submitted_on, self.orphaned_gradient, self._is_unjudged = base, 0, True
             case ev.RolledBack():
-                if any(not part.fresh for batch in self.batches.values() for part in batch.parts):
-                    return self._revoke()
+                if any(not part.fresh for batch in self.supply.batches.values() for part in batch.parts):
+                    return self.supply.revoke()
             case ev.Welcomed(error):
-                effects = [self._record("attached"), *self._tell_committed(run)]
+                effects = [self._record("attached"), *self.replica.tell_committed(run)]
                 return effects + self._refuse(error) if error else effects
             case ev.RunClosing():
-                is_done = self.sent == run.version and not self.orphaned_gradient and not self.dismissed
-                return self._revoke() + (self._dismiss(final=_final(run)) if is_done else [])
+                is_done = self.replica.sent == run.version and not (self.orphaned_gradient or self.dismissed)
+                return self.supply.revoke() + (self._dismiss(final=_final(run)) if is_done else [])
             case ev.RunClosed(in_doubt) if not self.dismissed:
                 # I5: a gradient that may be in the last version is not called missed.
                 if 0 < self.orphaned_gradient <= self.last_gradient or in_doubt:
                     return self._dismiss(NO_VERDICT)
                 if not self._newcomer.fits(run):
                     return self._refuse(WRONG_MODEL)
-                return self._tell_committed(run) + self._dismiss(final=_final(run))
+                return self.replica.tell_committed(run) + self._dismiss(final=_final(run))
             case ev.LinkLost(copying):
                 return self._on_link_lost(copying)
         return []
+
+    def _on_reassigned(self, run: RunFacts, node_time: float, now: float) -> Effects:
+        self.replica.review(run)
+        if wanting_snapshot([self], run):
+            self.speed.joining.note_wanting(run.version, now)
+        is_reading = not self._is_hung(run, now)
+        effects = self.replica.tell_committed(run) if is_reading or self.replica.awaits_commit(run) else []
+        effects += self._answer_orphan(run) + self._answer_leave(run) + self._reconcile(run, now)
+        return effects + self._set_deadline(run, node_time) if is_reading else effects
 
     def _on_message(self, message: Message, run: RunFacts, now: float) -> Effects:
         effects: Effects = []
         match message:
             case Written():
                 return self._on_written(message)
-            case WantBatch(size) if size > 0 and len(self.batches) <= MOST_OUTSTANDING:
-                return self._on_want(message, now)
+            case WantBatch(size) if size > 0 and len(self.supply.batches) <= MOST_OUTSTANDING:
+                return self.supply.on_want(message, self.speed, self.is_computing, now)
             case Begin():
                 effects = self._on_begin(message, run, now)
-            case Gradient(batch) if batch in self.batches:
+            case Gradient(batch) if batch in self.supply.batches:
                 self.last_gradient = message.number
                 return self._on_gradient(message, run, now)
             case Reached():
                 effects = self._on_reached(message, run, now)
                 if self._is_expected(run):
                     return effects
-            case Abandon(batch) if batch in self.batches:
+            case Abandon(batch) if batch in self.supply.batches:
                 effects = self._on_abandon(message)
             case Saved() if self.saving:
                 asked, self.saving, self.has_begun_save = self.saving, None, False
@@ -334,8 +274,8 @@ class TrainerSession:
                     ev.ShareSaved(asked.request.share, asked.room, asked.request.room, message, self.offer)
                 ]
             case Leave(version, state):
-                self.leaver, self.wants = Leaver(self.trainer, version, state), False
-                self.skips_ahead, self._told_fate = False, None
+                self.replica.leaver, self.supply.wants = Leaver(self.trainer, version, state), False
+                self.replica.skips_ahead, self._told_fate = False, None
                 effects = [*self._dismiss_if_blank(), ev.SendUpdates()]
             case Present(is_saving):
                 self.has_begun_save |= is_saving and self.saving is not None
@@ -345,37 +285,21 @@ class TrainerSession:
 
     def _is_expected(self, run: RunFacts) -> bool:
         """It was in the last round and is on its way to this one, which the leader assumes anyway."""
-        in_step = self.submitted_on == self.version - 1 == run.version - 1
-        return in_step and not self.speed.misses and self.supplied
+        in_step = self.submitted_on == self.replica.version - 1 == run.version - 1
+        return in_step and not self.speed.misses and self.supply.is_complete
 
     # Batches.
 
-    def _on_want(self, want: WantBatch, now: float) -> Effects:
-        self.size, self.max_bytes, self.wants, self.wanted_at = want.size, want.max_bytes, True, now
-        speed, self._untaken = self.speed, None
-        if not self.is_computing or speed.compute_s <= LONG_COMPUTE_S:
-            return [ev.ServeBatches()]
-        # It will not look before it has submitted, and the stager is busiest at a round's two ends.
-        delay_s = min(speed.compute_s, speed.turnaround_s) * self._random.uniform(0.25, 0.5)
-        self.wanted_at += delay_s
-        return [ev.ServeBatches(delay_s)]
-
     def _on_served(self, served: ev.BatchServed, run: RunFacts) -> Effects:
-        self.batches[served.number], self.wants, self._untaken = served.batch, False, served.number
-        self.scale, self.filled_share = served.scale, served.filled_share
-        ref = BatchRef(served.number, served.batch.parts, served.schemas, self.mark)
+        ref = self.supply.on_served(served)
         is_now_awaited = self.submitted_on < run.version and not self.is_computing
         return [ref, ev.StatusChanged()] if is_now_awaited else [ref]
 
     def _on_abandon(self, abandon: Abandon) -> Effects:
-        batch, effects = self.batches.pop(abandon.batch), self._end_draft()
+        effects = self._end_draft()
         if abandon.why == "non_finite":
             effects.append(self._record("non_finite"))
-        if abandon.why in ("unused", "crashed"):
-            effects += [] if batch.revoked else [ev.ReturnSamples(batch.draws)]
-            return [*effects, ev.NoteDeath(batch.draws)] if abandon.why == "crashed" else effects
-        # Retrying could go on for ever, if the samples themselves are the trouble.
-        return effects if batch.revoked else [*effects, ev.DiscardSamples(batch.draws, Reason(abandon.why))]
+        return effects + self.supply.on_abandon(abandon)
 
     def _watch_in_drain(self, run: RunFacts, now: float) -> Effects:
         """The drain ends only if a frozen trainer's samples go to others, and no update may come to test it.
@@ -384,18 +308,11 @@ class TrainerSession:
         """
         if not self.is_active(run, now):
             is_usual = self._is_probed and now - self.heard_at < 2 * self._longest_probe_s
-            return [] if is_usual else self._revoke()
+            return [] if is_usual else self.supply.revoke()
         if not self.obliged and now - self.heard_at > PROBE_AFTER_S:  # I18: a frozen trainer is found out
-            self.heard_at, self._is_probed = now, True
+            self._is_probed = True
             return [Probe()]
         return []
-
-    def _revoke(self) -> Effects:
-        """Take back the samples of its batches. It may go on reading them, but to no effect."""
-        live = [batch for batch in self.batches.values() if not batch.revoked]
-        for batch in live:
-            batch.revoked = True
-        return [ev.ReturnSamples(batch.draws) for batch in live]
 
     # Gradients.
 
@@ -426,7 +343,7 @@ class TrainerSession:
         effects: Effects = []
         elements = self.model.elements
         if written.ranges == [(0, elements)]:  # only the end of the round is left
-            largest = max((batch.samples for batch in self.batches.values()), default=0)
+            largest = max((batch.samples for batch in self.supply.batches.values()), default=0)
             effects.append(ev.PauseSamples(largest, self.speed.compute_s))
         if written.draft == self._open_draft and all(lo <= hi <= elements for lo, hi in written.ranges):
             effects.append(ev.DraftGrew(written))
@@ -437,7 +354,7 @@ class TrainerSession:
         return [] if draft is None else [ev.DraftEnded()]
 
     def _on_gradient(self, gradient: Gradient, run: RunFacts, now: float) -> Effects:
-        batch, took_s = self.batches.pop(gradient.batch), gradient.compute_s
+        batch, took_s = self.supply.batches.pop(gradient.batch), gradient.compute_s
         if gradient.base == run.version:
             took_s = max(took_s, now - max(run.opened_at, batch.served_at))
         self.speed.note_gradient(batch.samples, batch.nbytes, gradient.compute_s, took_s)
@@ -491,91 +408,11 @@ class TrainerSession:
 
     # The replica.
 
-    def _start_clock(self, now: float) -> None:
-        """It is about to owe an answer, and its silence until now says nothing."""
-        if not self.obliged:
-            self.heard_at = now
-
-    def _move(self, version: int, message: Message, now: float, vector: Buffer | None = None) -> Effects:
-        self._start_clock(now)
-        self.sent = version
-        self.owed.append(vector)
-        return [message]
-
-    def _send_update(self, at_hand: ev.UpdateAtHand, run: RunFacts, now: float) -> Effects:
-        decision, terms = at_hand.decision, _vote_terms(run)
-        is_lone_step = terms.is_lone_step and self._applied_in == decision.version == run.version
-        update = Update(decision, at_hand.offset, run.version, at_hand.token, terms.keeps_copy, is_lone_step)
-        message = Repeat(update) if decision.version == self.sent else update
-        return self._move(decision.version, message, now, at_hand.vector)
-
-    def _should_skip(self, run: RunFacts) -> bool:
-        """Only while another replica is current. Otherwise this one may be the run's best (I20)."""
-        has_donor = run.assignment is not None and run.assignment.has_replica
-        is_free = self.version >= 0 and self._loading is None and self.leaving < 0 and not run.closing
-        return has_donor and is_free and self.speed.backlog.is_hopeless(run.version - self.version)
-
-    def _load(self, at_hand: ev.SnapshotAtHand, now: float) -> Effects:
-        version, state = at_hand.snapshot.version, at_hand.snapshot.state
-        if version < self.furthest:  # I12: no snapshot takes a trainer back
-            return []
-        if version <= self.sent:
-            return []
-        self._loading, self.skips_ahead = at_hand.data, False
-        effects = self._move(version, Load(version, state, at_hand.offset, at_hand.nbytes), now)
-        return [*effects, TrainerEvent(self.trainer, self.name, "loaded", version, state)]
-
-    def _tell_of_mean(self, mean: ev.MeanGrew) -> Effects:
-        """A trainer that steps ahead hears of each slice of the newest mean, decided or not."""
-        token, told = self._told_of_mean
-        ranges = mean.stored[told if token == mean.token else 0 :]
-        if not (self.steps_ahead and self.version == self.sent == mean.base and ranges):
-            return []
-        self._told_of_mean = mean.token, len(mean.stored)
-        return [MeanArrived(mean.base, mean.token, mean.offset, ranges)]
-
-    def _tell_committed(self, run: RunFacts) -> Effects:
-        told = self._told_committed
-        restore = run.assignment.restore if run.assignment else told.restore
-        version = max(told.version, run.committed)
-        state = told.state if version == told.version else 0
-        if run.assignment and run.version == version > 0:
-            state = run.assignment.state
-        replacement = run.assignment.weights.replacement if run.assignment else 0
-        self._told_committed = Committed(version, restore, state, replacement=replacement)
-        return [] if self._told_committed == told else [self._told_committed]
-
-    def _answer_leave(self, run: RunFacts) -> Effects:
-        answer = run.assignment.leave_answers.get(self.trainer) if run.assignment else None
-        if answer is None or answer == self._told_fate or self.dismissed:
-            return self._dismiss_if_blank()
-        self._told_fate = answer
-        return [answer]
-
-    def _dismiss_if_blank(self) -> Effects:
-        is_blank = self.leaver is not None and self.version < 0 and not self.owed
-        # I18: a trainer with nothing to save waits for no commit.
-        if is_blank and not (self._awaits_verdict or self.dismissed):
-            return self._dismiss()
-        return []
-
     def _on_reached(self, reached: Reached, run: RunFacts, now: float) -> Effects:
         effects: Effects = []
-        if reached.answers and self.owed:
-            is_load = self.owed.popleft() is None and reached.version >= 0
-            if is_load:
-                self.speed.backlog.note_load(lag := run.version - reached.version)
-                self.speed.joining.note_load(lag > run.budget.backlog_updates, now)
-            elif reached.version >= 0:
-                self.speed.backlog.note_update(run.version - reached.version, bool(self.owed), now)
-            self._loading = None  # a Load is sent only when nothing is owed, so this answers it
-        if reached.version < self.version and (reached.version < 0 or not reached.answers):
+        if reached.version < self.replica.version and (reached.version < 0 or not reached.answers):
             effects.append(self._record("diverged"))
-        if not self.owed or (reached.version < 0 and all(update is not None for update in self.owed)):
-            self.sent = reached.version
-        self.has_copy, self.is_repeated = reached.has_copy, reached.is_repeated
-        self.version, self.state = reached.version, reached.state
-        self.furthest = max(self.furthest, self.version)
+        self.replica.on_reached(reached, run, now)
         return [*effects, *self._reconcile(run, now), ev.SendUpdates()]
 
     def _reconcile(self, run: RunFacts, now: float) -> Effects:
@@ -590,21 +427,26 @@ class TrainerSession:
                 return []
         if assignment.error or (run.model and self.model != run.model):
             return self._refuse(assignment.error or WRONG_MODEL)
-        if self.owed or (self.leaver and self.sent < max(0, self.leaving) and self.stays_put(run)):
-            return []
-        if not assignment.state:
-            goes_back = assignment.vote.is_abandoned and self.version == run.version and self.has_copy
-            return self._move(run.version - 1, GoBack(run.version), now) if goes_back else []
-        keep, decision = Keep(run.version, assignment.state), assignment.decision
-        is_before_restore = decision and decision.restores is not None and self.sent < decision.version
-        if self.state == keep.state and (self.sent < 0 or is_before_restore):  # it needs no snapshot
-            loaded = TrainerEvent(self.trainer, self.name, "loaded", keep.version, keep.state)
-            return [*self._move(keep.version, keep, now), loaded]
-        if self.sent == run.version and self.state != keep.state:  # it will answer that it has gone wrong
-            return self._move(keep.version, keep, now)
-        return []
+        move = self.replica.reconcile(run)
+        if isinstance(move, Keep) and move.state == self.replica.state:
+            return [move, self._record_load(move)]
+        return [move] if move else []
 
     # The end.
+
+    def _answer_leave(self, run: RunFacts) -> Effects:
+        answer = run.assignment.leave_answers.get(self.trainer) if run.assignment else None
+        if answer is None or answer == self._told_fate or self.dismissed:
+            return self._dismiss_if_blank()
+        self._told_fate = answer
+        return [answer]
+
+    def _dismiss_if_blank(self) -> Effects:
+        is_blank = self.replica.leaver is not None and self.replica.version < 0 and not self.replica.owed
+        # I18: a trainer with nothing to save waits for no commit.
+        if is_blank and not (self._awaits_verdict or self.dismissed):
+            return self._dismiss()
+        return []
 
     def _refuse(self, error: str) -> Effects:
         return [self._record("refused"), *self._dismiss(error)]
@@ -612,89 +454,25 @@ class TrainerSession:
     def _dismiss(self, error: str = "", final: tuple[int, int] | None = None) -> Effects:
         """With no error, this also tells the trainer that a gradient with no verdict is in no version."""
         self.dismissed = True
-        return [Dismiss(error, final), *self._revoke()]
+        return [Dismiss(error, final), *self.supply.revoke()]
 
     def _on_link_lost(self, copying: int) -> Effects:
         effects: Effects = []
         if isinstance(self.phase, Computing) and self.phase.slot is not None:
             effects.append(ev.RetainSlot(self.phase.slot))  # I10: a dead trainer's GPU may still be copying
-        spared = None if self._untaken == copying else self._untaken
-        taken = [batch for number, batch in self.batches.items() if number != spared]
-        touched = [] if self.dismissed or self.leaving >= 0 else taken
-        effects += self._end_draft() + self._revoke()
+        touched = [] if self.dismissed or self.replica.leaving >= 0 else self.supply.touched(copying)
+        effects += self._end_draft() + self.supply.revoke()
         effects += [ev.NoteDeath(batch.draws) for batch in touched]  # I18: no sample kills for ever
         return [*effects, self._record("left"), ev.StatusChanged()]
 
     def _record(self, what: TrainerNews) -> TrainerEvent:
-        return TrainerEvent(self.trainer, self.name, what, self.version, 0)
+        return TrainerEvent(self.trainer, self.name, what, self.replica.version, 0)
 
-
-def _vote_terms(run: RunFacts) -> VoteTerms:
-    return run.assignment.vote if run.assignment else VoteTerms()
-
-
-def _state(run: RunFacts) -> int:
-    return run.assignment.state if run.assignment else 0
+    def _record_load(self, load: Load | Keep) -> TrainerEvent:
+        return TrainerEvent(self.trainer, self.name, "loaded", load.version, load.state)
 
 
 def _final(run: RunFacts) -> tuple[int, int] | None:
     """A stager that learnt of the close only by asking to join may have missed versions (I16)."""
-    state = _state(run)
+    state = run.assignment.state if run.assignment else 0
     return (run.version, state) if run.closing and (state or run.version < 0) else None
-
-
-def lacking_update(active: Iterable[TrainerSession], run: RunFacts) -> int:
-    """The oldest update that one of these trainers is ready for, or 0. One to repeat goes first."""
-    wanted = [(update != s.sent, update) for s in active if (update := s.next_update(run))]
-    return min(wanted)[1] if wanted else 0
-
-
-def _lost_update(active: list[TrainerSession], run: RunFacts) -> int:
-    """The same, if no stager has that update any longer; otherwise 0."""
-    is_lost = run.assignment is not None and run.assignment.update_donors.get(run.me) == 0
-    return lacking_update(active, run) if is_lost else 0
-
-
-def needing_snapshot(active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:
-    """Those that hold no version, skip ahead, or wait for an update which no stager has any longer."""
-    lacks = _lost_update(active, run)
-    return [
-        session
-        for session in active
-        if not session.owed and (session.sent in (-1, lacks - 1) or session.skips_ahead)
-        if not session.stays_put(run)
-    ]
-
-
-def wanting_snapshot(active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:
-    """Those of them that are to be sent one."""
-    return [
-        session
-        for session in needing_snapshot(active, run)
-        if not session.keeps_undone_training(run)  # I16: its loop must raise, with its model as it is
-    ]
-
-
-def cast_ballots(
-    sessions: Iterable[TrainerSession], active: list[TrainerSession], run: RunFacts
-) -> list[Ballot]:
-    """A trainer that has computed the run's version keeps its vote, however long it is silent afterwards."""
-    if _state(run):
-        return []
-    has_update, ballots = _lost_update(active, run) != run.version, []
-    for each in sessions:
-        if each.version == run.version >= 0 and not each.dismissed:
-            has_copy = each.has_copy and each in active
-            may_repeat = has_copy and has_update and not each.is_repeated
-            ballots.append(Ballot(each.state, each.is_repeated, may_repeat, may_go_back=has_copy))
-    return ballots
-
-
-def count_yet_to_vote(active: list[TrainerSession], run: RunFacts) -> int:
-    """Those that will compute the run's version. One that is to load a snapshot will not."""
-    stranded, is_lost = needing_snapshot(active, run), _lost_update(active, run) == run.version
-    return sum(
-        0 <= each.version < run.version and (each.leaver is None or each.leaving == run.version)
-        for each in active
-        if each not in stranded and (each.sent == run.version or not is_lost)
-    )

@@ -284,3 +284,5 @@ SessionEffect = (
     | (LendSlot | RetainSlot | ServeBatches | SendUpdates | PauseSamples | ResumeSamples)
     | (MarkUsed | ReturnSamples | DiscardSamples | NoteDeath | ShareSaved | StatusChanged)
 )
+
+Effects = list[SessionEffect]

@@ -40,7 +40,7 @@ class BatchServer:
 
     def __init__(self, view: View, buffer: ReplayBuffer) -> None:
         self._view, self._buffer = view, buffer
-        self.batcher = Batcher(view, buffer, lambda each: view.most_batch_bytes(len(each.batches) + 1))
+        self.batcher = Batcher(view, buffer, lambda each: view.most_batch_bytes(len(each.supply.batches) + 1))
         self._allowance = ReplayAllowance(view, buffer, self.batcher)
         self._batches = 0
         self._empty_at = 0.0  # when the buffer was last seen with nothing to serve
@@ -54,8 +54,8 @@ class BatchServer:
         hungry = [session for session in sessions if session.is_hungry(view.facts, now)]
         if hungry:  # a block may have arrived too old, or have aged in a pause, since the last tick
             buffer.expire(view.host.now())
-        for session in sorted(hungry, key=lambda session: session.wanted_at):
-            waited_s = now - max(session.wanted_at, self._empty_at)
+        for session in sorted(hungry, key=lambda session: session.supply.wanted_at):
+            waited_s = now - max(session.supply.wanted_at, self._empty_at)
             if not self._batches and self._awaits_a_mix(waited_s):
                 return
             is_due = waited_s > SHORT_BATCH_AFTER_S or view.assignment.last_samples or buffer.fill > 0.5
@@ -77,7 +77,9 @@ class BatchServer:
         """Those that hold batches and wait for another, which will never come."""
         if not (self._view.assignment and self._view.assignment.last_samples) or self._buffer.ready:
             return []
-        waiting = [each for each in sessions if each.wants and each.batches and not each.is_computing]
+        waiting = [
+            each for each in sessions if each.supply.wants and each.supply.batches and not each.is_computing
+        ]
         for session in waiting:
             self._allowance.note_shortage(session)
         return [session for session in waiting if not self._allowance.can_fill(session)]
@@ -105,7 +107,7 @@ class BatchServer:
         filled_share, scale = 1 - buffer.ready / wanted if fill else 0.0, self.batcher.scale(session)
         draws, nbytes = self.batcher.draw(session, fill)
         self._allowance.charge(draws)
-        view.make_room_for_batch(nbytes, len(session.batches) + 1)
+        view.make_room_for_batch(nbytes, len(session.supply.batches) + 1)
         parts, schemas = lay_out(draws, view.memory, buffer.schemas)
         self._batches += 1
         passed_on = tuple(
@@ -145,7 +147,7 @@ class Batcher:
     def usual_size(self, session: TrainerSession) -> int:
         """About how many samples its next batch will have."""
         return max(
-            min(session.size, FEWEST_SAMPLES), round(self._full_samples(session) * self.scale(session))
+            min(session.supply.size, FEWEST_SAMPLES), round(self._full_samples(session) * self.scale(session))
         )
 
     def draw(self, session: TrainerSession, fill: bool = False) -> tuple[list[Draw], int]:
@@ -153,7 +155,11 @@ class Batcher:
         buffer, target_s = self._buffer, self._view.assignment.batch_s if self._view.assignment else 0.0
         usual = self.usual_size(session)
         draws = [draw for draw in self._carried if buffer.take_again(draw)]
-        wanted = session.size if usual >= session.size else min(session.size, math.ceil(OVERDRAW * usual) + 1)
+        wanted = (
+            session.supply.size
+            if usual >= session.supply.size
+            else min(session.supply.size, math.ceil(OVERDRAW * usual) + 1)
+        )
         if (missing := wanted - _count(draws)) > 0:
             draws += self._draw_more(missing, fill, self._view.host.random)
         draws = self._keep_apart(draws)
@@ -162,7 +168,7 @@ class Batcher:
 
         room_bytes = self._room_bytes(session)
         if not self._has_warned and room_bytes < min(
-            session.size * self._sample_bytes, session.max_bytes or math.inf
+            session.supply.size * self._sample_bytes, session.supply.max_bytes or math.inf
         ):
             self._has_warned = True
             log.warning(
@@ -172,8 +178,8 @@ class Batcher:
         def allowed(samples: int, nbytes: int) -> bool:
             if nbytes > room_bytes and samples > FEWEST_SAMPLES:
                 return False
-            return samples <= session.size and (
-                samples == 1 or not session.max_bytes or nbytes <= session.max_bytes
+            return samples <= session.supply.size and (
+                samples == 1 or not session.supply.max_bytes or nbytes <= session.supply.max_bytes
             )
 
         def in_time(samples: int, nbytes: int) -> bool:
@@ -219,9 +225,9 @@ class Batcher:
 
     def _full_samples(self, session: TrainerSession) -> float:
         if not (mean := self._mean_bytes()):
-            return session.size
-        asked = max(1.0, session.max_bytes / mean) if session.max_bytes else math.inf
-        return min(session.size, asked, max(FEWEST_SAMPLES, self._room_bytes(session) / mean))
+            return session.supply.size
+        asked = max(1.0, session.supply.max_bytes / mean) if session.supply.max_bytes else math.inf
+        return min(session.supply.size, asked, max(FEWEST_SAMPLES, self._room_bytes(session) / mean))
 
     def _is_too_long(self, session: TrainerSession, predicted_s: float) -> bool:
         view = self._view

@@ -71,7 +71,7 @@ class EvalBuffer:
             return False
         version, _, lent_at = self._lent[session]
         patience_s = max(self._view.config.run.lost_after_s, 3 * session.speed.compute_s)
-        return session.version == version and self._view.clock() < lent_at + patience_s
+        return session.replica.version == version and self._view.clock() < lent_at + patience_s
 
     def claim(self, span: Span, columns: Columns) -> bool:
         """Take the block if it is held out, and say whether it was."""
@@ -101,12 +101,16 @@ class EvalBuffer:
                 draws[0].block.deaths = deaths.without(draws[0].block.deaths, draws[0].lo, draws[0].hi)
             elif math.isfinite(message.loss):
                 samples = sum(len(draw.span) for draw in draws)
-                self._scores.append(Evaluated(version, samples, message.loss, session.state))
+                self._scores.append(Evaluated(version, samples, message.loss, session.replica.state))
                 self._write_scores()
         if view.closing:
             return None
         # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.
-        size = 0 if isinstance(message, EvalLoss) else math.ceil(session.scale * min(message.size, MAX_COUNT))
+        size = (
+            0
+            if isinstance(message, EvalLoss)
+            else math.ceil(session.supply.scale * min(message.size, MAX_COUNT))
+        )
         # A trial that follows a slow evaluation comes too late every time, so it goes first once it has.
         overdue = self._next_trial() if draws and draws[0].is_apart else []
         scored = overdue or (_unsuspected(self.draw(size)) if size else [])
@@ -118,7 +122,7 @@ class EvalBuffer:
     def note_death(self, session: TrainerSession) -> None:
         """Its link is down. Had it reached a later version, it would have been past its evaluation."""
         version, draws, _ = self._lent.pop(session, (-1, [], 0.0))
-        if version != session.version or session.dismissed or session.leaving >= 0:
+        if version != session.replica.version or session.dismissed or session.replica.leaving >= 0:
             return
         if session.is_computing:  # it evaluates only once it has offered its gradient
             return

@@ -80,7 +80,9 @@ class UpdateLinks(Receiver):
                 case catch_up.PassUpdatesOn():
                     trainers.send_updates()
                     trainers.serve_batches()
-                    joining = self._joiner.is_needed or any(s.skips_ahead for s in trainers.sessions.values())
+                    joining = self._joiner.is_needed or any(
+                        s.replica.skips_ahead for s in trainers.sessions.values()
+                    )
                     self._step(catch_up.UpdatesPassedOn(trainers.lacks(), joining))
                 case catch_up.AskDonor(source, request, limit_s):
                     link = view.dial(source, "catch_up", self)

@@ -27,7 +27,8 @@ from headrace.core.records import FirstWeights, Phase, TrainerEvent
 from headrace.protocol.effects import Stream, Wake, Withdraw
 from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.replica import session_events as ev
-from headrace.protocol.replica.session import TrainerSession, lacking_update, wanting_snapshot
+from headrace.protocol.replica.node import lacking_update, wanting_snapshot
+from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.round.partial_sums import Woken
 from headrace.protocol.round.submissions import (
     FactsChanged,
@@ -95,7 +96,7 @@ class Trainers(Receiver):
             self._unattached = earlier + [(run.version, now)] * (count - len(earlier))
             self._count_at = now + COUNT_EVERY_S if count else math.inf
         silent = (
-            Absent(each.name, each.sent, now - each.heard_at, each.has_begun_save)
+            Absent(each.name, each.replica.sent, now - each.heard_at, each.has_begun_save)
             for each in self.sessions.values()
             if not (each.is_active(run, now) or each.dismissed or each.is_candidate(run))
         )
@@ -107,7 +108,9 @@ class Trainers(Receiver):
     def has_served_model(self) -> bool:
         """Whether a trainer with the run's model has held a version here. If so, no other may come."""
         model = self._view.layout.model
-        self._has_served_model |= any(s.model == model and s.furthest >= 0 for s in self.sessions.values())
+        self._has_served_model |= any(
+            s.model == model and s.replica.furthest >= 0 for s in self.sessions.values()
+        )
         return self._has_served_model
 
     def offer(self, active: list[TrainerSession]) -> tuple[ModelSpec | None, FirstWeights | None]:
@@ -155,7 +158,7 @@ class Trainers(Receiver):
             self._count_at = 0.0
             self._last_gradients.append((session.trainer, session.last_gradient))
             self._eval_buffer.note_death(session)
-            self.step(session, ev.LinkLost(self._marks.take_back(session.mark)))
+            self.step(session, ev.LinkLost(self._marks.take_back(session.supply.mark)))
 
     def _attach(self, link: Link, attach: Attach) -> None:
         view = self._view

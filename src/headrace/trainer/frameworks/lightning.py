@@ -318,7 +318,7 @@ class LightningStrategy(SingleDeviceStrategy):
         if trainer is None or batch is None:
             return
         machine = trainer._driver.machine
-        if self._has_computed and machine.has_version and trainer._replica.digest() != machine._state:
+        if self._has_computed and machine.has_version and trainer._replica.digest() != machine.state:
             raise HeadraceError(
                 "The weights or the optimizer changed with no step that the trainers share: in "
                 "optimizer_step, call step on the optimizer that it is given, not on the one inside that."

@@ -1,0 +1,72 @@
+"""Whether the leader may take the hyperparameters or the first weights that new trainers offer.
+
+A resumed run may take other hyperparameters, but only at a version that is a commit's state. There too a
+script's own weights may be committed as the next version, just as version 0 was (replica/first_weights.py).
+Until that commit is in the pointer the run is as it was.
+"""
+
+from collections import Counter
+
+from headrace.core.layout import ModelSpec
+from headrace.core.messages import Status
+from headrace.core.messages.rounds import RunWeights
+from headrace.core.records import FirstWeights
+from headrace.protocol.log.commit_log import CommitLog
+from headrace.protocol.replica.first_weights import Choice, choose, fits, is_held
+from headrace.protocol.round.coordinator import Coordinator
+
+
+class Offers:
+    def __init__(self, commit_log: CommitLog, rounds: Coordinator) -> None:
+        self._commit_log, self._rounds = commit_log, rounds
+        self._is_held: bool | None = None  # see RunWeights
+
+    def survey(self, statuses: list[Status], is_everybody_heard: bool) -> None:
+        self._is_held = is_held(statuses) or (False if is_everybody_heard else None)
+
+    @property
+    def model_may_change(self) -> bool:
+        """No trainer with the run's hyperparameters has come since the stagers started, as after a resume.
+
+        In a run that has never trained, it is enough that none is there now.
+        """
+        model = self._rounds.layout.model
+        if model != self._commit_log.log_state.layout.model:  # a change is on its way to the stagers
+            return True
+        statuses = self._rounds.last_statuses()
+        has_served = not self.is_untrained and any(status.has_served_model for status in statuses)
+        return model is not None and not (has_served or is_held(statuses))
+
+    @property
+    def weights(self) -> RunWeights:
+        commit, log_state = self._commit_log.pointer.commit, self._commit_log.log_state
+        first = commit.first_weights if commit else FirstWeights()
+        is_changing = (
+            self._commit_log.is_starting_afresh or self._rounds.layout.model != log_state.layout.model
+        )
+        has_closed = log_state.resumes > (first.resumes if first else 0)
+        return RunWeights(first, has_closed, None if is_changing else self._is_held)
+
+    @property
+    def is_untrained(self) -> bool:
+        decision = self._commit_log.pointer.decision
+        return decision is not None and decision.is_untrained
+
+    def offering_weights(self, statuses: list[Status], is_saved: bool) -> list[Status]:
+        """Those whose first weights may take the place of the run's state now."""
+        model, decision, weights = self._rounds.layout.model, self._commit_log.pointer.decision, self.weights
+        # I20: first weights replace nothing that is unsaved, or that a live trainer may hold.
+        if not (model and decision and is_saved and weights.is_held is False):
+            return []
+        return [
+            each
+            for each in statuses
+            if each.model and each.weights
+            if choose(each.weights, each.model, model, decision, weights) is Choice.OFFER
+        ]
+
+    def other_model(self, statuses: list[Status], current: ModelSpec) -> ModelSpec | None:
+        """That of most trainers which would load the run's weights, but have other hyperparameters."""
+        offered = (status.model for status in statuses if status.model and not status.weights)
+        wanted = Counter(each for each in offered if each != current and fits(each, current, self.weights))
+        return wanted.most_common(1)[0][0] if wanted and self.model_may_change else None

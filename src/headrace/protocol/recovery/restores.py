@@ -1,0 +1,207 @@
+"""When the leader restores the latest checkpoint, and what it has committed first.
+
+The run is restored when no replica is left, or the vote is stuck. A restore is never begun while a commit
+is on its way into the commit pointer, and a snapshot from before a restore is never committed, so neither can
+overtake the other (C4, C5). A replica that is only absent is waited for (absences.py). If trainers are left
+that can no longer be brought up to date, what they hold is committed first, so that the restore undoes only
+the versions that they lack (I20). So is a replica's copy of the version before one that nobody can confirm.
+"""
+
+import logging
+from enum import Enum, auto
+
+from headrace.core.config import Config
+from headrace.core.messages import Status
+from headrace.protocol.effects import Instant, Notice
+from headrace.protocol.log.commit_log import CommitLog
+from headrace.protocol.recovery.absences import Absences
+from headrace.protocol.recovery.commits import Commits
+from headrace.protocol.recovery.schedule_events import (
+    LookUpDigest,
+    Outlook,
+    ReadCheckpoint,
+    ScheduleEffect,
+)
+from headrace.protocol.round.coordinator import AbandonVote, Coordinator, ProposeRestore
+from headrace.protocol.run.membership import Membership
+
+NO_STATE_ANYWHERE_S = 1.0
+NO_REPLICA_SHARE = 0.6  # of `lost_after_s`: the wait before a restore, if some trainer may have a state
+
+EVENLY_SPLIT = (
+    "The optimizer's step is not reproducible from one trainer to another, and as many got each result, so "
+    "training is suspended at the version before: give all the same code, PyTorch build, kind of processor "
+    "and number of threads, or else replace the faulty machine, and start the trainers again."
+)
+
+
+class RestorePhase(Enum):
+    NONE = auto()
+    READING = auto()  # the latest checkpoint, to be sure that there is a good copy
+    DECIDING = auto()  # the version that restores it
+
+
+class Restores:
+    def __init__(
+        self,
+        commit_log: CommitLog,
+        membership: Membership,
+        rounds: Coordinator,
+        commits: Commits,
+        absences: Absences,
+        config: Config,
+        now: Instant,
+    ) -> None:
+        self._commit_log, self._membership, self._rounds = commit_log, membership, rounds
+        self._commits, self._absences, self._config = commits, absences, config
+        self.error = ""  # with which trainers are dismissed
+        self.ruin = ""  # outlasts those trainers, for people to see; one that has the state may still come
+        self.lacks_after: int | None = None  # see LeaderReach
+        self.phase = RestorePhase.NONE
+        self._restoring = (-1, -1)  # from which version, and to which checkpoint
+        self._replica_seen_at = now.awake
+        self._salvaged: set[int] = set()  # the versions that have been tried since a replica was last seen
+        self._looked_up: dict[int, int] = {}  # digests from before this term, by version
+        self._is_dismissing = False  # the trainers that were evenly split, until none is left
+
+    def note_donors(self, has_donors: bool, is_needed: bool, now: Instant) -> None:
+        """`is_needed` if a trainer, or the close, is waiting for the current version's state."""
+        if has_donors or not is_needed:
+            self._replica_seen_at, self._salvaged = now.awake, set()
+        if has_donors:
+            self._looked_up = {}
+
+    def note_digest(self, version: int, state: int) -> None:
+        self._looked_up[version] = state
+
+    def note_restored(self, now: Instant) -> None:
+        self.phase, self._replica_seen_at = RestorePhase.NONE, now.awake
+
+    def consider(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
+        commit, statuses, ruined = (
+            self._commit_log.pointer.commit,
+            outlook.statuses,
+            self._commits.is_ruined(outlook),
+        )
+        donors = self._commits.donors(statuses)
+        # I20: a state that is far behind can be saved only once its digest has been read from the ledger.
+        if not donors and (unknown := self.unknown_digest(statuses)) and self._absences.is_patient:
+            self._replica_seen_at = now.awake
+            return [LookUpDigest(unknown)]
+        best = None if donors else self._worth_salvaging(statuses)
+        vote, is_patient = self._rounds.vote, self._absences.is_patient
+        at_hand = best[0] if best else self._commits.newest_saved
+        is_lacking = not any(s.replicas for s in statuses) and self._absences.is_out_of_reach(
+            at_hand, now.awake
+        )
+        self.lacks_after = at_hand if is_lacking else None
+        if (
+            self._absences.holding_more_than(at_hand)  # I20: it is only busy
+            or (is_patient and any(s.lacks and s.catching_up for s in statuses))
+        ):
+            self._replica_seen_at = now.awake
+        gone = not donors and now.awake - self._replica_seen_at > self._wait_for_replicas_s(statuses)
+        has_copies = any(ballot.may_go_back for status in statuses for ballot in status.ballots)
+        if gone and ruined and commit and not (best or has_copies):
+            self.error = self.ruin = (
+                f"Checkpoint {commit.file.name} is damaged or missing on every keeper and "
+                "no trainer has its state: put a good copy back in a keeper's checkpoint directory."
+            )
+            return []
+        self._is_dismissing &= any(status.active for status in statuses)
+        self.error = EVENLY_SPLIT if self._is_dismissing else ""
+        is_still_so = self.ruin == EVENLY_SPLIT or ruined
+        self.ruin = self.ruin if is_still_so and (self._is_dismissing or not donors) else ""
+        if not gone or self._commits.saved:
+            return []
+        if self._commits.is_under_way:  # a commit may yet come of that attempt
+            return []
+        is_coming = self._absences.is_any_on_its_way(self._commits.newest_saved, statuses, now.awake)
+        if vote.is_stuck and not vote.is_abandoned:
+            return [] if is_coming else [AbandonVote()]
+        # I20: a replica that has a copy of the version before puts that back, to have it committed first.
+        if vote.is_abandoned and has_copies:
+            return []
+        if best:  # I20: what a trainer that is left behind holds is committed first
+            return self._salvage(*best, outlook, now)
+        # I20: however near a stop's deadline is, a keeper that reaches the trainers first gets its turn.
+        if is_coming:
+            return []
+        return self._begin_restore(now)
+
+    def _salvage(self, version: int, holder: Status, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
+        if version <= self._commits.newest_saved:  # its commit is on its way into the pointer
+            return []
+        effects = self._commits.close()  # any other attempt is for a version that is to be undone
+        if not self._commits.can_ask(version, now) or self.phase is not RestorePhase.NONE:
+            return effects
+        self._salvaged.add(version)
+        return effects + self._commits.salvage(holder, version, self._digest_of(version), outlook, now)
+
+    def _wait_for_replicas_s(self, statuses: list[Status]) -> float:
+        """A restore throws work away, so first give a paused or lagging replica its chance."""
+        everyone_blank = len(statuses) == len(self._membership.seen) and all(
+            status.blank == status.trainers and not (status.lacks or status.behind) for status in statuses
+        )
+        return NO_STATE_ANYWHERE_S if everyone_blank else NO_REPLICA_SHARE * self._config.run.lost_after_s
+
+    def _worth_salvaging(self, statuses: list[Status]) -> tuple[int, Status] | None:
+        """The latest version that an active trainer or a stager still holds, if it is not saved, and where.
+
+        One whose digest the leader lacks gets a single try, since its stager may not know that either.
+        """
+        held = [
+            (version, status)
+            for status in statuses
+            for version, state in status.behind
+            if self._commits.newest_saved < version < self._commit_log.version
+            if state in (0, self._digest_of(version) or state)
+            if version not in self._salvaged or (self._digest_of(version) and self._absences.is_patient)
+        ]
+        return max(held, key=lambda each: each[0], default=None)
+
+    def _digest_of(self, version: int) -> int:
+        """Of a version before the current one, or 0 if it is not known."""
+        return self._commit_log.states.get(version) or self._looked_up.get(version, 0)
+
+    def unknown_digest(self, statuses: list[Status]) -> int:
+        """The latest unsaved version that a trainer holds, whose digest has yet to be looked up; or 0."""
+        unsaved = range(self._commits.newest_saved + 1, self._commit_log.version)
+        held = {version for status in statuses for version, _ in status.behind if version in unsaved}
+        unknown = (each for each in held - self._looked_up.keys() if each not in self._commit_log.states)
+        return max(unknown, default=0)
+
+    def _begin_restore(self, now: Instant) -> list[ScheduleEffect]:
+        """Only to the latest commit, and only if a good copy has just been read (C5)."""
+        commit = self._commit_log.pointer.commit
+        if commit is None or self.phase is not RestorePhase.NONE or self._commits.is_backing_off(now):
+            return []
+        if self._commits.is_landing:  # C5: a restore waits for a commit that is on its way into the pointer
+            return []
+        self.phase = RestorePhase.READING
+        self._restoring = self._commit_log.version, commit.file.number
+        return [ReadCheckpoint(commit.file)]
+
+    def on_read(self, found: bool, now: Instant) -> list[ScheduleEffect]:
+        (version, checkpoint), rounds = self._restoring, self._rounds
+        self._commits.back_off(now)
+        statuses = self._membership.answering(now.awake)
+        revived = self._commits.donors(statuses) or self._commit_log.version != version
+        # A holder may have been heard of while the checkpoint was being read.
+        awaited = self._absences.holding_more_than(self._commits.newest_saved)
+        revived = revived or bool(awaited or self._worth_salvaging(statuses))
+        if (
+            not found  # C5: a version never restores a checkpoint that cannot be read
+            or revived
+            or rounds.deciding
+            or self._commit_log.stopped
+        ):
+            self.phase = RestorePhase.NONE
+            return []
+        self.phase = RestorePhase.DECIDING
+        why = "Nobody can confirm" if rounds.vote.is_stuck else "No trainer holds"
+        notices = [Notice(logging.WARNING, f"{why} version {version}; going back to {checkpoint}")]
+        if rounds.vote.is_split:  # I18: they would only split again, and waste every sample
+            self._is_dismissing, self.error, self.ruin = True, EVENLY_SPLIT, EVENLY_SPLIT
+            notices.append(Notice(logging.ERROR, EVENLY_SPLIT))
+        return [*notices, ProposeRestore()]

@@ -1,0 +1,110 @@
+"""The batches that a trainer has: the one that is next, those with its loop, and those to be tried again."""
+
+from msgspec.structs import replace
+
+from headrace.core.messages import (
+    BatchRef,
+    WantBatch,
+)
+from headrace.protocol.replica import replica_events as ev
+from headrace.protocol.replica.replica_events import Effects
+
+MAX_FILLERS_IN_A_ROW = 8  # a loop that has taken so many is keeping a batch that it will never step
+
+
+class Batches:
+    def __init__(self) -> None:
+        self.size = self.max_bytes = 0
+        self._asked = False
+        self.exhausted = False  # the stager has said that no batch is left but those held here
+        self._next: BatchRef | None = None
+        self._retries: list[BatchRef] = []  # their gradients overflowed, so they go before the next
+        self.in_loop: dict[int, BatchRef] = {}  # handed to the loop, oldest first
+        self._fillers = 0  # handed to the loop since it last put one of those down
+
+    @property
+    def next_retry(self) -> int | None:
+        """The number of the batch that overflowed and is handed out next, if there is one."""
+        return self._retries[0].batch if self._retries else None
+
+    def has(self, batch: int | None) -> bool:
+        """Whether the loop holds it, or is to be handed it again."""
+        return batch in self.in_loop or any(ref.batch == batch for ref in self._retries)
+
+    @property
+    def has_next(self) -> bool:
+        return bool(self._retries or self._next)
+
+    def set_limits(self, size: int, max_bytes: int) -> list[BatchRef]:
+        """Returns the batches to give back, as they were served under other limits."""
+        if (size, max_bytes) == (self.size, self.max_bytes):
+            return []
+        unused = ([self._next] if self._next else []) + self._retries
+        self.size, self.max_bytes, self._next, self._retries = size, max_bytes, None, []
+        return unused
+
+    def ask(self) -> Effects:
+        if not self.size or self._asked or self._next:
+            return []
+        self._asked = True
+        return [WantBatch(self.size, self.max_bytes)]
+
+    def ask_new_stager(self) -> Effects:
+        self._asked = False
+        return self.ask()
+
+    def receive(self, ref: BatchRef) -> bool:
+        """False if it is to be given back."""
+        self._asked = self.exhausted = False
+        if is_wanted := self._is_within_limits(ref):
+            self._next = ref
+        return is_wanted
+
+    def note_exhausted(self) -> None:
+        self._asked, self.exhausted = False, True
+
+    def _is_within_limits(self, ref: BatchRef) -> bool:
+        """It may have been asked for by an earlier loop, with other limits."""
+        samples, extents = samples_in(ref), (extent for part in ref.parts for extent in part.extents)
+        too_large = samples > 1 and self.max_bytes and sum(hi - lo for lo, hi in extents) > self.max_bytes
+        return samples <= self.size and not too_large
+
+    def take_next(self) -> tuple[int, Effects]:
+        """Hands one to the loop. A retry is copied afresh, as the loop may have changed the first copy."""
+        effects: Effects = []
+        if self._retries:
+            taken = self._retries.pop(0)
+            effects.append(ev.CopyBatch(taken))
+        else:
+            assert self._next is not None
+            taken, self._next = self._next, None
+        self.in_loop[taken.batch] = taken
+        return taken.batch, effects
+
+    def give_filler(self) -> Effects:
+        """Keeps a loop that fetches ahead asking for batches until its last gradients' fates are known.
+
+        Such a loop steps a batch only once it has another, or is told that there is none. Once told, it
+        never asks again, and if a gradient then missed, nobody might be left to take its samples.
+        """
+        if not self.in_loop or self._fillers >= MAX_FILLERS_IN_A_ROW:
+            return []
+        self._fillers += 1
+        ref = next(iter(self.in_loop.values()))
+        return [ev.GiveFiller(replace(ref, parts=[replace(part, fresh=False) for part in ref.parts]))]
+
+    def release(self, batch: int | None) -> BatchRef | None:
+        """The loop has done with it. None if the stager that served it has gone."""
+        if batch in self.in_loop:
+            self._fillers = 0
+        return None if batch is None else self.in_loop.pop(batch, None)
+
+    def retry(self, ref: BatchRef) -> None:
+        self._retries.append(ref)
+
+    def forget(self) -> None:
+        self._next, self._retries, self.in_loop = None, [], {}
+
+
+def samples_in(ref: BatchRef) -> int:
+    return sum(len(part.span) for part in ref.parts)
