@@ -27,6 +27,9 @@ exposed = False
 def after_update(*_):
     if name == "half-stepped" and trainer.version == 5:
         raise KeyboardInterrupt
+
+
+def glitch(_):
     if name == "glitcher" and notes.raised("glitch") and not notes.read("accident"):
         model.level.detach().add_(GLITCH)
         notes.write("accident", name=name)
@@ -34,7 +37,7 @@ def after_update(*_):
 
 def on_version(version, how):
     if name == "meddler" and version == 5:
-        model.level.detach().add_(1)  # as if it had swapped other weights in, to evaluate them
+        model.level.detach().add_(GLITCH)  # as if it had swapped other weights in, to evaluate them
         raise KeyboardInterrupt
 
 
@@ -84,7 +87,7 @@ def train():
 
 
 optimizer.register_step_post_hook(after_update)
-trainer = headrace.Trainer(model, optimizer, on_version=on_version)
+trainer = headrace.Trainer(model, optimizer, on_version=on_version, after_step=glitch)
 if name == "interrupted":  # anywhere, as by a second Ctrl-C, and not only where the trainer gives way
     signals.ENDING.remove(signal.SIGALRM)
 if name in ("interrupted", "alarmed"):
@@ -98,7 +101,8 @@ while True:
             continue
         try:
             trainer.close()
-        except headrace.HeadraceError as error:  # the test waits for this note, so `close` must raise
+            notes.write("accident", name=name, error="")
+        except headrace.HeadraceError as error:
             notes.write("accident", name=name, error=str(error))
     except headrace.HeadraceError as error:
         notes.write("refusal", name=name, error=str(error))

@@ -19,12 +19,12 @@ def launch(rig, *simulation, **settings):
     )
 
 
-def finish(rig, run):
+def finish(rig, run, refused=()):
     rig.notes.flag("finish")
     run.wait(PATIENCE_S)
     ledger = headrace.Ledger.open(rig.directory)
     rig.check_whatever_happened(ledger)
-    assert rig.notes.read("refusal") == []
+    assert [note.name for note in rig.notes.read("refusal")] == list(refused)
     listed = {(c.trainer, c.number): v.version for v in ledger.versions() for c in v.contributions}
     states = {}
     for step in rig.notes.read("step"):
@@ -33,29 +33,32 @@ def finish(rig, run):
     return ledger
 
 
-@pytest.mark.parametrize("name", ["half-stepped", "meddler"])
-def test_a_replica_that_an_exception_left_changed_is_not_saved(rig, name):
+@pytest.mark.parametrize(("name", "raises"), [("half-stepped", False), ("meddler", True)])
+def test_a_replica_that_an_exception_left_changed_is_saved_from_its_copy(rig, name, raises):
     with launch(rig, stagers=1, settings={"training": {"checkpoint_every_s": 1e6}}) as run:
         run.add_trainer(0, name)
         until(lambda: rig.notes.read("accident"))
-        assert run.status()["committed"] == 0
-        assert "without a commit of version" in rig.notes.read("accident")[0].error
+        assert run.status()["committed"] == 5
+        error = rig.notes.read("accident")[0].error
+        assert "changed" in error if raises else not error
+        assert headrace.Ledger.open(rig.directory).state_dict()["level"].abs().max() < 1e3
         run.add_trainer(0, "heir")
         rig.see_training("heir")
         finish(rig, run)
 
 
-def test_a_wrong_step_in_one_of_two_replicas_is_undone(rig):
+def test_a_wrong_step_in_one_of_two_replicas_ends_that_trainer_and_undoes_nothing(rig):
     # The long grace keeps both in every round, so that both vote.
     with launch(rig, stagers=2, settings={"training": {"grace_ms": 2000}}) as run:
         run.add_trainer(0, "glitcher")
         run.add_trainer(1, "bystander")
         rig.see_training("glitcher", "bystander")
         rig.notes.flag("glitch")
-        until(lambda: rig.notes.read("accident"))
-        rig.see_training("glitcher", "bystander")
-        ledger = finish(rig, run)
-    assert sum(version.restores is not None for version in ledger.versions()[1:]) == 1
+        until(lambda: rig.notes.read("refusal"))
+        rig.see_training("bystander")
+        ledger = finish(rig, run, refused=["glitcher"])
+    assert "not reproducible" in rig.notes.read("refusal")[0].error
+    assert all(version.restores is None for version in ledger.versions()[1:])
     assert ledger.state_dict()["level"].abs().max() < 1e3
 
 

@@ -230,6 +230,7 @@ class Stager(Receiver):
         main = assignment.decision.main if assignment.decision else 0
         candidates = trainers.candidates()
         model, weights = trainers.offer(active)
+        attached = [session.replica for session in trainers.sessions.values() if not session.dismissed]
         self._statuses += 1
         status = Status(
             stager=view.me,
@@ -244,12 +245,8 @@ class Stager(Receiver):
             active=len(active),
             blank=len(wanting_snapshot(active, view.facts)),
             replicas=sum(session.replica.sent >= max(version, 0) for session in active),
-            leaving=max(
-                (s.replica.leaving for s in trainers.sessions.values() if not s.dismissed), default=-1
-            ),
-            leavers=tuple(
-                s.replica.leaver for s in trainers.sessions.values() if s.replica.leaver and not s.dismissed
-            ),
+            leaving=max((replica.leaving for replica in attached), default=-1),
+            leavers=tuple(replica.leaver for replica in attached if replica.leaver),
             ballots=cast_ballots(trainers.sessions.values(), active, view.facts),
             working=len(working) + trainers.submissions.waiting,
             compute_s=max((session.speed.turnaround_s for session in active), default=0.0),
