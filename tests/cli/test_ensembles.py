@@ -16,7 +16,7 @@ import pytest
 import headrace
 from headrace.core.config import parse_config
 from headrace.core.run import Run
-from headrace.launch.members import HOPELESS, MemberQueue
+from headrace.launch.members import MemberQueue
 from headrace.launch.rundir import create_run
 from headrace.ring.endings import bytes_left_behind
 from tests.cli.programs import SAMPLES, training
@@ -86,8 +86,7 @@ def test_a_stop_starts_no_more_members_and_leaves_those_that_it_cut_short_to_run
         run.wait(PATIENCE_S)
     assert sorted(start.member for start in notes.read("start")) == [0, 1, 2, 3]
     assert headrace.status(directory)["members"]["waiting"] == {"count": 2, "first": [4, 5]}
-    queue = MemberQueue(Run.open(directory), 6)
-    assert [queue.take() for _ in range(3)] == [3, 4, 5] and not queue
+    assert MemberQueue(Run.open(directory), 6).to_run == [3, 4, 5]
 
 
 def test_the_guides_scan_learns_what_it_was_never_trained_on(tmp_path):
@@ -107,19 +106,9 @@ def test_the_guides_scan_learns_what_it_was_never_trained_on(tmp_path):
     assert median(losses[-10:]) < median(losses[:5]) / 3
 
 
-def test_held_out_members_go_first_and_a_program_that_never_works_is_given_up(tmp_path):
+def test_held_out_members_go_first(tmp_path):
     create_run(tmp_path, {"simulation": {"ranks_per_member": 1}, "training": {"held_out_members": [50, 7]}})
-    queue = MemberQueue(Run.open(tmp_path), 100)
-    assert [queue.take() for _ in range(4)] == [7, 50, 0, 1]
-    for _ in range(HOPELESS):
-        assert queue
-        queue.note_failed()
-    assert not queue
-    queue = MemberQueue(Run.open(tmp_path), 100)
-    queue.note_finished(7)
-    for _ in range(2 * HOPELESS):
-        queue.note_failed()
-    assert queue
+    assert MemberQueue(Run.open(tmp_path), 100).to_run[:4] == [7, 50, 0, 1]
 
 
 @pytest.mark.parametrize(
@@ -153,7 +142,7 @@ def test_no_member_starts_while_a_paused_feeder_holds_the_memory_that_it_needs(t
         looks.append(bytes_left_behind(*arguments))
         return looks[-1]
 
-    monkeypatch.setattr("headrace.launch.local.bytes_left_behind", look)
+    monkeypatch.setattr("headrace.launch.local_launcher.bytes_left_behind", look)
     with headrace.LocalRun(
         tmp_path / "run", simulation=[sys.executable, "-c", LARGE_MEMBER, str(notes.directory)], members=2,
         settings={"simulation": {"memory_mb": 128}}, env=ENV,  # of which the rings have 64

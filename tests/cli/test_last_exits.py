@@ -1,5 +1,6 @@
 """Whom a launcher waits for after the close, whom it ends, and which exits make its verdict."""
 
+import json
 import os
 import shlex
 import shutil
@@ -14,13 +15,13 @@ import pytest
 
 import headrace
 from headrace.cli import follow
-from headrace.client.exits import PAUSE_FILE, STOP_FILE, forget_stop, is_stop_asked
+from headrace.client.exits import EXITS_FILE, STOP_FILE, Lasting, forget_stop, handed_on, is_stop_asked
 from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import ATTEMPT_BITS
 from headrace.core.records import CommitPointer, Decision, Phase
 from headrace.core.run import Run
 from headrace.launch import reaper
-from headrace.launch.policy import Launch
+from headrace.launch.record import Launch
 from headrace.launch.rundir import create_run
 from headrace.launch.slurm import job
 from tests.cli.programs import SAMPLES, simulation, training
@@ -58,6 +59,12 @@ def under_timeout(command, then=":"):
 def outcome(run):
     seen = headrace.overview(run.directory)
     return seen["succeeded"], seen["verdict"]["code"]
+
+
+def hand_on(directory, **lasting):
+    path = directory / EXITS_FILE
+    record = json.loads(path.read_text()) if path.exists() else {}
+    path.write_text(json.dumps(record | {"lasting": lasting}))
 
 
 def is_gone(process):
@@ -224,7 +231,7 @@ def test_launches_that_die_before_they_open_the_run_leave_the_verdict_as_it_was(
     with headrace.LocalRun(tmp_path, simulation=simulation(then="sys.exit(3)"), training=training()) as run:
         run.wait(PATIENCE_S)
     for _ in range(2):
-        Launch(run.opened).record.release()  # which is all that a launcher's death does
+        Launch(run.opened)  # which is all that such a launcher leaves
         assert outcome(run) == (False, "simulation_failed")
 
 
@@ -284,7 +291,7 @@ def test_a_feeder_that_never_served_its_ranks_fails_the_launch(tmp_path):
 
 @pytest.mark.parametrize("trouble", ["no stager", "dies late"])
 def test_a_drain_that_no_trainer_will_see_to_is_ended(tmp_path, monkeypatch, trouble):
-    monkeypatch.setattr("headrace.launch.local.STOP_PATIENCE_S", 1.0)
+    monkeypatch.setattr("headrace.launch.lifecycle.STOP_PATIENCE_S", 1.0)
     monkeypatch.setattr("headrace.launch.supervisor.SETTLED_S", 0.0)  # as if each start lasted for minutes
     options = {"training": ["false"]}
     if trouble == "no stager":
@@ -300,13 +307,12 @@ def test_a_paused_job_does_not_open_a_run_that_another_launch_has_seen_to_its_en
 ):
     with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
         run.wait(PATIENCE_S)
-    (tmp_path / PAUSE_FILE).touch()
+    hand_on(tmp_path, goes_on=True, jobs={"7": False})
     if is_stopped:
         headrace.stop(tmp_path)
     else:
         with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
             run.wait(PATIENCE_S)
-    (tmp_path / "jobs" / "7.0").mkdir(parents=True)
     monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="7", requeues=1))
     monkeypatch.setattr(job, "SlurmJob", lambda *_: pytest.fail("it goes on with the run"))
     monkeypatch.setattr(job, "signal", SimpleNamespace(SIGUSR1=0, signal=lambda *_: None))
@@ -316,11 +322,10 @@ def test_a_paused_job_does_not_open_a_run_that_another_launch_has_seen_to_its_en
 
 def test_a_stopped_job_does_not_take_a_later_jobs_pause_for_its_own(tmp_path, monkeypatch):
     create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
-    (tmp_path / "jobs" / "7.0").mkdir(parents=True)
+    hand_on(tmp_path, jobs={"7": False})
     (tmp_path / STOP_FILE).touch()
-    forget_stop(tmp_path)  # as job 8 begins
-    (tmp_path / "jobs" / "8.0").mkdir()
-    (tmp_path / PAUSE_FILE).touch()
+    forget_stop(run := Run.open(tmp_path))  # as job 8 begins
+    hand_on(tmp_path, goes_on=True, jobs=handed_on(run).jobs | {"8": False})
     monkeypatch.setattr(job, "SlurmJob", lambda *_: sys.exit("it goes on with the run"))
     monkeypatch.setattr(job, "signal", SimpleNamespace(SIGUSR1=0, signal=lambda *_: None))
     monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="7", requeues=1))
@@ -330,14 +335,40 @@ def test_a_stopped_job_does_not_take_a_later_jobs_pause_for_its_own(tmp_path, mo
         job.run_job(tmp_path, None)
 
 
+def test_a_launch_takes_over_the_marks_of_an_earlier_release(tmp_path):
+    create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
+    for name in ("pausing", "jobs/7.0/stop-asked", "jobs/8.1/brief.json"):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).touch()
+    starts = "", "simulation", "member-1", "member-2", "member-1 finished"
+    (tmp_path / "simulation-starts").write_text("".join(f"2026-01-02 03:04:05 job 7 {x}\n" for x in starts))
+    (tmp_path / EXITS_FILE).write_text('{"job": "8", "paused": true}')
+    record = Launch(run := Run.open(tmp_path)).record
+    assert handed_on(run) == Lasting(True, 0, {"simulation": 2, "member-2": 1}, {"7": True, "8": False})
+    record.hand_on(goes_on=False)
+    assert not handed_on(run).goes_on
+
+
+def test_each_launch_numbers_its_starts_above_all_before_it(tmp_path, monkeypatch):
+    def numbers(*restarts):
+        launch = Launch(Run.open(tmp_path))
+        return [int(launch.number_start(each)["HEADRACE_START"]) for each in restarts]
+
+    create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
+    assert (numbers(0, 1, 2, 0), numbers(0)) == ([1, 2, 3, 1], [4])
+    by_hand = CommitPointer(phase=Phase.DRAINING, last_start=70)
+    monkeypatch.setattr("headrace.launch.record.latest_pointer", lambda run: by_hand)
+    assert numbers(0) == [71]
+
+
 def test_versions_that_only_etcd_had_at_a_crash_are_not_the_next_launchs_training(tmp_path, monkeypatch):
     def show(term, version, decided_in):
         decision = Decision(version, attempt=decided_in << ATTEMPT_BITS | 1)
         pointer = CommitPointer(term=term, phase=Phase.RUNNING, decision=decision)
-        monkeypatch.setattr("headrace.launch.policy.latest_pointer", lambda run: pointer)
+        monkeypatch.setattr("headrace.launch.record.latest_pointer", lambda run: pointer)
 
     create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
-    monkeypatch.setattr("headrace.launch.policy.status_of", lambda run: {"samples": {"offered": 0}})
+    monkeypatch.setattr("headrace.launch.record.status_of", lambda run: {"samples": {"offered": 0}})
     show(term=3, version=40, decided_in=3)
     launch = Launch(Run.open(tmp_path))
     show(term=4, version=47, decided_in=3)

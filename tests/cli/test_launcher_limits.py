@@ -11,7 +11,8 @@ import pytest
 import headrace
 from headrace.client.exits import STOP_FILE
 from headrace.core.messages import Stop
-from headrace.launch import local, rundir
+from headrace.launch import launcher, lifecycle, rundir
+from headrace.launch.local_launcher import LocalLauncher
 from headrace.launch.rundir import create_run, free_keepers
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
@@ -39,9 +40,9 @@ def test_a_launch_beside_live_keepers_is_refused_and_changes_nothing(tmp_path, m
 
 
 def test_the_end_of_the_simulation_sets_no_limit_on_a_trainer_that_is_still_starting(tmp_path, monkeypatch):
-    monkeypatch.setattr(local, "STOP_PATIENCE_S", 0.0)
-    stops, ask = [], local.ask
-    monkeypatch.setattr(local, "ask", lambda run, what, s: stops.append(what) or ask(run, what, s))
+    monkeypatch.setattr(lifecycle, "STOP_PATIENCE_S", 0.0)
+    stops, ask = [], launcher.ask
+    monkeypatch.setattr(launcher, "ask", lambda run, what, s: stops.append(what) or ask(run, what, s))
     wait = f"import os, time\nwhile not os.path.exists({str(go := tmp_path / 'go')!r}): time.sleep(0.05)\n"
     slow = [sys.executable, "-c", wait + training()[-1]]
     settings = {"simulation": {"ranks": 0}}
@@ -57,14 +58,14 @@ def test_the_end_of_the_simulation_sets_no_limit_on_a_trainer_that_is_still_star
 
 def test_no_thread_of_a_launcher_outlasts_it(tmp_path, monkeypatch):
     """One that is reading the ledger as Python exits aborts the process."""
-    followers, follow = [], local.LocalRun._follow
+    followers, follow = [], LocalLauncher.follow
 
-    def follow_slowly(self, run):
+    def follow_slowly(self):
         followers.append(threading.current_thread())
-        follow(self, run)
+        follow(self)
         time.sleep(1)
 
-    monkeypatch.setattr(local.LocalRun, "_follow", follow_slowly)
+    monkeypatch.setattr(LocalLauncher, "follow", follow_slowly)
     with headrace.LocalRun(tmp_path, wrap=lambda name, argv: ["sleep", "300"]):
         until(lambda: followers)
     assert not followers[0].is_alive()

@@ -27,7 +27,7 @@ def asleep(name, argv):
 
 @pytest.fixture(autouse=True)
 def _no_wait_for_sleeping_feeders(monkeypatch):
-    monkeypatch.setattr("headrace.launch.local.ROLES_START_S", 0.1)
+    monkeypatch.setattr("headrace.launch.local_launcher.ROLES_START_S", 0.1)
 
 
 def until(condition, timeout_s=60):

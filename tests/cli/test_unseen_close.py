@@ -33,7 +33,7 @@ def test_one_that_is_paused_across_the_close_and_killed_has_not_succeeded(tmp_pa
     seen = headrace.overview(directory)
     assert (seen["succeeded"], seen["verdict"]["code"]) == (False, "launch_failed")
 
-    ExitsWriter(run, Exits(earlier_close=last_close(run))).release()  # the next dies before it opens the run
+    ExitsWriter(run, Exits(earlier_close=last_close(run)))  # the next dies before it opens the run
     assert "killed" in recorded_exits(run).gave_up
 
 
@@ -45,7 +45,7 @@ def test_a_close_by_hand_after_its_death_is_not_its_own(tmp_path, had_closed):
             headrace.stop(tmp_path, 0)
             local.wait(PATIENCE_S)
     run = Run.open(tmp_path)
-    ExitsWriter(run, Exits()).release()  # as a launcher leaves it that never saw a close
+    ExitsWriter(run, Exits())  # as a launcher leaves it that never saw a close
     with subprocess.Popen([*HEADRACE, "keeper", tmp_path, *["--resume"] * had_closed], env=ENV) as keeper:
         try:
             until(lambda: (seen := headrace.status(tmp_path))["live"] and seen["phase"] == "running")

@@ -27,7 +27,7 @@ def test_a_member_is_run_again_if_one_of_its_ranks_may_have_put_unheard(
         book.write(FEEDER, *[SignedOff()] * signs_off)
         book.update(span(0, 6)).commit().turn(Phase.CLOSED).store(run.keeper_directory(0))
         (tmp_path / FINISHED_FILE).write_text("0 0\n")
-        assert bool(MemberQueue(run, 1)) == runs_again
+        assert bool(MemberQueue(run, 1).to_run) == runs_again
 
 
 @pytest.mark.parametrize("is_lost_earlier", [True, False])

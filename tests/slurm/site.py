@@ -38,7 +38,7 @@ SelectTypeParameters=CR_CPU
 SlurmdParameters=config_overrides
 # Slurm's usual waits, cut short: before a requeued job may start, and between looks at the queue.
 AuthInfo=cred_expire=5
-SchedulerParameters=sched_interval=1,batch_sched_delay=0
+SchedulerParameters=sched_interval=1,bf_interval=1,batch_sched_delay=0
 KillWait=5
 NodeName=node[1-{nodes}] CPUs=4
 PartitionName=all Nodes=ALL Default=YES

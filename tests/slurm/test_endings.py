@@ -98,8 +98,9 @@ def test_training_on_that_the_time_limit_cuts_short_fails_the_job(site, tmp_path
 def test_the_drain_waits_for_a_trainer_that_is_starting_but_not_for_one_that_has_gone(site, tmp_path):
     user = User(site, tmp_path, nodes=1)
     hurried = (
-        "import runpy, headrace.launch.slurm.job as job; job.STOP_PATIENCE_S = 2; "
-        "job.SlurmJob._await_roles = lambda job: None; runpy.run_module('headrace', run_name='__main__')"
+        "import runpy, headrace.launch.slurm.job as job, headrace.launch.lifecycle as lifecycle; "
+        "lifecycle.STOP_PATIENCE_S = 2; job.ROLES_START_S = 0; "
+        "job.SlurmJob._check_is_led = lambda job: None; runpy.run_module('headrace', run_name='__main__')"
     )
     user.edit("job.sbatch", '-m headrace slurm "$0"', f'-c {shlex.quote(hurried)} slurm "$0"')
     late = "import os, time\nwhile not os.path.exists('go-on'): time.sleep(0.1)"

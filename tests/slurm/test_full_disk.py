@@ -4,7 +4,13 @@ import errno
 import subprocess
 from types import SimpleNamespace
 
+from headrace.client.exits import handed_on
+from headrace.core.run import Run
+from headrace.launch.lifecycle_events import LaunchSeen
+from headrace.launch.record import Launch
+from headrace.launch.rundir import create_run
 from headrace.launch.slurm import job
+from headrace.launch.slurm.allocation import place
 from headrace.launch.slurm.steps import TaskEnds
 
 
@@ -19,16 +25,28 @@ def test_tasks_that_can_write_no_byte_still_show_that_they_ended(tmp_path):
     assert ends.are_complete()
 
 
-def test_a_member_that_finds_no_room_for_its_notes_is_started_later(tmp_path, monkeypatch):
-    def start(*arguments):
-        if not is_freed:
-            raise OSError(errno.ENOSPC, "No space left on device")
-        return "started"
+def test_a_start_that_finds_no_room_for_its_record_is_put_off_and_not_counted(tmp_path, monkeypatch):
+    def no_room(file):
+        raise OSError(errno.ENOSPC, "No space left on device")
 
-    monkeypatch.setattr(job, "Simulation", start)
-    slurm_job = SimpleNamespace(_supervisor=None, _allocation=None, _run=SimpleNamespace(directory=tmp_path))
-    slurm_job._options = SimpleNamespace(ranks_per_node=1, srun=[], simulation=[])
-    slurm_job._simulations, slurm_job._exits, slurm_job._lacks_room = [], {}, False
-    for is_freed in (False, True):
-        assert job.SlurmJob._start(slurm_job, ["node1"], 1, 5) is is_freed
-        assert slurm_job._simulations == ["started"] * is_freed
+    create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
+    started, launch = [], Launch(Run.open(tmp_path))
+    slurm_job = SimpleNamespace(
+        launch=launch,
+        run=launch.run,
+        queue=None,
+        lifecycle=SimpleNamespace(seen=LaunchSeen(status={"phase": "running"})),
+        _supervisor=SimpleNamespace(add=started.append),
+        _allocation=SimpleNamespace(nodes=["node1"], env={}, srun=lambda *_: []),
+        _placement=place(["node1"], 1, 1, 0),
+        _options=SimpleNamespace(ranks_per_node=1, srun=[], simulation=[]),
+        _simulations=[],
+        _warnings=[],
+        _lacks_room=False,
+    )
+    monkeypatch.setattr("os.fsync", no_room)
+    assert not job.SlurmJob.start_simulation(slurm_job, None, 0) and not started
+    monkeypatch.undo()
+    assert job.SlurmJob.start_simulation(slurm_job, None, 0)
+    assert [child.env["HEADRACE_RESTARTS"] for child in started] == ["0"]
+    assert handed_on(launch.run).restarts == {"simulation": 1}

@@ -1,7 +1,7 @@
 import pytest
 
 from headrace.core.errors import HeadraceError
-from headrace.launch.slurm.allocation import Allocation, parse_duration, place
+from headrace.launch.slurm.allocation import count_trainer_nodes, parse_duration, place
 
 
 def test_a_job_goes_on_until_it_lacks_keepers_trainers_or_room_for_the_simulation():
@@ -18,14 +18,15 @@ def test_a_job_with_no_node_left_for_the_simulation_is_refused():
         place("abc", keepers=3, trainer_nodes=2, spare_nodes=1)
 
 
+def test_a_heterogeneous_job_has_one_component_to_train_and_one_to_simulate():
+    assert (count_trainer_nodes(["abcde"], 1), count_trainer_nodes(["ab", "cde"], 1)) == (1, 2)
+    for components in (["a", "b", "c"], ["a", "ab"]):
+        with pytest.raises(HeadraceError, match="heterogeneous"):
+            count_trainer_nodes(components, 1)
+
+
 def test_the_time_left_is_read_in_each_of_its_forms():
     assert [parse_duration(text) for text in ("4:05", "1:00:00", "2-00:00:01")] == [245, 3600, 172801]
-
-
-def test_a_job_that_cannot_ask_slurm_takes_its_time_to_be_short(monkeypatch, tmp_path):
-    for name, value in {"SLURM_JOB_NODELIST": "", "SLURM_JOB_ID": "1", "PATH": str(tmp_path)}.items():
-        monkeypatch.setenv(name, value)
-    assert Allocation().seconds_left() < 300
 
 
 def test_a_member_gets_part_of_a_node_or_whole_nodes_and_a_spare_only_for_one_that_failed():

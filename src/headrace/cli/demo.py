@@ -17,7 +17,7 @@ from rich.table import Table
 import headrace
 from headrace.cli import report
 from headrace.cli.follow import follow
-from headrace.client.exits import EXITS_FILE, LOCK_FILE, STOP_FILE
+from headrace.client.exits import EXITS_FILE, STOP_FILE
 from headrace.core.errors import HeadraceError
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP
 from headrace.launch.children import THREAD_VARIABLES
@@ -33,7 +33,7 @@ SEED = 0
 MARK = ".demo"  # shows that a demo ran in a directory, and by its time when that ended
 PICTURE = "prediction.png"
 OWN: tuple[str, ...] = ("run.toml", "secret", "keeper-0", "reached-0.json", "logs", "begun", "simulating")
-OWN += (EXITS_FILE, LOCK_FILE, STOP_FILE, PICTURE)
+OWN += (EXITS_FILE, STOP_FILE, PICTURE)
 
 
 def demo(directory: Path, seconds: float, console: Console) -> bool:

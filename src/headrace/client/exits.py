@@ -1,23 +1,21 @@
-"""What a launcher knows of its run and the ledger does not: how the user's processes exited, and whether
-a close is the end.
+"""The record of a launch: what a launcher knows of its run and the ledger does not. That is how the user's
+processes exited, whether a close is the end, and how often the simulation has been started.
 
 The ledger knows only whether a rank closed its Producer. A simulation can crash before it opens one or
 after it has closed one, and a trainer can fail after its loop. So a launcher keeps a small record from its
-start until it has seen every exit, and holds a lock for as long. Until then nobody may say that the run has
+start until it has seen every exit, and holds the directory's lock. Until then nobody may say that the run has
 succeeded. The finished record names its close, and is ignored after the run has been opened again.
 
 A launcher's keepers die with it. So a close that it did not live to name is still its own, unless a keeper
 has been started without it since, which notes that in the record.
 
 `headrace stop` leaves a mark for launchers, since one may be about to open the run again. It leaves the mark
-and then looks for a launcher, which takes its lock and then looks for the mark. So one sees the other.
+and then looks for a launcher, which writes its record and then looks for the mark. So one sees the other.
 """
 
 import contextlib
-import fcntl
 import os
 import threading
-import time
 from pathlib import Path
 from typing import Any
 
@@ -27,12 +25,20 @@ from msgspec.structs import replace
 from headrace.client.close_detector import last_close
 from headrace.core.errors import HeadraceError
 from headrace.core.records import FileRef
-from headrace.core.run import Run
+from headrace.core.run import Run, is_held
 
-EXITS_FILE, LOCK_FILE, STOP_FILE = "exits.json", "exits.lock", "stop-asked"
-PAUSE_FILE = "pausing"  # see launch/slurm/job.py
+EXITS_FILE, LAUNCHER_LOCK, STOP_FILE = "exits.json", "launcher.lock", "stop-asked"
 NAMES_VARIABLE = "HEADRACE_NAMES_FILE"
-LOCK_PATIENCE_S = 2.0  # a reader holds the lock only for an instant
+MOST_JOBS = 256  # that are remembered
+
+
+class Lasting(msgspec.Struct, frozen=True):
+    """The part of the record that each launch hands on to the next."""
+
+    goes_on: bool = False  # the latest close, or the one that is under way, is only a pause between two jobs
+    last_start: int = 0  # the highest HEADRACE_START that has been given
+    restarts: dict[str, int] = {}  # the next HEADRACE_RESTARTS of "simulation" or "member-N", unless it is 0
+    jobs: dict[str, bool] = {}  # Slurm's that have run, the oldest first, and whether each was stopped
 
 
 class Exits(msgspec.Struct, frozen=True):
@@ -50,8 +56,8 @@ class Exits(msgspec.Struct, frozen=True):
     earlier: "Exits | None" = (
         None  # of the launch before, which holds if this one dies before opening the run
     )
-    last_start: int = 0  # the highest HEADRACE_START that any launch has given
     taken_over: bool = False  # it died before the close, and the run went on by hand
+    lasting: Lasting | None = None  # read it by `handed_on`
 
 
 class ExitsWriter:
@@ -59,11 +65,11 @@ class ExitsWriter:
 
     def __init__(self, run: Run, exits: Exits) -> None:
         self._directory, self._changing = run.directory, threading.Lock()
+        self.unwritten: OSError | None = None  # why the file is behind, if it is
         self.before = _with_unseen_close(run, last_launch(run))
         earlier = self.before and _answering_for(exits.earlier_close, self.before)
-        exits = replace(exits, last_start=self.before.last_start if self.before else 0)
-        self.exits = replace(exits, final=False, earlier=earlier and replace(earlier, earlier=None))
-        self._lock = _take_lock(run.directory / LOCK_FILE)
+        earlier = earlier and replace(earlier, earlier=None, lasting=None)
+        self.exits, self.lasting = replace(exits, final=False, earlier=earlier), handed_on(run)
         self._write()
 
     def note(self, **news: Any) -> None:
@@ -72,32 +78,59 @@ class ExitsWriter:
             if not self.exits.final and (exits := replace(self.exits, **news)) != self.exits:
                 self.exits = exits
                 self._write()
-            if self.exits.final:
-                self.release()
+            elif self.unwritten:
+                self._write()
+
+    def hand_on(self, **news: Any) -> None:
+        """Change those fields of what lasts."""
+        with self._changing:
+            if (lasting := replace(self.lasting, **news)) != self.lasting:
+                self.lasting = lasting
+                self._write()
 
     def withdraw(self) -> None:
         """This launch has started nothing, so the record of the one before holds."""
-        self.exits = replace(self.before or Exits(), job=self.exits.job, last_start=self.exits.last_start)
+        self.exits = replace(self.before or Exits(), job=self.exits.job)
         self._write()
-        self.exits = replace(self.exits, final=True)
-        self.release()
-
-    def release(self) -> None:
-        lock, self._lock = self._lock, None
-        if lock is not None:
-            with contextlib.suppress(OSError):
-                fcntl.flock(lock, fcntl.LOCK_UN)  # a fork of this process may have the descriptor too
-            os.close(lock)
+        self.exits, self.unwritten = replace(self.exits, final=True), None
 
     def _write(self) -> None:
-        draft = self._directory / f"{EXITS_FILE}.new"
-        with contextlib.suppress(OSError):  # the launcher's own exit status does not depend on the file
-            draft.touch(mode=0o600)
-            with draft.open("wb") as file:
-                file.write(msgspec.json.encode(self.exits))
-                file.flush()
-                os.fsync(file)
-            draft.replace(self._directory / EXITS_FILE)
+        self.unwritten = _try_to_write(self._directory, replace(self.exits, lasting=self.lasting))
+
+
+def _try_to_write(directory: Path, exits: Exits) -> OSError | None:
+    """A full disk stops no launcher, whose own exit status does not depend on the file."""
+    draft = directory / f"{EXITS_FILE}.new"
+    try:
+        draft.touch(mode=0o600)
+        with draft.open("wb") as file:
+            file.write(msgspec.json.encode(exits))
+            file.flush()
+            os.fsync(file)
+        draft.replace(directory / EXITS_FILE)
+    except OSError as error:
+        return error
+    return None
+
+
+def handed_on(run: Run) -> Lasting:
+    exits = last_launch(run)
+    return (exits and exits.lasting) or msgspec.convert(former_launch_marks(run.directory), Lasting)
+
+
+def former_launch_marks(directory: Path) -> dict[str, Any]:
+    """What is now `Lasting`, in the record of a launch, had a file for each fact."""
+    restarts: dict[str, int] = {}
+    starts = directory / "simulation-starts"  # lines of: date, time, "job", its id, name, perhaps "finished"
+    for line in starts.read_text().splitlines() if starts.exists() else ():
+        name, *has_finished = line.split()[4:] or ["simulation"]
+        restarts[name] = 0 if has_finished else restarts.get(name, 0) + 1
+    jobs = {start.stem: False for start in sorted(directory.glob("jobs/*"), key=os.path.getmtime)}
+    return {
+        "goes_on": (directory / "pausing").exists(),
+        "restarts": {name: count for name, count in restarts.items() if count},
+        "jobs": jobs | {mark.parent.stem: True for mark in directory.glob("jobs/*/stop-asked")},
+    }
 
 
 def last_launch(run: Run) -> Exits | None:
@@ -109,13 +142,13 @@ def last_launch(run: Run) -> Exits | None:
 def note_unseen_close(run: Run) -> None:
     """For a job that was requeued: if the run closed just as it was killed, its record answers for that."""
     if (exits := _with_unseen_close(run, recorded := last_launch(run))) and exits != recorded:
-        ExitsWriter(run, exits).release()
+        ExitsWriter(run, exits)
 
 
 def note_keeper_without_launcher(run: Run) -> None:
     """For a keeper that is started by hand: a dead launcher does not answer for any close that is to come."""
-    if not _is_locked(run.directory / LOCK_FILE) and (exits := last_launch(run)) and _awaits_close(exits):
-        ExitsWriter(run, replace(_with_unseen_close(run, exits) or exits, taken_over=True)).release()
+    if not is_held(run.directory / LAUNCHER_LOCK) and (exits := last_launch(run)) and _awaits_close(exits):
+        ExitsWriter(run, replace(_with_unseen_close(run, exits) or exits, taken_over=True))
 
 
 def _awaits_close(exits: Exits) -> bool:
@@ -130,7 +163,7 @@ def _with_unseen_close(run: Run, exits: Exits | None) -> Exits | None:
 
 def recorded_exits(run: Run) -> Exits | None:
     """For a closed run. None if no launcher saw this close; not `final` if one has more to do."""
-    is_launched, exits = _is_locked(run.directory / LOCK_FILE), last_launch(run)
+    is_launched, exits = is_held(run.directory / LAUNCHER_LOCK), last_launch(run)
     if exits is None or (is_launched and not exits.final):
         return exits
     if (exits := _answering_for(last_close(run), _with_unseen_close(run, exits) or exits)) is None:
@@ -146,7 +179,7 @@ def _answering_for(close: FileRef | None, latest: Exits) -> Exits | None:
 
 def is_being_reopened(run: Run) -> bool:
     """Whether a launcher is about to undo the close that the disks show."""
-    exits = last_launch(run) if _is_locked(run.directory / LOCK_FILE) else None
+    exits = last_launch(run) if is_held(run.directory / LAUNCHER_LOCK) else None
     return bool(exits and not exits.final and exits.earlier_close and exits.earlier_close == last_close(run))
 
 
@@ -165,18 +198,15 @@ def is_stop_asked(directory: Path) -> bool:
     return os.path.exists(directory / STOP_FILE)
 
 
-def forget_stop(directory: Path) -> None:
-    """A new launch begins. If another is under way this one will be refused, and the stop is the other's."""
-    if not _is_locked(directory / LOCK_FILE):
-        with contextlib.suppress(OSError):
-            for start in directory.glob("jobs/*/") if is_stop_asked(directory) else ():
-                (start / STOP_FILE).touch(mode=0o600)  # it still holds for a job that is in Slurm's queue
-            (directory / STOP_FILE).unlink()
-
-
-def was_job_stopped(directory: Path, job: str) -> bool:
-    """By a stop that a later launch has since set aside for itself."""
-    return any(directory.glob(f"jobs/{job}.*/{STOP_FILE}"))
+def forget_stop(run: Run) -> None:
+    """For a new launch, which holds the lock. The stop still holds for jobs that are in Slurm's queue."""
+    if not is_stop_asked(run.directory):
+        return
+    if (lasting := handed_on(run)).jobs:
+        lasting = replace(lasting, jobs=dict.fromkeys(lasting.jobs, True))
+        _try_to_write(run.directory, replace(last_launch(run) or Exits(), lasting=lasting))
+    with contextlib.suppress(OSError):
+        (run.directory / STOP_FILE).unlink()
 
 
 def tell_launcher_of_name(name: str) -> None:
@@ -191,29 +221,3 @@ def chosen_names(path: Path) -> list[str]:
     with contextlib.suppress(OSError, msgspec.MsgspecError):
         return msgspec.json.Decoder(str).decode_lines(path.read_bytes())
     return []
-
-
-def _take_lock(path: Path) -> int | None:
-    """A launch goes on without it if it must, as on a full disk or a file system with no locks."""
-    try:
-        lock = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
-    except OSError:
-        return None
-    give_up_at = time.monotonic() + LOCK_PATIENCE_S
-    while _is_refused(lock, fcntl.LOCK_EX) and time.monotonic() < give_up_at:
-        time.sleep(0.01)
-    return lock
-
-
-def _is_locked(path: Path) -> bool:
-    with contextlib.suppress(OSError), path.open("rb") as file:
-        return _is_refused(file.fileno(), fcntl.LOCK_SH)
-    return False
-
-
-def _is_refused(descriptor: int, how: int) -> bool:
-    try:
-        fcntl.flock(descriptor, how | fcntl.LOCK_NB)
-    except OSError as error:
-        return isinstance(error, BlockingIOError)
-    return False

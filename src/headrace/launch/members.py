@@ -8,7 +8,6 @@ the training program may have lost them after the member had gone.
 
 import contextlib
 import logging
-from collections import deque
 
 from headrace.client.close_detector import latest_pointer
 from headrace.core.ensemble import MEMBER_VARIABLE, MEMBERS_VARIABLE
@@ -21,7 +20,6 @@ from headrace.ledger.source import Source
 log = logging.getLogger(__name__)
 
 FINISHED_FILE = "finished-members"  # a line for each: its number, and the last segment before its launch
-HOPELESS = 8  # failures with no success, after which it must be the program that is wrong
 
 
 def check_ensemble(run: Run, members: int, ranks_per_member: int) -> None:
@@ -31,6 +29,14 @@ def check_ensemble(run: Run, members: int, ranks_per_member: int) -> None:
         raise HeadraceError(
             f"Set simulation.ranks_per_member to {ranks_per_member} and simulation.ranks to {ranks} "
             f"in {run.directory}/run.toml, or start other members."
+        )
+
+
+def check_ranks(run: Run, ranks: int) -> None:
+    """Likewise for one simulation."""
+    if 0 < run.config.simulation.ranks < ranks:
+        raise HeadraceError(
+            f"Set simulation.ranks to {ranks} in {run.directory}/run.toml, or start fewer ranks."
         )
 
 
@@ -47,24 +53,15 @@ class MemberQueue:
         pointer = latest_pointer(run)
         self._after_segment = pointer.segment.number if pointer and pointer.segment else 0
         noted = self._read_notes()
-        self._failures, self.has_succeeded = 0, bool(noted)
+        self.has_succeeded = bool(noted)
         self.exited_well: set[int] = set()  # in this launch
         self.left = left = set(range(members)) - self._confirm(run, noted)
         # Held-out samples are only in the stagers' memory, so a launch that trains needs those members again.
         # They go first, so that there is something to evaluate on from the start.
         held_out = {member for member in run.config.training.held_out_members if member < members}
-        self._waiting = deque(sorted(left | held_out, key=lambda m: (m not in held_out, m)) if left else ())
-        if skipped := members - len(self._waiting):
+        self.to_run = sorted(left | held_out, key=lambda m: (m not in held_out, m)) if left else []
+        if skipped := members - len(self.to_run):
             log.warning("%d member(s) finished earlier. To run them again, delete %s.", skipped, self._path)
-
-    def __bool__(self) -> bool:
-        return bool(self._waiting)
-
-    def take(self) -> int:
-        return self._waiting.popleft()
-
-    def put_back(self, member: int) -> None:
-        self._waiting.appendleft(member)
 
     def environment(self, member: int) -> dict[str, str]:
         return {MEMBER_VARIABLE: str(member), MEMBERS_VARIABLE: str(self._members)}
@@ -74,13 +71,6 @@ class MemberQueue:
         self.exited_well.add(member)
         with contextlib.suppress(OSError), self._path.open("a") as file:  # at worst it runs again
             file.write(f"{member} {self._after_segment}\n")
-
-    def note_failed(self) -> None:
-        """One member's failure does not stop the others, but a program that never works does."""
-        self._failures += 1
-        if self._failures >= HOPELESS and not self.has_succeeded and self._waiting:
-            log.error("%d members have failed and none has finished, so no more are started.", self._failures)
-            self._waiting.clear()
 
     def _read_notes(self) -> dict[int, int]:
         lines = self._path.read_text(errors="replace").split("\n")[:-1] if self._path.exists() else []

@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from headrace.client.exits import LAUNCHER_LOCK
 from headrace.core.config import Config, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
@@ -23,7 +24,6 @@ from headrace.transport.local import count_ours
 
 Settings = Mapping[str, Mapping[str, Any]]
 
-LAUNCHER_LOCK = "launcher.lock"
 NOTES = {
     "keepers": "1, 3 or 5 of host:port. Each keeper's etcd member takes the next two ports.",
     "id": "Tells this run from any other that has the same secret. Leave it as it is.",

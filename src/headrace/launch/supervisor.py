@@ -1,7 +1,7 @@
 """The process supervisor: it starts a set of processes, restarts those that fail, and leaves none behind.
 
 A user's program that keeps failing is given up. A role is only tried less often, since what stops it, such as
-a full disk, may pass. Neither ends any other process: policy.py says what follows for the run.
+a full disk, may pass. Neither ends any other process: lifecycle.py says what follows for the run.
 
 One thread starts them all, because the kernel's parent-death signal follows the thread that forked.
 Each leads a process group, which is killed with it. What it has started outside that group is killed if it

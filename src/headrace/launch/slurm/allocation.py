@@ -1,8 +1,9 @@
 """A Slurm job's allocation: the commands that ask Slurm about it, and which of its nodes takes which role."""
 
 import os
+import re
 import subprocess
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,25 +13,49 @@ from headrace.core.errors import HeadraceError
 
 ANSWER_S = 120.0
 HURRIED_ANSWER_S, GUESSED_LEFT_S = 10.0, 120.0
-# The batch script's own counts, which srun would otherwise apply to each step.
-TASK_VARIABLES = ("NTASKS", "NPROCS", "NTASKS_PER_NODE", "TASKS_PER_NODE", "NTASKS_PER_GPU", "DISTRIBUTION")
+# What squeue is asked of the job. Its variables cannot be trusted for these, since a job that was submitted
+# from another job inherits all of that one's that Slurm has no reason to overwrite.
+FIELDS = ("ArrayJobID", "ArrayTaskID", "RestartCnt", "NodeList")
+RESOURCE_FIELDS = (
+    "cpus-per-task",
+    "cpus-per-tres",
+    *(f"tres-per-{x}" for x in ("job", "node", "socket", "task")),
+)
+UNSET = "N/A"
+# Variables that no step gets. srun would apply the batch script's counts of tasks, and takes its memory from
+# the job without being told. The rest can only be those of a step from which this job was submitted.
+UNWANTED = re.compile(
+    r"SLURM_(NTASKS.*|NPROCS|TASKS_PER_NODE|DISTRIBUTION|MEM_PER_(CPU|GPU|NODE))(_(HET|PACK)_GROUP_\d+)?"
+    r"|SQUEUE_.*|PMIX?_(RANK|SIZE)|OMPI_COMM_WORLD_.*"
+)
 IS_LOCKED = 'flock --nonblock --conflict-exit-code=99 9 9>>"$1"; [ $? = 99 ]'
-PASSED = "headrace-check-passed"
+PASSED, FAILED = "headrace-check-passed", "headrace-check-failed"
 
 
 class Allocation:
-    def __init__(self) -> None:
+    def __init__(self, job: str = "") -> None:
+        """A step must name its `job`: in a heterogeneous one, its own variable may name only a component."""
         if "SLURM_JOB_NODELIST" not in os.environ:
             raise HeadraceError("This is not a Slurm job: submit the run's job.sbatch with `sbatch`.")
-        self.id = os.environ["SLURM_JOB_ID"]
-        self.requeues = int(os.environ.get("SLURM_RESTART_COUNT", 0))
-        self.env = {k: v for k, v in os.environ.items() if k.removeprefix("SLURM_") not in TASK_VARIABLES}
-        self.nodes = self._expand(os.environ["SLURM_JOB_NODELIST"])
+        self.id = job or os.environ["SLURM_JOB_ID"]
+        self.env = {name: value for name, value in os.environ.items() if not UNWANTED.fullmatch(name)}
+        if not (rows := self._rows(*FIELDS, *RESOURCE_FIELDS)):
+            raise HeadraceError(f"Slurm is not running job {self.id}: submit the run's job.sbatch again.")
+        first = rows[0]
+        inherited = tuple(inherited_prefixes(self.env, first))
+        self.env = {name: value for name, value in self.env.items() if not f"{name}=".startswith(inherited)}
+        self.requeues = int(first["RestartCnt"])
+        # One task of an array has the array's own id, which scontrol and scancel take for all of its tasks.
+        is_task = first["ArrayTaskID"] != UNSET
+        self._name = f"{first['ArrayJobID']}_{first['ArrayTaskID']}" if is_task else self.id
+        self.components = [self._expand(row["NodeList"]) for row in rows]  # several, if it is heterogeneous
+        self.nodes = [node for component in self.components for node in component]
 
     def living_nodes(self) -> list[str]:
         """The nodes that Slurm has not given up on. If Slurm does not answer, all are taken to be alive."""
         with suppress(HeadraceError):
-            self.nodes = self._expand(self._field("%N")) or self.nodes
+            living = [node for row in self._rows("NodeList") for node in self._expand(row["NodeList"])]
+            self.nodes = living or self.nodes
         return self.nodes
 
     def seconds_left(self) -> float:
@@ -39,15 +64,16 @@ class Allocation:
         The query has a short timeout, since it is made when little is left.
         """
         try:
-            return parse_duration(self._field("%L", HURRIED_ANSWER_S))
+            rows = self._rows("TimeLeft", timeout_s=HURRIED_ANSWER_S)
         except HeadraceError:
             return GUESSED_LEFT_S
-        except ValueError:  # such as UNLIMITED
-            return float("inf")
+        limited = (row["TimeLeft"] for row in rows if ":" in row["TimeLeft"])  # and not UNLIMITED, say
+        return min(map(parse_duration, limited), default=float("inf"))
 
     def script(self) -> Path | None:
         """The file that was submitted, if there was one and it is still there."""
-        words = self._field("%o").split(" ")  # its path may have spaces, and its arguments may follow
+        # Its path may have spaces, and its arguments may follow.
+        words = [word for row in self._rows("Command")[:1] for word in row["Command"].split(" ")]
         paths = (Path(" ".join(words[:length])) for length in range(len(words), 0, -1))
         return next((path for path in paths if path.is_absolute() and os.path.isfile(path)), None)
 
@@ -55,19 +81,24 @@ class Allocation:
         by_partition = self._ask("sinfo", "--all", "--noheader", "--Node", f"--nodes={node}", "--format=%o")
         return by_partition.split()[0]
 
-    def srun(self, name: str, nodes: Sequence[str], tasks_per_node: int, *options: str) -> list[str]:
-        """The start of a step's command. Steps share their nodes."""
-        return [
-            "srun",
-            f"--job-name={name}",
-            "--overlap",
-            "--export=ALL",
-            f"--nodelist={self._ask('scontrol', 'show', 'hostlist', ','.join(nodes))}",
-            f"--nodes={len(nodes)}",
-            f"--ntasks={len(nodes) * tasks_per_node}",
-            f"--ntasks-per-node={tasks_per_node}",
-            *options,
-        ]
+    def srun(self, name: str, nodes: Sequence[str], tasks_per_node: int, *rest: str) -> list[str]:
+        """A step's command. `rest` has any more options, and the tasks' command. Steps share their nodes."""
+        argv, wanted = list[str](), set(nodes)
+        for index, component in enumerate(self.components):
+            if its := [node for node in component if node in wanted]:
+                argv += [
+                    ":" if argv else "srun",
+                    *([f"--het-group={index}"] if len(self.components) > 1 else []),
+                    f"--job-name={name}",
+                    "--overlap",
+                    "--export=ALL",
+                    f"--nodelist={self._ask('scontrol', 'show', 'hostlist', ','.join(its))}",
+                    f"--nodes={len(its)}",
+                    f"--ntasks={len(its) * tasks_per_node}",
+                    f"--ntasks-per-node={tasks_per_node}",
+                    *rest,
+                ]
+        return argv
 
     def check_all_can_read(self, path: os.PathLike[str]) -> None:
         problem = f"Not every node can read {path}: put the run on a file system that they share."
@@ -83,29 +114,34 @@ class Allocation:
 
     def requeue(self) -> None:
         """Put the job back in the queue. Slurm answers by ending this job's processes."""
-        self._ask("scontrol", "requeue", self.id)
+        self._ask("scontrol", "requeue", self._name)
 
     def cancel(self) -> None:
-        self._ask("scancel", self.id)
+        self._ask("scancel", self._name)
 
     def _check_on_each_node(self, problem: str, test: str, path: os.PathLike[str]) -> None:
         """Run a test on every node.
 
-        Each must report a pass, since srun also exits with 0 if it launched nothing.
+        Each must report its result, since srun also exits with 0 if it launched nothing.
         """
-        srun = self.srun("check", self.nodes, 1, "--mpi=none", "--output=all")
-        try:
-            done = self._run(*srun, "sh", "-c", f"{test} && echo {PASSED}", "sh", os.fspath(path))
-        except HeadraceError as error:
-            raise HeadraceError(f"{problem}\n{error}") from None
+        script = f"{test} && echo {PASSED} || echo {FAILED}"
+        task = "--mpi=none", "--output=all", "sh", "-c", script, "sh", os.fspath(path)
+        done = self._run(*self.srun("check", self.nodes, 1, *task))
+        if FAILED in done.stdout:
+            raise HeadraceError(problem)
         if done.stdout.count(PASSED) != len(self.nodes):
             raise HeadraceError(f"Slurm did not run a task on every node: see slurmd's log.\n{done.stderr}")
 
-    def _field(self, code: str, timeout_s: float = ANSWER_S) -> str:
-        # In a job array, the first job's id names all of them.
-        argv = "squeue", "--noheader", f"--jobs={self.id}", f"--format=%A {code}"
+    def _rows(self, *fields: str, timeout_s: float = ANSWER_S) -> list[dict[str, str]]:
+        """Those of squeue's fields, for each of the job's components in turn."""
+        fields = "JobID", "HetJobID", *fields
+        argv = "squeue", "--all", "--noheader", f"--jobs={self.id}", f"--Format={':|,'.join(fields)}:"
         lines = self._ask(*argv, timeout_s=timeout_s).splitlines()
-        return next((line.partition(" ")[2] for line in lines if line.startswith(f"{self.id} ")), "")
+        rows = (dict(zip(fields, line.split("|", len(fields) - 1), strict=False)) for line in lines)
+        ours = (
+            row for row in rows if self.id in (row["JobID"], row.get("HetJobID"))
+        )  # no sibling in an array
+        return sorted(ours, key=lambda row: int(row["JobID"]))
 
     def _ask(self, *argv: str, timeout_s: float = ANSWER_S) -> str:
         return self._run(*argv, timeout_s=timeout_s).stdout.strip()
@@ -121,6 +157,27 @@ class Allocation:
 
     def _expand(self, hostlist: str) -> list[str]:
         return self._ask("scontrol", "show", "hostnames", hostlist).split() if hostlist else []
+
+
+def inherited_prefixes(env: Mapping[str, str], job: Mapping[str, str]) -> Iterator[str]:
+    """How each `NAME=` begins that stands for something which this job, as squeue has it, did not ask for."""
+    by_field = {
+        "HetJobID": ("SLURM_HET_SIZE=", "SLURM_PACK_SIZE=", "SLURM_JOB_ID_HET_", "SLURM_JOB_ID_PACK_"),
+        "cpus-per-tres": ("SLURM_CPUS_PER_GPU=",),
+        "tres-per-job": ("SLURM_GPUS=",),
+        "tres-per-node": ("SLURM_GPUS_PER_NODE=",),
+        "tres-per-socket": ("SLURM_GPUS_PER_SOCKET=",),
+        "tres-per-task": ("SLURM_GPUS_PER_TASK=", "SLURM_TRES_PER_TASK="),
+    }
+    for field, prefixes in by_field.items():
+        if job[field] == UNSET:
+            yield from prefixes
+    if env.get("SLURM_CPUS_PER_TASK") != job["cpus-per-task"]:
+        yield "SLURM_CPUS_PER_TASK="
+    if job["RestartCnt"] == "0":
+        yield "SLURM_RESTART_COUNT="
+    if "SLURM_STEP_ID" in env:  # a batch script has none of its own
+        yield from ("SLURM_STEP", "SLURM_CPU_BIND", "SLURM_MEM_BIND")
 
 
 def parse_duration(text: str) -> int:
@@ -161,6 +218,18 @@ class NodeRoles(Struct, frozen=True):
         if is_simulating and len(self.simulation(living)) < self.simulating:
             return "A simulation node has failed, and no spare is left."
         return ""
+
+
+def count_trainer_nodes(components: Sequence[Sequence[str]], asked: int) -> int:
+    """A heterogeneous job trains on all of its first component, and simulates on its second."""
+    if len(components) > 2:
+        raise HeadraceError(
+            f"This heterogeneous job has {len(components)} components: ask for two, "
+            "the first to train and the second to simulate."
+        )
+    if len(components) == 2 and not set(components[0]).isdisjoint(components[1]):
+        raise HeadraceError("This heterogeneous job's components share a node: give each --exclusive.")
+    return len(components[0]) if len(components) == 2 else asked
 
 
 def place(nodes: Sequence[str], keepers: int, trainer_nodes: int, spare_nodes: int) -> NodeRoles:

@@ -18,8 +18,8 @@ from headrace.core.errors import HeadraceError
 from headrace.core.records import FileRef, Phase
 from headrace.core.run import Run
 from headrace.launch.children import ChildFactory
-from headrace.launch.policy import phase_since
 from headrace.launch.reaper import reap
+from headrace.launch.record import phase_since
 from headrace.launch.slurm.allocation import Allocation, NodeRoles
 from headrace.launch.supervisor import STRIKES, Child, Supervisor
 
@@ -42,10 +42,8 @@ class JobWatchdog:
     one. It must leave that alone, and go, so that its keeper's directory is free to move.
     """
 
-    def __init__(
-        self, pulse: Path, node: str, script_node: str, may_requeue: bool, turn: int, turns: int
-    ) -> None:
-        self._pulse, self._node, self._script_node, self._may_requeue = pulse, node, script_node, may_requeue
+    def __init__(self, pulse: Path, spec: "NodeSpec", turn: int, turns: int) -> None:
+        self._pulse, self._spec = pulse, spec
         # The first nodes have the keepers, and ask most often. All together ask about once a second.
         self._first_s, self._again_s = SILENCE_S + turn * TURN_S, min(turns, (turn + 1) ** 2) * TURN_S
         self._touched_ns, self._ask_at = 0, float("inf")
@@ -60,13 +58,14 @@ class JobWatchdog:
                 self._ask_slurm()
 
     def _ask_slurm(self) -> None:
-        allocation = Allocation()
-        living = allocation.living_nodes()
-        if self._node not in living:
+        allocation, spec = Allocation(self._spec.job), self._spec
+        if not (living := allocation.nodes):  # the job is back in the queue
+            return
+        if _this_node() not in living:
             self.written_off = True
-        elif self._script_node not in living and self._may_requeue:
+        elif spec.script_node not in living and spec.may_requeue:
             allocation.requeue()
-        elif self._script_node not in living:
+        elif spec.script_node not in living:
             allocation.cancel()
 
 
@@ -80,6 +79,7 @@ class NodeSpec(msgspec.Struct, frozen=True):
     suffix: str  # tells this job's stagers from another's on the same node
     script_node: str
     may_requeue: bool
+    job: str
 
     @staticmethod
     def of(
@@ -87,7 +87,8 @@ class NodeSpec(msgspec.Struct, frozen=True):
     ) -> "NodeSpec":
         """Describe a job for its nodes. Call it from the batch script's process."""
         where = str(run.directory), run.config.run.keepers, last_close(run)
-        return NodeSpec(*where, placement, training, per_node, suffix, _this_node(), may_requeue)
+        job = _this_node(), may_requeue, os.environ["SLURM_JOB_ID"]
+        return NodeSpec(*where, placement, training, per_node, suffix, *job)
 
     def has_closed(self, run: Run) -> bool:
         """Whether the run has closed since this was written."""
@@ -108,9 +109,7 @@ def run_node(directory: Path) -> None:
     children = _children(run, spec, _this_node())
     supervisor = Supervisor(lambda: phase_since(run, spec.earlier_close))
     turn, nodes = int(os.environ["SLURM_PROCID"]), int(os.environ["SLURM_NTASKS"])
-    watchdog = JobWatchdog(
-        directory / SPEC_FILE, _this_node(), spec.script_node, spec.may_requeue, turn, nodes
-    )
+    watchdog = JobWatchdog(directory / SPEC_FILE, spec, turn, nodes)
     look_at, noted = time.monotonic(), dict[str, tuple[bool, bool]]()
     starts, starts_before_drain = dict[str, int](), dict[str, int]()
     try:

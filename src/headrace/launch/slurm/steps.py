@@ -10,22 +10,25 @@ import signal
 import sys
 import time
 from argparse import ArgumentParser
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from headrace.client.close_detector import latest_pointer
+from headrace.client.exits import ExitsWriter
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import SAFE_PATH
 from headrace.core.run import Run
-from headrace.launch.policy import gist
+from headrace.launch.lifecycle import gist
+from headrace.launch.lifecycle_events import SimulationExit
 from headrace.launch.reaper import have_ranks_finished
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.node import EXITED, FAILED, GONE, SPEC_FILE, NodeSpec
 from headrace.launch.supervisor import Child, Supervisor
+from headrace.ring.layout import START_VARIABLE
 
 log = logging.getLogger(__name__)
 
@@ -39,8 +42,6 @@ echo "$SLURM_STEP_NUM_TASKS" >> {directory}/"$SLURMD_NODENAME".ends ||
 exec {users_epilog}
 """
 
-STARTS_FILE = "simulation-starts"  # a line for each, and one for each time that a member ran to its end
-END_WORD = "finished"
 TICK_S = 0.5
 END_S = 30.0
 # srun cannot restart one task of a step, so a shell does, if it was a signal that ended it.
@@ -109,26 +110,14 @@ class JobStep:
         while self.code is None and time.monotonic() < give_up_at:
             time.sleep(0.05)
 
-    def end(self, timeout_s: float = END_S) -> None:
-        """End the step with SIGTERM, at which srun kills its tasks. SIGKILL would leave them running."""
-        self.signal(signal.SIGTERM)
-        self.wait(timeout_s)
 
-
-def end_steps(steps: Sequence[JobStep], timeout_s: float = END_S) -> None:
-    """As `JobStep.end`, with one timeout for them all."""
-    give_up_at = time.monotonic() + timeout_s
+def end_steps(steps: Sequence[JobStep]) -> None:
+    """With SIGTERM, at which srun kills its tasks. SIGKILL would leave them running."""
+    give_up_at = time.monotonic() + END_S
     for step in steps:
         step.signal(signal.SIGTERM)
     for step in steps:
         step.wait(give_up_at - time.monotonic())
-
-
-def has_run(run: Run, allocation: Allocation) -> bool:
-    """Whether an earlier start of this job got as far as its nodes."""
-    return any(
-        (run.directory / "jobs" / f"{allocation.id}.{start}").exists() for start in range(allocation.requeues)
-    )
 
 
 class Nodes(JobStep):
@@ -140,9 +129,10 @@ class Nodes(JobStep):
         self._directory.mkdir(parents=True)
         (self._directory / SPEC_FILE).write_bytes(msgspec.json.encode(spec))
         options = "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--whole", "--mpi=none", "--cpu-bind=none"
-        srun = allocation.srun("headrace", allocation.nodes, 1, *options)
         tend = [sys.executable, "-m", "headrace", "slurm-node", str(self._directory)]
-        argv = [*srun, "sh", "-c", AGAIN_IF_KILLED, "sh", *tend]
+        argv = allocation.srun(
+            "headrace", allocation.nodes, 1, *options, "sh", "-c", AGAIN_IF_KILLED, "sh", *tend
+        )
         super().__init__(supervisor, run, f"nodes{spec.suffix}", argv, SAFE_PATH | allocation.env)
 
     def look(self) -> None:
@@ -182,27 +172,13 @@ class Nodes(JobStep):
         return notes
 
 
-def _read_starts(run: Run) -> list[str]:
-    path = run.directory / STARTS_FILE
-    return path.read_text().splitlines() if path.exists() else []
-
-
-def members_run_to_the_end(run: Run) -> set[int]:
-    """Those whose latest start did."""
-    latest = {}
-    for line in _read_starts(run):
-        member, _, word = line.partition(" member-")[2].partition(" ")
-        if member.isdecimal():
-            latest[int(member)] = word
-    return {member for member, word in latest.items() if word == END_WORD}
-
-
 class Simulation(JobStep):
     def __init__(
         self,
         supervisor: Supervisor,
         allocation: Allocation,
         run: Run,
+        record: ExitsWriter,
         nodes: Sequence[str],
         ranks_per_node: int,
         srun_options: Sequence[str],
@@ -215,14 +191,9 @@ class Simulation(JobStep):
         name, what = (
             ("simulation", "the simulation") if member is None else (f"member-{member}", f"member {member}")
         )
-        self._run, self._job, pointer = run, allocation.id, latest_pointer(run)
+        self._run, self._record, pointer = run, record, latest_pointer(run)
         self._after_segment = pointer.segment.number if pointer and pointer.segment else 0
-        starts = restarts = 0
-        for line in _read_starts(run):
-            if line.endswith(f" {name} {END_WORD}"):
-                restarts = 0  # it is run again for the sake of its samples, so it must put them all
-            elif member is None or line.endswith(f" {name}"):
-                starts, restarts = starts + 1, restarts + 1
+        restarts = record.lasting.restarts.get(name, 0)
         own = ("HEADRACE_NODE", "HEADRACE_RANK", MEMBER_VARIABLE)
         env = {name: value for name, value in allocation.env.items() if name not in own} | {
             "HEADRACE_RUN": str(run.directory),
@@ -230,33 +201,34 @@ class Simulation(JobStep):
             "HEADRACE_RESTARTS": str(restarts),
             **(variables or {}),
         }
+        self.nodes = nodes
+        self._ends = TaskEnds(run.directory / ENDS_DIRECTORY / name, int(env[START_VARIABLE]))
         # The others would wait for ever in MPI for a rank that has died.
-        srun = allocation.srun(name, nodes, ranks_per_node, "--kill-on-bad-exit=1")
-        self.nodes, self._ends = nodes, TaskEnds(run.directory / ENDS_DIRECTORY / name, starts)
-        argv = [*srun, *self._ends.add_epilog(srun_options, env), *command]
-        self._note(name)  # last, since a start that a full disk prevents must not count
+        options = "--kill-on-bad-exit=1", *self._ends.add_epilog(srun_options, env)
+        argv = allocation.srun(name, nodes, ranks_per_node, *options, *command)
+        counts = record.lasting.restarts
+        record.hand_on(restarts=counts | {name: restarts + 1})
+        if error := record.unwritten:  # the next start would take itself for this one, and ignore its files
+            record.hand_on(restarts=counts)
+            raise error
         log.info("Starting %s on %d node(s), with HEADRACE_RESTARTS=%d", what, len(nodes), restarts)
         super().__init__(supervisor, run, name, argv, env)
 
-    def has_finished(self) -> bool:
-        """Whether every task has exited, and none with an error."""
-        return self.code == 0 and self._ends.are_complete()
-
-    def note_end(self) -> None:
-        if self.member is not None:
-            with suppress(OSError):  # at worst a later start of it counts as a restart
-                self._note(f"{self.child.name} {END_WORD}")
+    def conclude(self, living: Collection[str]) -> SimulationExit:
+        """Call it once srun has exited. It has finished only if every task has, and none with an error."""
+        child, counts = self.child, self._record.lasting.restarts
+        if not set(self.nodes) <= set(living):
+            return SimulationExit(self.member, f"{child.name} lost a node", lost_a_node=True)
+        if self.code:
+            return SimulationExit(self.member, child.failure(), child.complaint())
+        if not self._ends.are_complete():
+            problem = "Slurm keeps failing to launch the simulation's tasks, or to see them exit"
+            complaint = f"{problem}: fix what {child.log} and slurmd's log say.\n{child.tail()}"
+            return SimulationExit(self.member, f"the tasks of {child.name} did not all run", complaint)
+        if self.member is not None:  # if it is run again, that is for its samples, so it must put them all
+            self._record.hand_on(restarts={name: n for name, n in counts.items() if name != child.name})
+        return SimulationExit(self.member)
 
     def did_its_part(self) -> bool:
         """Whether its ranks had closed their Producers by the run's close."""
         return have_ranks_finished(self._run, self.member, self._after_segment)
-
-    def _note(self, what: str) -> None:
-        with (self._run.directory / STARTS_FILE).open("a") as file:
-            print(time.strftime("%Y-%m-%d %H:%M:%S"), "job", self._job, what, file=file)
-
-    def complaint(self) -> str:
-        if self.code:
-            return self.child.complaint()
-        problem = "Slurm keeps failing to launch the simulation's tasks, or to see them exit"
-        return f"{problem}: fix what {self.child.log} and slurmd's log say.\n{self.child.tail()}"

@@ -1,64 +1,22 @@
-"""What a launcher does when its processes fail, and what it reports. `headrace run` and Slurm both follow it.
-
-1. A process that fails is started again (supervisor.py). One that keeps failing stops no other.
-2. A run is at a *dead end* when it can train no more: all its trainers, stagers or feeders keep failing, or
-   most of its keepers, or its keepers report an error. No more of the simulation is started then, but what
-   is running is left to finish, since its results are the user's whatever becomes of the model.
-3. The launcher gives up when that has ended. Only a launch that has never trained gives up at once.
-4. It commits before it gives up.
-
-The launcher only reports what it saw. Whether that is a success is decided in watch/diagnosis.py.
-"""
+"""Keeps the record of one launch (client/exits.py) up to date, from what the launcher and the disk show."""
 
 import contextlib
-import logging
-import threading
-import time
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 
-from headrace.client.client import GIVE_UP_S, REPLY_S, status_of
+from headrace.client.client import status_of
 from headrace.client.close_detector import last_close, latest_pointer
-from headrace.client.exits import PAUSE_FILE, Exits, ExitsWriter, last_launch
+from headrace.client.exits import Exits, ExitsWriter, last_launch
 from headrace.core.errors import HeadraceError
-from headrace.core.messages import ATTEMPT_BITS, Stop
-from headrace.core.records import FileRef, Phase, TrainOn
+from headrace.core.messages import ATTEMPT_BITS
+from headrace.core.records import FileRef, Phase
 from headrace.core.run import Run
+from headrace.launch.lifecycle import gist
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import lives_since
 from headrace.ledger.source import Source
 from headrace.protocol.log.log_state import FinalAttendance
 from headrace.ring.layout import START_VARIABLE
 from headrace.ring.notes import all_notes
-from headrace.transport.keepers import ask
-
-log = logging.getLogger(__name__)
-
-HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
-STOP_PATIENCE_S = 30.0  # how long draining may go without a new version before the rest is dropped
-ABANDON_S = 2.0  # how long a run with nothing to commit may take to close
-LEFT_TO_FINISH = "The simulation is left to finish; `headrace stop`, or ending this launch, ends it sooner."
-
-
-def dead_end(failing: Collection[str], counts: Mapping[str, int]) -> str:
-    """Why the run can train no more, if so. `failing` names processes, and `counts` has each role's."""
-    for role, count in counts.items():
-        failed = sum(name.startswith(role) for name in failing)
-        if role == "keeper" and 2 * failed > count:
-            return "Most keepers keep failing"
-        if failed >= count > 0:
-            return f"Every {role} keeps failing"
-    return ""
-
-
-def unheard_ranks(failing: Collection[str]) -> str:
-    """A feeder that is still failing at the close has lost its ranks' samples, of which no ledger knows."""
-    feeder = min((name for name in failing if name.startswith("feeder")), default="")
-    return feeder and f"{feeder} kept failing, so its ranks were not heard"
-
-
-def gist(complaint: str) -> str:
-    """What went wrong, without the advice and the log that follow it."""
-    return complaint.partition("\n")[0].partition(": ")[0]
 
 
 def phase_since(run: Run, earlier_close: FileRef | None) -> Phase | None:
@@ -77,7 +35,7 @@ class Launch:
         self.earlier_close = last_close(run)
         self._after_version = pointer.decision.version if pointer and pointer.decision else 0
         self._after_term = pointer.term if pointer else 0
-        self._has_trained, self._told_of = False, ""
+        self._has_trained = False
         self._noted_before = self._noted()
         self._noted_by_the_end: set[tuple[int, int]] | None = None  # a start after a stop is no failure
         after_segment = pointer.segment.number if pointer and pointer.segment else 0
@@ -124,31 +82,9 @@ class Launch:
         """The variable for a simulation, or a rank, that this launch has started so many times before."""
         if not self._first_start:  # the ledger knows of numbers that were given by hand
             pointer = latest_pointer(self.run)
-            self._first_start = 1 + max(self.record.exits.last_start, pointer.last_start if pointer else 0)
-        self.record.note(last_start=max(self.record.exits.last_start, self._first_start + restarts))
+            self._first_start = 1 + max(self.record.lasting.last_start, pointer.last_start if pointer else 0)
+        self.record.hand_on(last_start=max(self.record.lasting.last_start, self._first_start + restarts))
         return {START_VARIABLE: str(self._first_start + restarts)}
-
-    def gives_up(self, dead_end: str, is_simulating: bool) -> bool:
-        goes_on = self.has_trained() and is_simulating
-        if dead_end and goes_on and dead_end != self._told_of:
-            log.error("%s. %s", dead_end.rstrip("."), LEFT_TO_FINISH)
-        self._told_of = dead_end
-        return bool(dead_end) and not goes_on
-
-    def commit_and_close(self, has_state: bool, leaving: threading.Event) -> None:
-        """Without draining. If that cannot be done, the run is left as after a crash, and can be resumed.
-
-        `has_state` says whether a trainer may hold training that is not committed, and so is waited for.
-        """
-        stop = Stop(STOP_PATIENCE_S, drain=False) if has_state else Stop(0.0, False, 0.0, TrainOn(0.0, 0))
-        give_up_at = time.monotonic() + (GIVE_UP_S if has_state else ABANDON_S)
-        while self.phase is not Phase.CLOSED and time.monotonic() < give_up_at:
-            # The request is repeated, because a new leader has not heard it.
-            answer = ask(self.run, stop, REPLY_S if has_state else ABANDON_S / 4).answer
-            if has_state and answer and not answer.status.get("error"):
-                give_up_at = time.monotonic() + GIVE_UP_S
-            if leaving.wait(0.1):
-                return
 
     def note(self, simulation: str | None, training: str, members: Collection[int]) -> None:
         """The failures so far, and the members that exited with 0.
@@ -172,18 +108,14 @@ class Launch:
         if exits.close and exits.simulation == "" and not paused:
             self.record.note(simulation=self._failure_in_ledger(exits))
             gave_up = gave_up or self._unheard_rank(exits)
-        if (
-            exits.close and not exits.job
-        ):  # a local launch has gone on from any pause, and its close is for good
-            with contextlib.suppress(OSError):
-                (self.run.directory / PAUSE_FILE).unlink()
+        if exits.close and not exits.job:  # a local launch has gone on from any pause, and closes for good
+            self.record.hand_on(goes_on=False)
         self.record.note(gave_up=gist(gave_up), paused=paused, final=True)
 
     def leave(self) -> None:
         """The launcher is exiting, whether or not it has finished."""
         if not self.record.exits.final:
             self._withdraws()
-        self.record.release()
 
     def _withdraws(self) -> bool:
         """A launch that never opened the run leaves the verdict on the one before as it was."""

@@ -1,0 +1,109 @@
+"""What a launcher tells its lifecycle (lifecycle.py), and what it is asked to do in return."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from headrace.core.messages import Stop
+from headrace.core.records import Phase
+
+SimulationId = int | None  # a member of an ensemble, or None for a run's only simulation
+
+
+class SimulationExit(NamedTuple):
+    member: SimulationId
+    failure: str = ""  # such as "simulation exited with 3"
+    complaint: str = ""  # the same with advice, and the end of its log
+    lost_a_node: bool = False  # which is not the simulation's fault
+
+
+# Events.
+
+
+@dataclass(frozen=True)
+class LaunchSeen:
+    """All that the launcher sees at one look. It looks several times a second."""
+
+    exits: Sequence[SimulationExit] = ()  # since the last look
+    phase: Phase | None = None  # on disk. None until this launch's keepers have opened the run.
+    status: Mapping[str, Any] = field(default_factory=dict)  # the leader's, if one answered
+    failing: Mapping[str, str] = field(default_factory=dict)  # processes that keep failing, with complaints
+    is_ready: bool = False  # the roles would take a simulation's first step
+    is_stop_asked: bool = False
+    has_trained: bool = False  # this launch has made an update
+    has_trainers: bool = True  # one of the launcher's own trains, or may yet
+
+
+@dataclass(frozen=True)
+class SimulationStarted:
+    member: SimulationId
+
+
+@dataclass(frozen=True)
+class CloseEarly:
+    """With no `failure`, the launcher only has to leave: its time is up, say, and another could go on."""
+
+    failure: str = ""
+    has_state: bool = True  # a trainer may hold training that is not committed
+
+
+@dataclass(frozen=True)
+class TimeLeft:
+    seconds: float
+
+
+LaunchEvent = LaunchSeen | SimulationStarted | CloseEarly | TimeLeft
+
+
+# Effects.
+
+
+@dataclass(frozen=True)
+class StartSimulation:
+    """Answer with SimulationStarted. If there is no room for it now, do nothing: it is asked for again."""
+
+    member: SimulationId
+    restarts: int  # in this launch
+
+
+@dataclass(frozen=True)
+class EndSimulations:
+    only_warn: bool = False
+
+
+@dataclass(frozen=True)
+class NoteFinished:
+    member: int
+
+
+@dataclass(frozen=True)
+class ReleaseStream:
+    """Let the keepers end the stream."""
+
+
+@dataclass(frozen=True)
+class NotePause:
+    """Record that the close to come is not the run's end."""
+
+
+@dataclass(frozen=True)
+class AskTimeLeft:
+    """Answer with TimeLeft."""
+
+
+@dataclass(frozen=True)
+class TellUser:
+    level: int  # as in `logging`
+    text: str
+
+
+LaunchEffect = (  # a Stop is for the leader
+    StartSimulation
+    | EndSimulations
+    | NoteFinished
+    | ReleaseStream
+    | NotePause
+    | AskTimeLeft
+    | TellUser
+    | Stop
+)

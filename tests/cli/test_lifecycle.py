@@ -1,0 +1,194 @@
+"""Stories of one launch, told to its pure machine."""
+
+import math
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+from headrace.core.messages import Stop
+from headrace.core.records import Phase
+from headrace.launch.lifecycle import HOPELESS, STOP_PATIENCE_S, LaunchRules, LaunchStage, Lifecycle
+from headrace.launch.lifecycle_events import (
+    AskTimeLeft,
+    CloseEarly,
+    EndSimulations,
+    LaunchSeen,
+    NoteFinished,
+    NotePause,
+    ReleaseStream,
+    SimulationExit,
+    SimulationStarted,
+    StartSimulation,
+    TellUser,
+    TimeLeft,
+)
+
+COUNTS = {"keeper": 3, "stager": 1, "feeder": 1, "trainer": 2}
+NO_TRAINERS = {"trainer-0": "see its log", "trainer-1": "see its log"}
+
+
+def leader(phase="running", trainers=2, in_flight=0, error=None):
+    return {"phase": phase, "trainers": trainers, "samples": {"in_flight": in_flight}, "error": error}
+
+
+class Story:
+    """A launcher with room for so many simulations, and 300 s left when it asks."""
+
+    def __init__(self, to_run=(None,), room=1, left_s=300.0, **rules):
+        self.life = Lifecycle(LaunchRules(counts=COUNTS, roles_start_s=20, **rules), to_run, 0.0)
+        self.now, self.said, self._room, self._left_s = 0.0, [], room, left_s
+        self.seen = LaunchSeen(phase=Phase.RUNNING, status=leader(), is_ready=True)
+
+    def look(self, *exits, after_s=0.5, **changes):
+        self.now, self.seen = self.now + after_s, replace(self.seen, exits=exits, **changes)
+        return self.tell(self.seen)
+
+    def tell(self, event):
+        done = []
+        for effect in self.life.step(event, self.now):
+            if isinstance(effect, TellUser):
+                self.said.append(effect.text)
+            elif isinstance(effect, AskTimeLeft):
+                done += self.tell(TimeLeft(self._left_s))
+            elif not isinstance(effect, StartSimulation):
+                done.append(effect)
+            elif len(self.life.running) < self._room:
+                done += [effect, *self.tell(SimulationStarted(effect.member))]
+        return done
+
+
+def failed(member=None):
+    return SimulationExit(member, "it exited with 3")
+
+
+def test_the_simulation_waits_for_the_roles_but_not_for_ever():
+    story = Story()
+    assert story.look(is_ready=False, after_s=19) == []
+    assert story.look(after_s=1) == [StartSimulation(None, 0)]
+
+
+def test_a_launcher_with_no_simulation_leaves_the_stream_alone():
+    story = Story(to_run=None)
+    assert story.look() == story.look(after_s=1000, has_trainers=False) == []
+
+
+def test_a_stream_that_outlasts_its_ranks_is_ended_and_only_a_drain_with_no_trainer_gets_a_limit():
+    story = Story()
+    story.look()
+    assert story.look(SimulationExit(None)) == [ReleaseStream()]
+    assert story.look(status={}, after_s=60) == story.look(status=leader()) == []  # feeders get their time
+    assert story.look(after_s=3) == [Stop(None)]
+    assert story.look(status=leader("draining")) == story.look(after_s=3600) == []
+    story.look(has_trainers=False)
+    assert story.look(after_s=3) == [Stop(STOP_PATIENCE_S)]
+    story.look(phase=Phase.CLOSED)
+    assert (story.life.stage, story.life.gave_up) == (LaunchStage.OVER, "")
+
+
+def test_a_job_restarts_a_simulation_so_often_and_does_not_count_lost_nodes():
+    story = Story(restarts=1, is_job=True)
+    story.look()
+    assert story.look(failed()) == [StartSimulation(None, 1)] and not story.life.failures
+    assert story.look(SimulationExit(None, "lost", lost_a_node=True)) == [StartSimulation(None, 2)]
+    assert story.look(failed()) == [NotePause()] and story.life.gave_up == "it exited with 3"
+    assert story.look() == [Stop(300, drain=False)]
+
+
+def test_members_fill_the_room_and_one_that_ends_after_a_stop_has_not_finished():
+    story = Story(to_run=range(5), room=2)
+    assert story.look() == [StartSimulation(0, 0), StartSimulation(1, 0)]
+    assert story.look(failed(0)) == [StartSimulation(2, 0)]
+    assert story.look(SimulationExit(1)) == [NoteFinished(1), StartSimulation(3, 0)]
+    assert story.look(SimulationExit(2), is_stop_asked=True, phase=Phase.DRAINING) == []
+    assert story.look(SimulationExit(3)) == [ReleaseStream()] and list(story.life.failures) == [0]
+
+
+@pytest.mark.parametrize("works_once", [False, True])
+def test_only_a_program_that_never_works_ends_an_ensemble(works_once):
+    story, member = Story(to_run=range(50)), 0
+    story.look()
+    while story.life.running:
+        story.look(SimulationExit(0) if works_once and not member else failed(member))
+        member += 1
+    assert member == (50 if works_once else HOPELESS)
+
+
+@pytest.mark.parametrize("trouble", [{"failing": NO_TRAINERS}, {"status": leader(error="etcd fails.")}])
+def test_at_a_dead_end_what_runs_is_left_to_finish_and_then_the_run_is_committed(trouble):
+    story = Story(to_run=range(3), room=2, left_s=math.inf)
+    story.look(has_trained=True)
+    assert story.look(SimulationExit(0), **trouble) == [NoteFinished(0)]
+    assert story.look(after_s=3600) == [] and sum("left to finish" in text for text in story.said) == 1
+    story.look(SimulationExit(1))
+    assert story.life.gave_up and story.look() == [Stop(STOP_PATIENCE_S, drain=False)]
+
+
+def test_a_launch_that_never_trained_gives_up_at_once_and_waits_for_no_commit():
+    story = Story(left_s=math.inf)
+    story.look()
+    story.look(failing=NO_TRAINERS)
+    assert story.life.gave_up == "Every trainer keeps failing: see its log"
+    assert story.look()[0].deadline_s == 0
+    assert story.look(after_s=2) == [] and story.life.stage is LaunchStage.OVER
+
+
+def test_no_stop_goes_to_the_addresses_of_keepers_that_keep_failing():
+    story = Story()
+    story.look(failing={"keeper-0": "port taken", "keeper-2": "port taken"})
+    assert story.look() == [] and story.life.stage is LaunchStage.OVER
+
+
+def test_a_time_limit_is_shared_out_so_that_nothing_slow_takes_the_commits_time():
+    story = Story(is_job=True, warns=True, drain_s=100)
+    story.look()
+    assert story.tell(CloseEarly()) == [NotePause(), EndSimulations(only_warn=True)]
+    assert story.look(after_s=119) == []
+    assert story.look(after_s=1) == [EndSimulations()]
+    assert story.look(after_s=9) == []
+    assert story.look(after_s=1) == story.look(failed(), after_s=49) == [Stop(300, drain=True)]
+    assert story.look(after_s=1) == story.look(after_s=59) == [Stop(300, drain=False)]
+    assert story.look(after_s=1) == story.look(after_s=29) == [Stop(0, drain=False)]
+    assert story.look(after_s=1) == [] and story.life.stage is LaunchStage.OVER
+    assert not story.life.failures and not story.life.gave_up and story.life.cut_short is None
+
+
+@pytest.mark.parametrize("in_flight, left", [(0, ""), (5, "the last samples were trained on")])
+def test_a_time_limit_after_the_simulation_is_no_pause_and_says_what_it_cut_short(in_flight, left):
+    story = Story(is_job=True, drain_s=30)
+    story.look()
+    story.look(SimulationExit(None))
+    assert story.tell(CloseEarly()) == []
+    assert story.look(status=leader("draining", in_flight=in_flight))[0].drain
+    assert story.life.cut_short is None
+    assert not story.look(after_s=30)[0].drain and story.life.cut_short == left
+
+
+def test_whatever_happens_nothing_starts_twice_or_too_late_and_every_closing_ends():
+    for seed in range(1000):
+        random = Random(seed)
+        story = Story(range(6), room=2, restarts=1, is_job=seed % 2 == 1, warns=True, drain_s=30)
+        running, has_ended = set(), False
+        for _ in range(80):
+            exits = [random.choice((failed(m), SimulationExit(m))) for m in running if random.random() < 0.3]
+            running -= {each.member for each in exits}
+            effects = story.tell(CloseEarly()) if random.random() < 0.02 else []
+            effects += story.look(
+                *exits,
+                after_s=random.uniform(0, 10),
+                status=random.choice((leader(), {})),
+                failing=NO_TRAINERS if random.random() < 0.05 else {},
+                has_trained=True,
+                is_stop_asked=story.seen.is_stop_asked or random.random() < 0.01,
+            )
+            for effect in effects:
+                if isinstance(effect, StartSimulation):
+                    assert effect.member not in running and effect.restarts <= 1
+                    assert not (has_ended or story.seen.failing or story.seen.is_stop_asked)
+                    running.add(effect.member)
+                assert not (isinstance(effect, ReleaseStream) and running)
+                has_ended |= isinstance(effect, ReleaseStream | NotePause | Stop)
+        if story.life.closing:
+            story.look(after_s=300)
+            story.look(after_s=10)
+            assert story.life.stage is LaunchStage.OVER

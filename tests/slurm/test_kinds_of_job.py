@@ -1,0 +1,65 @@
+"""Tasks of an array, heterogeneous jobs, and jobs that another job submits."""
+
+import shlex
+
+from headrace.launch.slurm.allocation import Allocation
+from tests.cli.programs import SAMPLES, simulation, training
+from tests.cli.test_failures import awaiting
+from tests.slurm.test_endings import programs
+from tests.slurm.test_jobs import User
+from tests.system.rig import until
+
+
+def test_a_task_with_its_arrays_id_names_only_itself_and_hurries_if_slurm_is_silent(monkeypatch, tmp_path):
+    unset = "|N/A" * 5
+    answers = {
+        "squeue": f"echo '8|N/A|7|0|0|node1|1{unset}'; echo '7|N/A|7|1|2|node2|1{unset}'",
+        "scontrol": 'echo "$@" > "$0.asked"; echo $3',
+        "scancel": 'echo "$@" > "$0.asked"',
+    }
+    for name, script in answers.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    for name, value in {"SLURM_JOB_NODELIST": "node2", "SLURM_JOB_ID": "7", "PATH": str(tmp_path)}.items():
+        monkeypatch.setenv(name, value)
+    allocation = Allocation()
+    assert (allocation.nodes, allocation.requeues) == (["node2"], 2)
+    allocation.requeue()
+    allocation.cancel()
+    assert [path.read_text() for path in sorted(tmp_path.glob("*.asked"))] == ["7_1\n", "requeue 7_1\n"]
+    (tmp_path / "squeue").unlink()
+    assert allocation.seconds_left() < 300 and allocation.living_nodes() == ["node2"]
+
+
+def test_a_job_takes_nothing_over_from_the_job_that_submitted_it(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    options = *programs(simulation(), training()), "--ranks-per-node=2"
+    sbatch = shlex.join(["sbatch", "--parsable", "-N1", "--mem=1", f"{user.directory}/job.sbatch", *options])
+    stale = "SLURM_RESTART_COUNT=30 SLURM_GPUS_PER_NODE=4 SLURM_HET_SIZE=2 PMIX_RANK=0"
+    first = "--array=3", "--mem-per-cpu=1", "--cpus-per-task=3", "--output=slurm-first.out"
+    user.await_end(site.run("sbatch", "--parsable", *first, "--wrap", f"srun env {stale} {sbatch}"))
+    state, said = user.await_end(user.output("first").strip())
+    assert state == "COMPLETED" and "After 0 requeue(s)" in said, said
+    ledger = user.bring_home(keepers=1)
+    assert (ledger.named_ranks(), ledger.totals()["used"]) == ({0, 1}, 2 * SAMPLES)
+
+
+def test_a_heterogeneous_job_keeps_each_side_in_its_component_through_a_failure_and_a_requeue(site, tmp_path):
+    user = User(site, tmp_path, nodes=5)
+    for name, nodes in (("gpu", "node[4-5]"), ("cpu", "node[1-3]")):
+        site.run("scontrol", "create", f"PartitionName={name}", f"Nodes={nodes}")
+    second = "#SBATCH hetjob\n#SBATCH --partition=cpu --nodes=2 --exclusive --no-kill\n"
+    user.edit("job.sbatch", "#SBATCH --no-kill\n", f"#SBATCH --no-kill --partition=gpu\n{second}")
+    job = user.submit(2, *programs(simulation(then=awaiting("go-on")), training()), "--spare-nodes=1")
+    until(lambda: user.status().get("samples", {}).get("used") == SAMPLES, "for the first start")
+    user.fail("node1")
+    until(lambda: user.status()["samples"]["used"] == 2 * SAMPLES, "for the spare")
+    assert user.job(f"{job}+0")["Restarts"] == "0", user.output(job)
+    user.warn(job)
+    until(lambda: "HEADRACE_RESTARTS=2" in user.output(job), "for the requeued job")
+    (site.directory / "go-on").touch()
+    state, said = user.await_end(f"{job}+0")
+    assert state == "COMPLETED", said
+    roles = {path.stem for path in user.directory.glob("logs/[fs]*er-node?.log")}
+    assert roles == {"stager-node4", "stager-node5", "feeder-node1", "feeder-node2", "feeder-node3"}
+    assert user.bring_home(keepers=3).totals()["used"] == 3 * SAMPLES
