@@ -30,7 +30,7 @@ def test_a_node_sends_one_vector_of_what_all_its_trainers_have_written():
     assert write(machine, 1, 20) == []
     (stream,) = write(machine, 2, 60)
     assert (stream.slots, stream.samples) == (["slot 1", "slot 2"], 30)
-    assert list(stream.written) == [*range(60, ELEMENTS)]
+    assert list(stream.written) == [(60, ELEMENTS)]
 
 
 def test_replicas_that_differ_are_never_added_together():
@@ -55,7 +55,7 @@ def test_a_cutoff_seals_those_that_have_submitted_under_a_new_id():
     assert machine.step(DraftSubmitted(1), 0.5) == []
     withdraw, stream, seal = machine.step(Cutoff(), 0.7)
     assert withdraw == Withdraw(old.partial)
-    assert isinstance(stream, Stream) and len(stream.written) == ELEMENTS
+    assert isinstance(stream, Stream) and stream.written.elements == ELEMENTS
     assert seal == Seal(stream.partial, STATE, [1]) and stream.partial != old.partial
 
 
