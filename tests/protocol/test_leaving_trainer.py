@@ -25,7 +25,7 @@ def test_the_only_one_leaves_at_a_restored_version():
 
 
 def test_one_with_no_copy_leaves_just_after_its_replica_has_gone_wrong():
-    """It has nothing to save."""
+    """Seed 20147. It has nothing to save."""
     with story(homes=(0, 1, 2, 3, 4)) as run:
         run.train(3)
         run.loop("trainer-0").meddling = "during"

@@ -89,6 +89,19 @@ def test_a_wrong_step_is_never_built_on_and_undoes_no_earlier_version(homes, oth
         run.close_and_audit()
 
 
+def test_a_burst_of_accidents_in_one_of_two_is_not_taken_for_a_split():
+    """Seed 413857."""
+    with story(homes=(0, 1)) as run:
+        for _ in range(6):
+            run.until("both take part", lambda: len(run.contributors(run.version)) == 2, 10)
+            loop = run.loop("trainer-0")
+            run.spoil_next_update("trainer-0")
+            run.train(3)
+            assert loop.failures == [NOT_REPRODUCIBLE]
+        assert run.errors == [] and run.restores == []
+        run.close_and_audit()
+
+
 def test_trainers_that_share_a_faulty_node_do_not_confirm_each_other():
     with story(homes=(0, 0, 1, 2)) as run:
         run.until("all take part", lambda: len(run.contributors(run.version)) == 4)

@@ -26,4 +26,4 @@ def test_the_first_change_stops_the_loop_and_undoes_nothing(trainers):
         loop.meddling = "after"
         world.run(60, lambda: len(site.truth.updates) >= 30)
     assert loop.failures == [CHANGED] and len(site.truth.updates) >= 30
-    assert [v for v, each in site.truth.decided.items() if each.decision.restores is not None] == [0]
+    assert all(each.decision.restores is None for each in site.truth.decided.values())
