@@ -16,12 +16,12 @@ holds every case, and stops exploring a case once it has broken its invariant. T
 `Round.tla` has drafts, partial sums, slices, attempts, the decision, terms, expulsion and orphaned offers, and checks I1 to I9 of
 [the protocol](../docs/protocol.md). `Recovery.tla` has the vote, replicas, snapshots, commits, restores and terms. It checks I3, that
 replicas move by one version or by a load (P3), and that commits only move forward and are never undone (P4). Each has the other's
-subject as a single step, since one model of both would multiply their states. `LateVotes.tla` has when a commit waits, and when a late vote overrules or restores.
-`Salvage.tla` has what is committed before a restore (I20): the version that a laggard holds, even under a new leader ([232](bugs/bug-232-new-leader-cannot-save-a-laggard.md)), and the one that a stager keeps for a stop's deadline (230).
+subject as a single step, since one model of both would multiply their states. `Agreement.tla` has how [two computations](two-computations.md) put a digest on record. It replaced a model of late votes.
+`Salvage.tla` has what is committed before a restore (I20): the version that a laggard holds, even under a new leader ([232](bugs/bug-232-new-leader-cannot-save-a-laggard.md)).
 `Recovery.tla` also has the fresh start of a corrected model ([723](bugs/bug-723-corrected-model.md)). Those two additions take the tests about 10 s.
 A second tester found that P4 then excused any commit that a fresh start followed, and left a trained one to C4. It now excuses only first weights that the next commit replaces with others.
 
-Every guard has a name, and planting the bug of that name removes it: 29 in the round, 20 in recovery and 6 in the salvage. Each breaks the invariant
+Every guard has a name, and planting the bug of that name removes it: 29 in the round, 19 in recovery, 6 in the agreement and 3 in the salvage. Each breaks the invariant
 that `cases.py` names for it, and the same instance passes with the guard in place. `python -m tests.model NAME` prints the shortest way there.
 
 ## Sizes

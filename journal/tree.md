@@ -12,3 +12,15 @@ and feeders and stagers imported `ledger/` only to learn that their run had clos
 | Delete `keeper/etcd/` | It is the address of the README's command that installs etcd. |
 
 The test that every module and option which a page names exists now leaves the journal out. Each deletion had forced edits to entries that describe the past.
+
+## The three largest machines
+
+Each was split by subject, with no change of logic: twelve simulator seeds, of 445,666 events, kept their fingerprints.
+
+| Class | Lines before | Its parts |
+|---|---|---|
+| `ReplicaMachine` | 683 | `Held`, `Moves`, `Batches`, `Gradients` and `Evaluations`. It keeps the dispatch, the checks and the saves. |
+| `TrainerSession` | 547 | `RemoteReplica` and `Supply`. `node.py` has what a node's sessions need together. |
+| `CheckpointSchedule` | 505 | `Commits`, `Restores` and `Offers`. It keeps the words for people. |
+
+`Commits` and `Restores` each have to know whether the other is under way (C4, C5). `Restores` holds `Commits`, which is handed only that one question, so the imports have no circle.

@@ -1,4 +1,4 @@
-# Bug 330: a lone replica's wrong step is saved (partly fixed)
+# Bug 330: a lone replica's wrong step is saved
 
 **How it showed.** With one trainer there is no vote. A step hook that was not reproducible was never refused, and a step that went wrong became the version.
 

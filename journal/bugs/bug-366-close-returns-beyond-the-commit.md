@@ -1,4 +1,4 @@
-# Bug 366: `close` can return with a version that is not committed (open)
+# Bug 366: `close` can return with a version that is not committed
 
 **How it showed.** One of two trainers called `close` at version 84. It returned at 89, with 85 committed. The other was then killed, and 89 was undone.
 

@@ -1,4 +1,4 @@
-# Bug 827: a pause of the node with most of the trainers stalls the rest (not fixed)
+# Bug 827: a pause of the node with most of the trainers stalls the rest
 
 **How it showed.** With one trainer on one node and two on another, no version was made while the second was paused.
 
