@@ -74,3 +74,4 @@ Each of these has a guard in `protocol/round/vote.py`.
 - `tests/model/Agreement.tla` has the rule with no timer in it, and six planted bugs, each of which breaks an invariant.
 - The simulator's check used to count who was alive before it blamed a wrong step. It now fails on any wrong step that goes on record.
 - `tests/protocol/test_two_computations.py` and `test_vote.py` have the stories.
+- Seeds 9170000 to 9170499 passed, with 8,540 faults, 24,698 versions, 15,702 repeated steps and 76 restores. The longest recovery took 7.8 s.
