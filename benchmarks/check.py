@@ -2,7 +2,7 @@
 
 Its parts are the simulator in each series of seeds, chaos with small and layered models, a soak, the mutants,
 the sweep of damaged disks, the hostile tests, and the tests of the plugin, the bridge and ensembles, which
-the observer does not drive.
+the check from outside does not drive.
 It exits with 0 only if every part ran to its end and found nothing. A part that crashed, ran out of time,
 skipped a test or a fault, or did not exercise what it is there for is *incomplete*, and fails the check like
 a violation. So it needs root, for namespaces and disks, and the tools that .ci/run installs. Chaos's targets
@@ -26,8 +26,7 @@ from functools import partial
 from pathlib import Path
 from xml.etree import ElementTree
 
-from benchmarks.chaos.main import FRAMEWORKS, WAYS, say
-from observer import boxes, meshes, samples
+from benchmarks.chaos import FRAMEWORKS, WAYS, say
 from tests.simulator import scenario
 
 ROOT = Path(__file__).parents[1]
@@ -102,27 +101,18 @@ def judge_simulator(seeds: range, output: Path) -> Finding:
 
 def judge_chaos(ways: tuple[str, ...], also: tuple[str, ...], output: Path) -> Finding:
     result = last_line(output)
-    kinds = [*samples.KINDS, *(meshes.RULES if "meshes" in ways else ())]
-    kinds += boxes.RULES if "boxes" in also else ()
-    habits = " ".join(result["applied_by_habit"])
+    kinds = ["rows", "mesh", "parts", *["ghosted"] * ("meshes" in ways)]
     needs = {
         f"this machine cannot make the faults {result['skipped']}": not result["skipped"],
         "no fault landed": result["faults_fired"],
         "the run did not close": result["closed"],
-        "the C library could not be built": "c" not in ways or "c" in result["ways"],
-        "nothing was held out": "held-out" not in ways or result["held_out_samples"],
+        "the C library could not be built": "c" not in ways or result["c_ranks"],
+        "nothing was held out": "held-out" not in ways or result.get("fates", {}).get("held_out"),
         "the ledger was never compacted": "compaction" not in also or result["archive_files"],
-        "no framework drove a step": all(name in habits for name in FRAMEWORKS if name in also),
-        "no prefetched batch was applied": "loaders" not in also or "prefetches" in habits,
+        "no framework drove a step": all(name == result["framework"] for name in FRAMEWORKS if name in also),
+        "no prefetched batch was applied": "loaders" not in also or result["applied_by_style"].get("loader"),
     } | {f"no sample of {kind} was used": result["used_by_kind"].get(kind) for kind in kinds}
-    shown = (
-        "offered_samples",
-        "used_samples",
-        "versions",
-        "max_block_ms",
-        "max_recovery_s",
-        "healed_goodput",
-    )
+    shown = ("offered", "used_by_kind", "versions", "max_block_ms", "max_recovery_s", "healed_goodput")
     figures = {key: result[key] for key in (*shown, "not_landed", "directory") if key in result}
     faults, missed = result["faults_fired"], result["missed_targets"]
     return Finding(result["violations"], faults, unmet(needs), missed, figures)

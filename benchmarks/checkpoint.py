@@ -25,7 +25,6 @@ from msgspec.structs import replace
 
 import headrace
 from benchmarks.harness import figures
-from benchmarks.harness.checks import failures
 from benchmarks.harness.drive import (
     LAYERED_TRAINER,
     RANK,
@@ -40,6 +39,7 @@ from benchmarks.harness.records import Desk, Moved, Stepped
 from benchmarks.harness.watcher import Sweep, Watcher
 from benchmarks.harness.workload import MB, WORKLOADS, Workload, load_workload
 from benchmarks.uneven.rejoin import first_of, kill_everything
+from check.judge.measured import failures
 
 EVERY_S = 30.0
 WARM_UP_S = 10.0  # of the window, in which memory is first touched. Goodput is taken after it.

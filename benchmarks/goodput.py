@@ -14,12 +14,12 @@ from msgspec.structs import replace
 
 from benchmarks import sst
 from benchmarks.harness import figures
-from benchmarks.harness.checks import failures
 from benchmarks.harness.drive import add_directory_options, new_directory, run_workload
 from benchmarks.harness.evidence import Evidence
 from benchmarks.harness.workload import MB, WORKLOADS, Workload, load_workload, parse_options
 from benchmarks.sst import goodput as peer
 from benchmarks.sst.launch import Tuning
+from check.judge.measured import failures
 
 
 def summarize(evidence: Evidence) -> dict[str, Any]:

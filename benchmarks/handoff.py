@@ -16,13 +16,13 @@ from typing import Any
 
 import numpy as np
 
-from benchmarks.harness.checks import failures
 from benchmarks.harness.drive import ROOT, START_PATIENCE_S, new_directory, run_workload
 from benchmarks.harness.evidence import Evidence, join
 from benchmarks.harness.records import Desk, sleep_until
 from benchmarks.harness.samples import key_part
 from benchmarks.harness.sizes import SIZES
 from benchmarks.harness.workload import Fault, Kind, Simulation, Training, Workload
+from check.judge.measured import failures
 
 HEALTHY, PAUSED, DEAD = range(5), range(5, 8), range(8, 11)  # steps
 STEP_S = 3.0

@@ -15,12 +15,12 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from benchmarks.harness.checks import failures
 from benchmarks.harness.drive import ROOT, run_workload
 from benchmarks.harness.evidence import Evidence, join
 from benchmarks.harness.figures import used_keys
 from benchmarks.harness.samples import Contents, Keys, key_part
 from benchmarks.harness.workload import MB, WORKLOADS, Fault, Workload, load_workload
+from check.judge.measured import failures
 
 WARM_UP = 0.2  # of the run
 WINDOW_S = 5.0  # over which a trainer's mix is judged

@@ -21,7 +21,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.harness import figures
-from benchmarks.harness.checks import failures
 from benchmarks.harness.evidence import Claims, Evidence, Notebooks, gather_ranks, gather_trainers, join
 from benchmarks.harness.faults import Strike
 from benchmarks.harness.records import Desk, Record
@@ -29,6 +28,7 @@ from benchmarks.harness.watcher import Sweep
 from benchmarks.harness.workload import MB, Peer, Workload
 from benchmarks.scaling.machine import ROLES, Report
 from benchmarks.sst.goodput import summarize as summarize_peer
+from check.judge.measured import failures
 from headrace.ledger.history import VersionInfo
 
 TIMES = {"began", "ended", "asked", "served", "offered", "time"}  # the fields of records that are moments

@@ -22,7 +22,6 @@ import numpy as np
 import psutil
 
 import headrace
-from benchmarks.harness import checks
 from benchmarks.harness.drive import add_directory_options, new_directory
 from benchmarks.harness.evidence import Claims, Evidence, Offer, gather_ranks, gather_trainers, join
 from benchmarks.harness.faults import Strike
@@ -31,6 +30,7 @@ from benchmarks.harness.records import Desk
 from benchmarks.harness.samples import make_keys
 from benchmarks.harness.workload import MB, Field, Kind, Simulation, Training, Workload
 from benchmarks.topology.site import Site, SocketWatch, live_status, role_of
+from check.judge import measured as checks
 from headrace.launch.rundir import create_run, free_keepers
 
 FEEDERS_A_TRAINER, FEEDERS_A_PROCESS, FEEDERS_ALONE = 8, 64, 16

@@ -23,13 +23,13 @@ from msgspec.structs import replace
 
 from benchmarks import sst
 from benchmarks.harness import figures as harness_figures
-from benchmarks.harness.checks import failures
 from benchmarks.harness.drive import ROOT, run_workload
 from benchmarks.harness.trainer import batch_limits
 from benchmarks.harness.workload import MB, WORKLOADS, Fault, Workload, load_workload
 from benchmarks.sst import goodput as peer
 from benchmarks.sst.launch import Tuning
 from benchmarks.uneven import figures, rejoin
+from check.judge.measured import failures
 
 CASES = ("calm", "peer", "churn", "restart", "starved", "rejoin")
 FAULTS = {

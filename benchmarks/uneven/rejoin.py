@@ -19,13 +19,13 @@ import psutil
 from msgspec.structs import replace
 
 import headrace
-from benchmarks.chaos.site import PRIVATE, Site, sh, works
 from benchmarks.harness.drive import END_PATIENCE_S, NOTICE_S, RANK, ROOT, TRAINER, await_start, local_run
 from benchmarks.harness.evidence import gather_trainers
 from benchmarks.harness.records import Desk, Moved, Ready, Record
 from benchmarks.harness.trainer import train
 from benchmarks.harness.workload import Workload
 from benchmarks.rounds.site import await_that
+from check.cluster.site import PRIVATE, Site, sh, works
 
 MODULE = "benchmarks.uneven.rejoin"
 LINK_MBIT_S = 100
@@ -52,7 +52,7 @@ def inside(directory: Path) -> dict[str, Any]:
     stagers = [f"stager-{i}" for i in range(workload.training.stagers)]
     keepers = [f"keeper-{i}" for i in range(workload.keepers)]
     feeders = [f"feeder-{i}" for i in range(workload.simulation.feeders)]
-    site = Site(directory / "run", keepers + stagers + feeders, private=True)
+    site = Site(directory / "run", keepers + stagers + feeders, with_disks=[])
     for node in site.nodes:
         sh("tc", "qdisc", "add", "dev", node, "root", *BUCKET)
         sh(*site.enter(node), "tc", "qdisc", "add", "dev", "eth0", "root", *BUCKET)

@@ -11,11 +11,11 @@ import numpy as np
 import pytest
 
 from benchmarks.goodput import summarize
-from benchmarks.harness.checks import failures
 from benchmarks.harness.drive import ROOT, run_workload
 from benchmarks.harness.faults import Strike
 from benchmarks.harness.figures import goodput_bytes_s, version_gaps_ms
 from benchmarks.harness.workload import WORKLOADS, load_workload
+from check.judge.measured import failures
 
 SMALL = WORKLOADS / "small.toml"
 

@@ -1,17 +1,16 @@
 """That the benchmark's parts work, at the smallest size. Nothing here judges a speed."""
 
-import os
 import shutil
 
 import pytest
 
 from benchmarks import networks
-from benchmarks.chaos.site import PRIVATE, works
+from check.cluster.site import refusal
 
 
 def test_it_imposes_its_conditions_and_counts_bytes_between_racks():
-    if os.geteuid() or not all(map(shutil.which, ("nft", "tc", "strace"))) or not works(*PRIVATE, "true"):
-        pytest.skip("it needs root, namespaces, nft, tc and strace")
+    if why := refusal() or (not shutil.which("strace") and "it needs strace"):
+        pytest.skip(why)
     sizes = "--size small --trainers 2 --ranks 2 --calm 2 --for 1 --racks 2 --ignore-racks --sync-ms 1"
     result = networks.main([*sizes.split(), "--conditions", "loss:1", "thin:1000"])
     assert not result["violations"]

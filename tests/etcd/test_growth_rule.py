@@ -9,9 +9,9 @@ from contextlib import closing
 import psutil
 import pytest
 
+from check.cluster.etcd_memory import EtcdMemory
+from check.cluster.levels import MIB, Levels
 from headrace.storage.etcd.settings import client_addresses
-from observer.etcd_memory import EtcdMemory
-from observer.levels import MIB, Levels
 from tests.etcd.test_settings import metric
 
 KEY_BYTES, BALLAST_BYTES = 16 << 10, 256 << 10

@@ -1,0 +1,178 @@
+"""What the ranks put. Every value follows from a life's salt, the step and its place, so a trainer can work it
+out again.
+
+The samples are awkward on purpose: Fortran-ordered, strided, ragged with empty members, and of six dtypes.
+Tiles do not divide their meshes, and sizes and origins change.
+"""
+
+import mmap
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+Array = NDArray[Any]
+Box = tuple[int, int, int]  # origin, height, width
+
+MARK = np.frombuffer(bytes(b ^ 0x80 for b in b"a sample's bytes"), np.uint8)  # searched for on disk
+TILE, BUNCH, AFTER = 8, 8, 2
+GIANT_SAMPLES, GIANT_KB = 1100, 64
+PAIRED = ("mesh", "parts")  # the kinds that have targets
+UNITS = {"u": {"unit": "V"}}
+RULES: dict[str, dict[str, Any]] = {
+    "mesh": {
+        "tile": (TILE, TILE),
+        "axes": (-2, -1),
+        "halo": (1, 1),
+        "periodic": (True, True),
+        "attributes": UNITS,
+    },
+    "parts": {"bunch": BUNCH, "match": "id"},
+    "ghosted": {"tile": (TILE, TILE), "halo": (2, 3), "ghosts": (0, 1), "periodic": (False, True)},
+}
+
+
+def noise(*parts: ArrayLike) -> Array:
+    x = np.zeros(1, np.uint64)
+    for part in parts:
+        x = (x ^ np.asarray(part).astype(np.uint64)) * np.uint64(0x9E3779B97F4A7C15) + np.uint64(1)
+        x ^= x >> np.uint64(29)
+    return (x >> np.uint64(40)).astype(np.int32)
+
+
+def rows(salt: int, step: int, index: ArrayLike) -> tuple[Array, list[Array]]:
+    at = np.asarray(index)
+    x = noise(salt, step, at[:, None, None], np.arange(3)[:, None], np.arange(5)).astype(np.float32)
+    tails = noise(salt, step, at[:, None], np.arange(3)).astype(np.int16)
+    return x, [tail[:n] for tail, n in zip(tails, noise(salt, step, at) % 4, strict=True)]
+
+
+def padding(salt: int, step: int, index: ArrayLike, kb: int) -> Array:
+    return noise(salt, step, index, 3)[:, None] + np.arange(256 * kb, dtype=np.int32)
+
+
+def giant(salt: int, step: int) -> Array:
+    """It is mapped, since malloc would keep its room, and that would be charged to the producer."""
+    pages = mmap.mmap(-1, GIANT_SAMPLES * GIANT_KB << 10, mmap.MAP_PRIVATE)
+    array: Array = np.ndarray((GIANT_SAMPLES, 256 * GIANT_KB), np.int32, pages)
+    for index in range(GIANT_SAMPLES):
+        array[index] = padding(salt, step, [index], GIANT_KB)
+    return array
+
+
+def boxes(step: int, many: bool) -> list[Box]:
+    """One is missing now and then, one changes its size, and their order turns."""
+    present = [(0, 16, 20)]
+    if many:
+        present += [(100, 8, 16)] * (step % 17 != 5) + [(200, 8 + 4 * (step // 23 % 2), 8)]
+    return present[step % len(present) :] + present[: step % len(present)]
+
+
+def ghosted(step: int) -> tuple[tuple[int, int], int, int]:
+    """That mesh's origin, and its height and width without the ghosts. Now and then it is empty."""
+    return (1 << 33, 7 * (step // 40) - 5), 0 if step % 11 == 5 else 13 - 5 * (step % 2), 15
+
+
+def cells(salt: int, step: int, origin: int, xs: Array, ys: Array) -> Array:
+    return noise(salt, step, np.arange(2)[:, None, None], origin + xs[:, None], ys)
+
+
+def corners(height: int, width: int) -> list[tuple[int, int]]:
+    down, across = ([min(at, size - TILE) for at in range(0, size, TILE)] for size in (height, width))
+    return [(x, y) for x in down for y in across]
+
+
+def particles(salt: int, step: int) -> tuple[Array, Array]:
+    ids: Array = np.arange(36)
+    ids = ids[noise(salt, step, ids) % 8 != 0]
+    ids = ids[np.argsort(noise(salt, step, ids, 1), kind="stable")]
+    return ids, noise(salt, step, ids, 2)
+
+
+def target_steps(step: int, targets: int | None) -> list[int]:
+    return [step + AFTER * k for k in range(1, (targets or 1) + 1)]
+
+
+def verify(kind: str, samples: Any, targets: int | None, kb: int) -> Iterator[tuple[str, str]]:
+    """Yields a promise and a sentence for whatever in a batch's samples of one kind is not what was put."""
+    fields = {name: samples[name] for name in samples.names}
+    if samples.attributes != RULES.get(kind, {}).get("attributes", {}):
+        yield "I2", f"{kind} has the attributes {samples.attributes}"
+    for i, (step, index) in enumerate(zip(samples.step.tolist(), samples.index.tolist(), strict=True)):
+        got = {name: _member(field, i) for name, field in fields.items()}
+        salt = int(got["salt"])
+        if kind == "rows":
+            x, tails = rows(salt, step, [index])
+            due = {"x": x[0], "tail": tails[0], "mark": MARK, "pad": padding(salt, step, [index], kb)[0]}
+        elif kind == "giant":
+            due = {"pad": padding(salt, step, [index], GIANT_KB)[0]}
+        elif kind == "parts":
+            due = _bunch(salt, step, index, targets)
+        else:
+            got["position"] = np.array(samples.position[i].tolist())
+            due = (
+                _tile(salt, step, index, targets, bool(got["many"]))
+                if kind == "mesh"
+                else _ghosted(salt, step, index)
+            )
+        due["at"] = np.array(step / 2)
+        if kind in PAIRED:
+            later = target_steps(step, targets)
+            due["target/at"] = _window([np.array(each / 2) for each in later], targets)
+            due["target/salt"] = _window([np.array(salt) for _ in later], targets)
+        for name, wanted in due.items():
+            if got[name].dtype != wanted.dtype or not np.array_equal(got[name], wanted):
+                of_target = name.startswith(("target/", "@"))
+                promise = {"parts": ("I1", "I4"), "mesh": ("I2", "I3"), "ghosted": ("I2",)}.get(kind, ("I1",))
+                yield (
+                    promise[of_target],
+                    f"{name} of {kind} is not what rank {int(samples.rank[i])} put at {step}, {index}",
+                )
+
+
+def _member(field: Any, i: int) -> Array:
+    if hasattr(field, "offsets"):
+        return np.asarray(field.values[int(field.offsets[i]) : int(field.offsets[i + 1])])
+    return np.asarray(field[i])
+
+
+def _window(states: list[Array], targets: int | None, axis: int = 0) -> Array:
+    return np.stack(states, axis) if targets else states[0]
+
+
+def _tile(salt: int, step: int, index: int, targets: int | None, many: bool) -> dict[str, Array]:
+    (origin, height, width), (x, y) = [(box, at) for box in boxes(step, many) for at in corners(*box[1:])][
+        index
+    ]
+    xs, ys = np.arange(x - 1, x + TILE + 1) % height, np.arange(y - 1, y + TILE + 1) % width
+    return {
+        "u": cells(salt, step, origin, xs, ys),
+        "target/u": _window(
+            [cells(salt, later, origin, xs, ys) for later in target_steps(step, targets)], targets
+        ),
+        "position": np.array([origin + x, y]),
+        "box": np.array(origin),
+    }
+
+
+def _ghosted(salt: int, step: int, index: int) -> dict[str, Array]:
+    """Down, the halo repeats the edge. Across, it takes the ghost cell, and beyond that it wraps."""
+    origin, height, width = ghosted(step)
+    x, y = corners(height, width)[index]
+    xs, ys = np.arange(x - 2, x + TILE + 2).clip(0, height - 1), np.arange(y - 3, y + TILE + 3)
+    ys = 1 + np.where((ys >= -1) & (ys <= width), ys, ys % width)
+    return {"u": np.moveaxis(cells(salt, step, 500, xs, ys), 0, -1), "position": np.add(origin, (x, y))}
+
+
+def _bunch(salt: int, step: int, index: int, targets: int | None) -> dict[str, Array]:
+    ids, v = (column[index * BUNCH : (index + 1) * BUNCH] for column in particles(salt, step))
+    found = {later: np.isin(ids, particles(salt, later)[0]) for later in target_steps(step, targets)}
+    return {
+        "id": ids,
+        "v": v,
+        "@matched": _window(list(found.values()), targets, 1),
+        "target/v": _window(
+            [noise(salt, later, ids, 2) * there for later, there in found.items()], targets, 1
+        ),
+    }

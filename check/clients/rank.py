@@ -1,0 +1,221 @@
+"""One life of a rank: puts tagged samples, and records each call, its receipt and how long it took.
+
+SIGTERM makes it finish, SIGUSR1 makes it go back to an earlier step, and SIGUSR2 makes it put a wrong
+argument. SIGHUP makes it race through short episodes, each from step 0, and then finish. The order "giant"
+makes one step larger than every buffer, and "race" takes so many steps with no pause.
+"""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import sys
+import time
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+import numpy as np
+
+import headrace
+from check.clients import data, native
+from check.clients.orders import Orders
+from check.records import Recorder, now
+
+EPISODES = 700  # enough to fill the ring's table of records
+WATCHED_RECEIPTS = 150
+
+
+def ctrl_c(_: int, frame: FrameType | None) -> None:
+    """Raises only while Headrace's own code runs, so that our records stay whole."""
+    while frame and "headrace" not in frame.f_globals["__name__"]:
+        frame = frame.f_back
+    if frame:
+        raise KeyboardInterrupt
+
+
+class Rank:
+    def __init__(self, job: dict[str, Any]) -> None:
+        self.job, self.mix = job, job["mix"]
+        self.record = Recorder(Path(job["root"], "records", job["life"]))
+        self.orders = Orders(Path(job["root"], "orders"), job["life"], self.record)
+        self.signals: list[int] = []
+        self.schedstat = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
+        self.spent: list[tuple[float, float, float]] = []  # each call's start, end, and wait for a core
+        self.counts: Counter[str] = Counter()  # of this step's samples so far
+        self.unstaged: list[tuple[Any, list[object]]] = []  # receipts, each with its put's name
+        # The last step with a receipt. An interrupted put may not have been offered, so only a step before
+        # this one is sure to be an earlier step to the Producer.
+        self.reached = -1
+        self.ghosts_at: tuple[int, int] | None = None  # the origin that was last declared
+        self.begin_at(job["step"])
+
+    def begin_at(self, step: int) -> None:
+        """The salt is our own name for an incarnation. Every byte that is put depends on it."""
+        self.salt, self.step, self.made = int.from_bytes(os.urandom(6), "big"), step, 0
+
+    def timed(self, call: Callable[..., Any], *args: object, **kwargs: object) -> Any:
+        def waited_s() -> float:
+            return int(os.pread(self.schedstat, 99, 0).split()[1]) / 1e9
+
+        before_s, began = waited_s(), now()
+        try:
+            return call(*args, **kwargs)
+        finally:
+            self.spent.append((began, now(), waited_s() - before_s))
+
+    def open(self) -> None:
+        number, library = self.job["number"], self.job["library"]
+        self.record("start", rank=number, native=bool(library))
+        producer: Any = partial(native.Producer, native.load(library)) if library else headrace.Producer
+        who = {"rank": number % 2, "member": number // 2} if self.mix["members"] else {"rank": number}
+        self.out = self.timed(producer, **who)
+        window = {"target_after": data.AFTER, "targets": self.mix["targets"]}
+        for kind in data.PAIRED:
+            self.timed(self.out.declare, kind, **data.RULES[kind], **window)
+
+    def put(self, kind: str, n: int, box: data.Box | None = None, **fields: object) -> None:
+        asked = {"step": self.step, "kind": kind, "first": self.counts[kind], "n": n, "salt": self.salt}
+        self.counts[kind] += n
+        self.record("putting", **asked)
+        if box:
+            fields |= {"origin": (box[0], 0), "box": box[0]}
+        try:
+            if self.mix["interrupts"] and self.made and not self.job["library"] and random.random() < 0.02:
+                signal.setitimer(signal.ITIMER_REAL, random.uniform(1e-5, 4e-4))
+            with self.orders.inside("put", random.uniform(5e-5, 8e-4)):
+                receipt = self.timed(
+                    self.out.put, self.step, kind=kind, salt=self.salt, at=self.step / 2, **fields
+                )
+        except KeyboardInterrupt:
+            self.record("interrupted", inc=self.out.incarnation, **asked)
+            raise
+        finally:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+        self.reached = self.step
+        for value in fields.values():  # the arrays are ours again: spoiling them exposes a late copy
+            if isinstance(value, np.ndarray):
+                value[...] = 0
+        self.record(
+            "put",
+            **asked,
+            rank=receipt.rank,
+            inc=receipt.incarnation,
+            box=box,
+            says=[receipt.step, receipt.first, receipt.offered, receipt.kept, +Counter(receipt.dropped)],
+            kept=receipt.indices().tolist(),
+            dropped={reason: receipt.indices(reason).tolist() for reason in +Counter(receipt.dropped)},
+        )
+        name = [receipt.incarnation, self.step, kind, asked["first"]]
+        self.unstaged = [*self.unstaged[-WATCHED_RECEIPTS:], (receipt, name)]
+
+    def put_step(self, giant: bool = False) -> None:
+        mix, salt, step = self.mix, self.salt, self.step
+        self.counts.clear()
+        for part in range(1 + (mix["boxes"] and step % 3 == 0)):
+            n = int(data.noise(salt, step, part)[0]) % 13 * (3 if self.job["slot"] == 0 else 1)
+            self.put_rows(n + mix["burst"] * (not part))
+        for box in data.boxes(step, mix["boxes"]):
+            u = data.cells(salt, step, box[0], np.arange(box[1]), np.arange(box[2]))
+            u = np.asfortranarray(u) if step % 2 else u
+            self.put("mesh", len(data.corners(*box[1:])), box, u=u, many=int(mix["boxes"]))
+        ids, v = data.particles(salt, step)
+        self.put("parts", -(-len(ids) // data.BUNCH), id=ids, v=v)
+        if mix["ghosts"]:
+            origin, height, width = data.ghosted(step)
+            if origin != self.ghosts_at:
+                self.timed(self.out.declare, "ghosted", origin=origin, **data.RULES["ghosted"])
+                self.ghosts_at = origin
+            u = np.moveaxis(data.cells(salt, step, 500, np.arange(height), np.arange(width + 2)), 0, -1)
+            self.put("ghosted", len(data.corners(height, width)), u=u)
+        if giant:
+            self.put("giant", data.GIANT_SAMPLES, pad=data.giant(salt, step))
+
+    def put_rows(self, n: int) -> None:
+        index = self.counts["rows"] + np.arange(n)
+        x, tails = data.rows(self.salt, self.step, index)
+        self.put(
+            "rows",
+            n,
+            x=(x, np.asfortranarray(x), np.repeat(x, 2, 2)[:, :, ::2])[self.step % 3],
+            tail=headrace.Ragged(
+                np.concatenate([np.zeros(0, np.int16), *tails]), np.cumsum([0, *map(len, tails)])
+            ),
+            mark=np.tile(data.MARK, (n, 1)),
+            pad=data.padding(self.salt, self.step, index, self.mix["pad_kb"]),
+        )
+
+    def put_wrongly(self) -> None:
+        fields = {"x": np.zeros((3, 3, 5), np.float32), "mark": np.zeros((2, 16), np.uint8)}
+        tail = headrace.Ragged(np.zeros(0, np.int16), np.zeros(1, np.int64))
+        pad = data.padding(self.salt, self.step, [0], self.mix["pad_kb"])
+        try:
+            self.out.put(self.step, kind="rows", salt=self.salt, at=0.0, tail=tail, pad=pad, **fields)
+            self.record("wrong", promise="B3", what="a put with fields of different lengths did not raise")
+        except (ValueError, TypeError):
+            self.record("kept", promise="B3")
+
+    def compute(self) -> None:
+        """Stands for the time between two steps, and meanwhile watches the receipts."""
+        step_s = self.mix["step_s"]
+        end = (now() // step_s + 1) * step_s if self.mix["burst"] else now() + step_s
+        while (left_s := end - now()) > 0 and signal.SIGTERM not in self.signals:
+            time.sleep(min(left_s, 0.002 if self.orders.is_awaited("staged") else 0.1))
+            if done := [name for receipt, name in self.unstaged if receipt.staged]:
+                self.unstaged = [entry for entry in self.unstaged if entry[1] not in done]
+                self.record("staged", puts=done)
+                self.orders.reached("staged")
+
+    def run(self) -> None:
+        episodes = racing = 0
+        steps = self.mix["member_steps"] if self.mix["members"] else None
+        while True:
+            order = self.orders.take()
+            with contextlib.suppress(KeyboardInterrupt):
+                self.put_step(giant=order.get("what") == "giant")
+            self.made += 1
+            if self.made == self.job["die_after"]:
+                self.record("dying")
+                os.kill(os.getpid(), signal.SIGKILL)
+            if finished := signal.SIGTERM in self.signals or self.made == steps or episodes == EPISODES:
+                self.timed(self.out.close)
+            self.record("step", step=self.step, spent=self.spent)
+            if finished:
+                return self.record("closed")
+            self.spent.clear()
+            if signal.SIGUSR2 in self.signals:
+                self.signals.remove(signal.SIGUSR2)
+                self.put_wrongly()
+            self.step += 1
+            if signal.SIGHUP in self.signals:
+                if self.step > 1 and self.reached > 0:
+                    self.begin_at(0)
+                    episodes += 1
+                continue
+            if (racing := order.get("steps", racing) - 1) < 0:
+                self.compute()
+            back = max(0, self.step - 2 - self.salt % 9)
+            if signal.SIGUSR1 in self.signals and self.step > 2 and back < self.reached:
+                self.signals.remove(signal.SIGUSR1)
+                self.begin_at(back)
+
+
+def main() -> None:
+    rank = Rank(json.loads(sys.argv[1]))
+    for number in (signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2, signal.SIGHUP):
+        signal.signal(number, lambda number, _: rank.signals.append(number))
+    signal.signal(signal.SIGALRM, ctrl_c)
+    try:
+        rank.open()
+        rank.run()
+    except Exception as error:
+        rank.record("wrong", promise="B2", what=f"raised {error!r}")
+        raise
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,110 @@
+"""Every fault, with its odds."""
+
+import threading
+import time
+from collections.abc import Callable
+
+from check.cluster.cluster import Cluster
+from check.faults import cards, disks, grey, network, processes, scripts
+from check.records import now
+
+Fault = Callable[[Cluster], None]
+STORM_S = 12
+IN_A_STORM: list[Fault] = [
+    processes.kill, processes.terminate, processes.kill_two, processes.kill_etcd, processes.pause,
+    processes.pause_many, processes.all_of_a_kind, processes.leave_and_join, processes.in_commit,
+    processes.in_transfer, network.lossy, network.cut_node, network.cut_stagers, network.cut_some_paths,
+    network.partition, scripts.own_doing,
+]  # fmt: skip
+
+
+def storm(c: Cluster) -> None:
+    """Three threads draw faults at once, and none waits for a recovery."""
+
+    def draw() -> None:
+        while now() < end:
+            fault = c.random.choice(IN_A_STORM)
+            c.record("fault", name=fault.__name__)
+            fault(c)
+            time.sleep(c.random.uniform(0, 5))
+
+    end, threads = now() + STORM_S, [threading.Thread(target=draw) for _ in range(3)]
+    c.storming = True
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    c.storming = False
+
+
+DECKS: dict[str, dict[Fault, float]] = {
+    "processes": {
+        processes.kill: 4,
+        processes.kill_two: 3,
+        processes.kill_for_long: 1,
+        processes.kill_etcd: 1,
+        processes.pause: 3,
+        processes.pause_for_long: 2,
+        processes.pause_many: 2,
+        processes.everything: 1,
+        processes.everything_and_disk: 1,
+        processes.all_of_a_kind: 2,
+        processes.no_trainers: 2,
+        processes.leave_and_join: 2,
+        processes.in_restore: 2,
+        processes.in_transfer: 2,
+        processes.in_commit: 2,
+        processes.in_compaction: 2,
+        processes.read_live: 1,
+        processes.feeder_away: 0.5,
+        processes.terminate: 2,
+        processes.long_outage: 0.3,
+    },
+    "network": {
+        network.cut_node: 2,
+        network.cut_stagers: 2,
+        network.cut_some_paths: 2,
+        network.partition: 2,
+        network.lossy: 1,
+        network.cannot_be_called: 0.5,
+    },
+    "disks": {
+        disks.disk: 1,
+        disks.disk_damage: 0.5,
+        disks.late_keeper: 1.5,
+        disks.disk_and_late_keeper: 1.5,
+        disks.disk_gone_for_good: 1,
+        disks.damaged_note: 2,
+        disks.damaged_etcd_disk: 2,
+        disks.cloned_disk: 0.5,
+        disks.unwritable: 1.5,
+        disks.majority_away: 0.5,
+        disks.checkpoint_put_back: 0.5,
+        disks.export_from_stale_disk: 0.3,
+        disks.read_while_paused: 0.5,
+    },
+    "scripts": {
+        scripts.own_doing: 3,
+        scripts.busy_and_newcomers: 3,
+        scripts.paused_and_newcomers: 1,
+        scripts.busy_beside_others: 1.5,
+        scripts.slow_saves: 0.5,
+        scripts.all_leave: 3,
+        scripts.closed_in_backward: 1,
+        scripts.wrong_step: 1,
+        scripts.rewinds_in_outage: 0.5,
+        scripts.twin_rank: 0.5,
+        scripts.ring_runs_out: 0.3,
+    },
+    "grey": dict.fromkeys(grey.GREY, 0.7)
+    | {grey.grey_and_blow: 3, grey.rack_switched_off: 1, grey.half_preempted: 1, grey.new_leader_at_peak: 1},
+    "aimed": {cards.aimed: 20},
+    "storm": {storm: 3},
+}
+
+
+def fits(c: Cluster, fault: Fault) -> bool:
+    """A lone keeper's disk is the only copy, and a framework's loop takes few orders."""
+    if c.mix["framework"] and fault in scripts.OWN_LOOP_ONLY:
+        return False
+    return len(c.keepers) > 1 or "disk" not in fault.__name__

@@ -1,0 +1,80 @@
+"""A commit that anyone saw is never lost, and a restore or an export gives exactly what was saved."""
+
+from itertools import pairwise
+
+from check.judge.evidence import Evidence
+
+
+def judge(ev: Evidence) -> None:
+    sightings = [(e["t"], e["committed"] or 0) for e in ev.events["version"] + ev.events["status"]]
+    sightings += [(claim["t"], claim["export"].get("v", 0)) for claim in ev.claims.values()]
+    shown = {v: t for t, v in sorted(sightings, reverse=True) if v > 0}  # when each commit was first seen
+
+    def latest(moment: float) -> int:
+        return max((int(v) for v, t in shown.items() if t < moment), default=0)
+
+    order = [v for v, *_ in ev.final.get("commits", [])]
+    for v in shown if ev.tally else []:
+        kept = v <= ev.final["export"]["v"] and ev.survives.get(v, True) and (v in order or not order)
+        ev.check(
+            "C1", kept, f"version {v} was shown as committed, and the final model or the ledger lacks it"
+        )
+    ev.checked["C2"] += len(ev.events["disks were off"])
+    live = [e["committed"] for e in ev.events["status"] if e["live"]]
+    ev.check(
+        "C3",
+        not (back := [(a, b) for a, b in pairwise(live) if b < a]),
+        f"status showed the commit going back: {back[:3]}",
+    )
+    ev.check(
+        "C3",
+        order == sorted(order) and order[-1:] in ([], [ev.final.get("committed")]),
+        f"the ledger's commits go back: {order}",
+    )
+    for v, claim in ev.listed.items():
+        if v and (saved := claim["restores"]) is not None:
+            same = len({ev.held[each]["bits"] for each in (v, saved) if each in ev.held}) < 2
+            least = latest(claim["time"])
+            ev.check(
+                "C5",
+                saved >= least and saved in order,
+                f"version {v} restores {saved}, with {least} committed",
+            )
+            ev.check("C5", same, f"version {v} restores {saved}, and has other bits")
+    for name, claim in ev.claims.items():
+        export, least = claim["export"], latest(claim["t"])
+        if "error" in export:  # a reader may refuse while all keepers are frozen
+            ev.check(
+                "C7", not least or name.startswith("paused"), f"{name}: export failed: {export['error']}"
+            )
+            continue
+        ev.check(
+            "C7",
+            export["v"] >= least,
+            f"{name}: export gave version {export['v']}, after {least} had been shown as committed",
+        )
+        same = all(export[key] == (ev.held.get(export["v"]) or export)[key] for key in ("bits", "steps"))
+        ev.check("C7", same, f"{name}: the export of {export['v']} has other bits than the trainers had")
+    if ev.fates:
+        _the_end(ev)
+
+
+def _the_end(ev: Evidence) -> None:
+    last, final = max(ev.held), ev.listed[max(ev.listed)]
+    struck = any(e["t"] > ev.held[last]["t"] - 1 for e in ev.blows)
+    ev.check(
+        "C8",
+        ev.survives[last] or final["restores"] is not None or struck,
+        f"the run closed without version {last}",
+    )
+    unsaved = [
+        v
+        for v, claim in ev.listed.items()
+        if v > ev.final["committed"] and claim["survives"] and claim["contributions"]
+    ]
+    ev.check("C8", not unsaved, f"the run closed at commit {ev.final['committed']}, with {unsaved} not saved")
+    for e in ev.events["drained"]:  # a loop that ends with no error has the state at which the run closed
+        if ev.trainers[e["by"]]["style"] not in ("fetch", "loader") and e["v"] >= 0:
+            last = max(v for v, claim in ev.listed.items() if claim["time"] < e["t"])
+            same = e["v"] in (last, ev.listed[last]["restores"])
+            ev.check("C13", same, f"{e['by']}'s loop ended at version {e['v']}, and the run at {last}")

@@ -1,0 +1,223 @@
+"""All that is known of a run: what its clients recorded and, apart, what Headrace claimed.
+
+A *sample* is a tuple of rank, incarnation, step, kind and index. A put goes by its first sample. A gradient
+goes by its column `c` of the model, and lists each sample with whether it was fresh, its salt, member and chance.
+"""
+
+import json
+import math
+from collections import Counter, defaultdict
+from functools import cached_property
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import pyarrow.parquet
+
+from check import records
+from check.clients.data import target_steps
+from check.records import Event, Mix
+
+Sample = tuple[Any, ...]
+NEVER = math.inf
+
+
+class Record(NamedTuple):
+    mix: Mix
+    lives: dict[str, list[Event]]  # each further `Trainer` of one process is a life too, with one more "+"
+    claims: dict[str, Event]  # each reading of the ledger, such as "crashed-TIME", and at last "final"
+
+
+class Fate(NamedTuple):
+    state: str
+    reason: str | None = None
+    version: int | None = None
+    process: str | None = None
+
+
+UNKNOWN = Fate("open")
+
+
+def load(root: Path) -> Record:
+    lives, claims = defaultdict(list), {}
+    for path in sorted(filter(Path.is_file, (root / "records").iterdir())):
+        if path.suffix == ".json":
+            claims[path.stem] = json.loads(path.read_text())
+            for table in path.with_suffix(".tables").glob("*.parquet"):
+                claims[path.stem].setdefault("tables", {})[table.stem] = pyarrow.parquet.read_table(table)
+            continue
+        starts = 0
+        for event in records.read(path):
+            starts += event["e"] == "start"
+            lives[path.name + "+" * (starts - 1)].append(event)
+    return Record(claims.pop("mix"), dict(lives), claims)
+
+
+def process_of(life: str) -> str:
+    return life.rstrip("+")
+
+
+def samples_of(batch: Event) -> list[Sample]:
+    return [tuple(sample[:5]) for sample in batch["samples"]]
+
+
+def fresh_of(gradient: Event) -> list[Sample]:
+    return [tuple(sample[:5]) for sample in gradient["samples"] if sample[5]]
+
+
+class Evidence:
+    def __init__(self, record: Record) -> None:
+        self.mix, self.lives, self.claims = record
+        self.found: dict[str, list[str]] = defaultdict(list)  # violations, by promise
+        self.checked: Counter[str] = Counter()  # how often each promise was put to the test
+        self.figures: dict[str, Any] = {}
+        self.events: dict[str, list[Event]] = defaultdict(list)  # by name, in order, with the life as "by"
+        for life, events in self.lives.items():
+            for event in events:
+                self.events[event["e"]].append(event | {"by": life})
+        for events in self.events.values():
+            events.sort(key=lambda event: event["t"])
+        self.final = self.claims["final"]
+        self.gradients: dict[int, Event] = {e["c"]: e for e in self.events["gradient"]}
+        self.outcomes: dict[int, Event] = {e["c"]: e for e in self.events["outcome"]}
+        self.trainers: dict[str, Event] = {e["by"]: e for e in self.of("trainer", "start")}
+        self.rank_of: dict[str, int] = {e["by"]: e["rank"] for e in self.of("rank", "start")}
+        self.puts: dict[Sample, Event] = {
+            (e["rank"], e["inc"], e["step"], e["kind"], e["first"]): e for e in self.events["put"] if e["n"]
+        }
+        # Each gradient's weight in the final model.
+        self.tally: dict[int, float] = dict(self.final["export"].get("tally", []))
+        signals = [e for e in self.events["signal"] if not e["signal"].startswith("SIGUSR") and e["nodes"]]
+        self.blows = signals + self.events["cut"] + self.events["mended"]
+
+    def of(self, role: str, name: str) -> list[Event]:
+        return [event for event in self.events[name] if event["by"].startswith(role)]
+
+    def check(self, promise: str, holds: object, otherwise: str, *values: object) -> bool:
+        """With `values`, the sentence is a format, and is filled in only if it is needed."""
+        self.checked[promise] += 1
+        if not holds:
+            self.found[promise].append(otherwise.format(*values) if values else otherwise)
+        return bool(holds)
+
+    @cached_property
+    def held(self) -> dict[int, Event]:
+        """Each version as a trainer first had it, by an update if any did."""
+        ordered = sorted(self.events["version"], key=lambda e: (e["how"] != "update", e["t"]), reverse=True)
+        return {e["v"]: e for e in ordered}
+
+    @cached_property
+    def listed(self) -> dict[int, Event]:
+        """The ledger's versions, with their times on our clock.
+
+        Of the errors that keepers' clocks had, the true one is that which fits the version's first sighting.
+        """
+        errors = {0, *(offset for e in self.events["skew"] for offset in e["offsets"])}
+        sighted = {e["version"]: e["t"] for e in reversed(self.events["status"])}
+        listed, seen_at = {}, self.final["t"]
+        for claim in reversed(self.final.get("versions", [])):
+            v, time = claim["version"], claim["time"] - self.mix["wall_clock_s"]
+            seen_at = min(seen_at, sighted.get(v, NEVER), self.held.get(v, {"t": NEVER})["t"])
+            past = [time - error for error in errors if time - error < seen_at + 0.1]
+            listed[v] = claim | {"time": max(past, default=time)}
+        return dict(sorted(listed.items()))
+
+    @cached_property
+    def made(self) -> dict[int, Event]:
+        """The versions that gradients made. A restore only repeats a mean."""
+        return {
+            v: e
+            for v, e in self.held.items()
+            if e["mean"]
+            and (self.listed[v]["restores"] is None if v in self.listed else e["how"] == "update")
+        }
+
+    @cached_property
+    def versions_with(self) -> dict[int, set[int]]:
+        """By gradient, the versions in which a trainer saw it."""
+        found = defaultdict(set)
+        for v, e in self.made.items():
+            for c, _ in e["mean"]:
+                found[c].add(v)
+        return dict(found)
+
+    @cached_property
+    def survives(self) -> dict[int, bool]:
+        return {v: all(c in self.tally for c, _ in e["mean"]) for v, e in self.held.items()}
+
+    @cached_property
+    def applied(self) -> list[Event]:
+        """The gradients that were ever in a version, in order."""
+        found = (g for c, g in self.gradients.items() if c in self.versions_with or c in self.tally)
+        return sorted(found, key=lambda g: g["base"])
+
+    @cached_property
+    def used(self) -> dict[Sample, int]:
+        """The samples in the final model, each with the version that had it fresh."""
+        return {key: g["base"] + 1 for g in self.applied if g["c"] in self.tally for key in fresh_of(g)}
+
+    @cached_property
+    def scored(self) -> set[Sample]:
+        return {key for e in self.events["score"] for key in samples_of(e)}
+
+    @cached_property
+    def put_of(self) -> dict[Sample, Event]:
+        return {(*key[:4], key[4] + i): put for key, put in self.puts.items() for i in range(put["n"])}
+
+    @cached_property
+    def dropped_by_rank(self) -> dict[Sample, str]:
+        return {
+            (*key[:4], key[4] + i): reason
+            for key, put in self.puts.items()
+            for reason, indices in put["dropped"].items()
+            for i in indices
+        }
+
+    @cached_property
+    def unfinished(self) -> list[Event]:
+        """The puts in which a rank died or was interrupted. Each may or may not have been offered."""
+        done = {(e["salt"], e["step"], e["kind"], e["first"], e["n"]) for e in self.events["put"]}
+        begun = (
+            e
+            for e in self.events["putting"]
+            if (e["salt"], e["step"], e["kind"], e["first"], e["n"]) not in done
+        )
+        return [e | {"rank": self.rank_of[e["by"]]} for e in begun]
+
+    @cached_property
+    def _boxes(self) -> dict[Sample, Event]:
+        return {(*key[:4], str(put["box"])): put for key, put in self.puts.items()}
+
+    def targets_of(self, put: Event) -> list[Event | None]:
+        later = target_steps(put["step"], self.mix["targets"])
+        return [
+            self._boxes.get((put["rank"], put["inc"], step, put["kind"], str(put["box"]))) for step in later
+        ]
+
+    @cached_property
+    def readings(self) -> dict[str, dict[Sample, Fate]]:
+        """The fates in each reading of the ledger."""
+        readings: dict[str, dict[Sample, Fate]] = {name: {} for name in self.claims}
+        for name, claim in self.claims.items():
+            for lot, parts in claim.get("fates", []):
+                for fate, indices in parts:
+                    readings[name] |= dict.fromkeys([(*lot[:4], i) for i in indices], Fate(*fate))
+        return readings
+
+    @property
+    def fates(self) -> dict[Sample, Fate]:
+        """The final ones; or none, unless the run closed with a model that can be read."""
+        return self.readings["final"] if self.final.get("closed") and self.tally else {}
+
+    @cached_property
+    def held_out_steps(self) -> set[tuple[int, int]]:
+        """Each rank and step that was scored, or that the ledger calls held out."""
+        said = (key for key, fate in self.fates.items() if fate.state == "held_out")
+        return {(key[0], key[2]) for key in (*said, *self.scored)}
+
+    @cached_property
+    def closings(self) -> list[tuple[float, float]]:
+        """From each time that the run was ended, until it was resumed."""
+        resumes = [e["t"] for e in self.events["resuming"]]
+        return [
+            (e["t"], min((t for t in resumes if t > e["t"]), default=NEVER)) for e in self.events["ending"]
+        ]

@@ -1,0 +1,112 @@
+"""A step that is held out is in no gradient, and the held-out losses are those that were scored."""
+
+import math
+from collections import defaultdict
+from itertools import combinations
+
+from check.clients.data import PAIRED, target_steps
+from check.judge.evidence import UNKNOWN, Evidence
+
+FOR_TRAINING = ("used", "buffer_full", "too_old", "skipped", "non_finite", "fatal", "rolled_back")
+FAIR_TRIAL = 400  # versions, within which some must have been evaluated
+MOST_STRETCHES_OFF = 2
+
+
+def judge(ev: Evidence) -> None:
+    if not ev.mix["held_out"] or not ev.fates:
+        return
+    _kept_apart(ev)
+    _losses(ev)
+    for key in ev.scored:  # the record of a held-out sample may die with its stager
+        fate = ev.fates.get(key, UNKNOWN)
+        true = fate.state in ("held_out", "open") or fate.reason in ("lost", "link_lost")
+        ev.check("D5", true, "{} was scored, but the ledger says {}", key, fate)
+    if not ev.mix["members"]:
+        _share(ev)
+
+
+def _kept_apart(ev: Evidence) -> None:
+    def window(rank: int, step: int) -> set[tuple[int, int]]:
+        return {(rank, each) for each in (step, *target_steps(step, mix["targets"]))}
+
+    mix = ev.mix
+    trained = {(s[0], s[2], s[3]) for g in ev.gradients.values() for s in g["samples"]}
+    barred = ev.held_out_steps.union(*(window(key[0], key[2]) for key in ev.scored if key[3] in PAIRED))
+    size = 2 if mix["members"] else mix["ranks"]  # a simulation's ranks share halos
+    held = {(rank // size, step) for rank, step in ev.held_out_steps}
+    ev.checked["H2"] += len(ev.events["score"])
+    for rank, step, kind in trained:
+        ev.check(
+            "H1",
+            (rank // size, step) not in held,
+            "rank {}'s step {} is held out, and its {} were in a gradient",
+            rank,
+            step,
+            kind,
+        )
+        if kind in PAIRED:
+            ev.check(
+                "H3",
+                barred.isdisjoint(window(rank, step)),
+                "rank {}'s window from {} was trained on, and has a held-out step",
+                rank,
+                step,
+            )
+        if mix["members"]:
+            ev.check(
+                "E2",
+                rank // 2 not in mix["settings"]["training"]["held_out_members"],
+                "held-out member {} was in a gradient",
+                rank // 2,
+            )
+    sides = {each[:2] for each in trained}, ev.held_out_steps
+    for rank, step in {
+        (key[0], key[2]) for key, fate in ev.fates.items() if fate.reason == "held_out_overlap"
+    }:
+        astride = not any(window(rank, step) <= side for side in sides)
+        ev.check(
+            "D6",
+            astride,
+            f"rank {rank}'s window from {step} is dropped as held_out_overlap, but is all on one side",
+        )
+
+
+def _losses(ev: Evidence) -> None:
+    """A score may be lost on its way, so a loss is the mean of some of its version's."""
+    scores = defaultdict(list)
+    for e in ev.events["score"]:
+        scores[e["v"]].append((len(e["samples"]), e["loss"]))
+    for v, loss, samples, *_ in ev.final["scores"]:
+        given = scores[v][:14]
+        subsets = (some for n in range(len(given), 0, -1) for some in combinations(given, n))
+        true = any(
+            sum(n for n, _ in some) == samples
+            and math.isclose(sum(n * x for n, x in some) / samples, loss, rel_tol=1e-5)
+            for some in subsets
+        )
+        ev.check("H4", true, f"version {v}'s held-out loss is {loss} on {samples}, from {given}")
+    if ev.held_out_steps and len(ev.listed) > FAIR_TRIAL:
+        ev.check("H6", ev.final["scores"], f"none of {len(ev.listed)} versions has a held-out loss")
+
+
+def _share(ev: Evidence) -> None:
+    """A step that was shed whole before it reached a stager shows neither side."""
+    training = ev.mix["settings"]["training"]
+    held = {step for _, step in ev.held_out_steps}
+    shown = held | {
+        key[2]
+        for key, fate in ev.fates.items()
+        if (fate.reason or fate.state) in FOR_TRAINING
+        or (fate.reason == "lost" and (fate.process or "").startswith("t"))
+    }
+    share = ev.figures["held_out_share"] = round(len(held) / len(shown), 3)
+    # All ranks hold out the same stretches, and each whole, so the count is coarse. An unseen step may be either.
+    unseen = max(shown) + 1 - len(shown)
+    due, slack = (
+        training["held_out_share"] * (max(shown) + 1),
+        MOST_STRETCHES_OFF * training["held_out_steps"],
+    )
+    fair = len(held) - slack <= due <= len(held) + unseen + slack
+    if len({key[:3:2] for key in ev.puts}) > 1500:
+        fair &= 0.07 / 0.15 < share / training["held_out_share"] < 2
+    ev.check("H5", fair, f"{len(held)} were held out, of the {len(shown)} steps that reached a stager")

@@ -1,0 +1,218 @@
+"""Each reading of the ledger has every sample once, and its sums and endings are true."""
+
+from collections import Counter, defaultdict
+
+from check.judge.evidence import UNKNOWN, Evidence, fresh_of
+from check.records import Event
+
+
+def judge(ev: Evidence) -> None:
+    for name, claim in ev.claims.items():
+        if not name.startswith("paused"):  # that reader may refuse, but what it says must be true
+            _reading(ev, name, claim)
+    if ev.fates:
+        _in_hindsight(ev)
+        _totals(ev)
+        _endings(ev)
+        _open_ranges(ev)
+
+
+def _reading(ev: Evidence, name: str, claim: Event) -> None:
+    if not ev.check("F9", "error" not in claim, f"{name}: reading the ledger raised {claim.get('error')}"):
+        return
+    fates, (code, text) = ev.readings[name], claim["audit"]
+    ev.check("L1", not code, f"{name}: the audit failed: {text.splitlines()[-6:]}")
+    ev.check("L4", not claim["differs"], f"{name}: {claim['differs'][:2]}")
+    listed = sum(len(indices) for _, parts in claim["fates"] for _, indices in parts)
+    ev.check("F4", listed == len(fates), f"{name}: {listed - len(fates)} samples have two fates")
+    exits = {e["life"].split(".")[0]: e["code"] for e in ev.events["exit"] if e["t"] < claim["t"]}
+    damaged = {e["keeper"] for e in ev.events["damaged"]}  # its scrubber may not have come round yet
+    for keeper, finds in claim.get("alone", {}).items():
+        if exits[keeper] == 0 and keeper not in damaged:
+            ev.check(
+                "C11",
+                finds == [True, claim["committed"], True],
+                f"{name}: {keeper} exited with 0 at commit {claim['committed']}, and alone gives {finds}",
+            )
+    if name.startswith("crashed") and claim["export"].get("v") == claim["committed"]:
+        saved = {key for c, _ in claim["export"]["tally"] for key in fresh_of(ev.gradients[c])}
+        said = {key for key, fate in fates.items() if fate.state == "used"}
+        ev.check(
+            "F9",
+            said == saved & set(fates),
+            f"{name}: {len(said)} samples are called used, and the checkpoint has {len(saved)}",
+        )
+    if name.startswith("crashed") or claim["closed"]:
+        _complete(ev, name, claim)
+
+
+def _complete(ev: Evidence, name: str, claim: Event) -> None:
+    """Of a run that is down: whatever had been put by then is known, counted, or in an open range."""
+    fates, read_at = ev.readings[name], claim["t"]
+    staged = {
+        (ev.rank_of[e["by"]], *put) for e in ev.events["staged"] if e["t"] < read_at for put in e["puts"]
+    }
+    incarnations = {tuple(life[:2]) for life in claim["endings"]} | {key[:2] for key in fates}
+    closes = [e["t"] for e in ev.of("cluster", "closed") if claim["closed"] and e["t"] < read_at]
+    for key, put in ev.puts.items():
+        rank, inc, step = key[:3]
+        unheard = (rank, inc) not in incarnations
+        if put["t"] > read_at or (
+            put["t"] > max(closes, default=read_at) - 1 and unheard and name != "final"
+        ):
+            continue
+        # A range of incarnation 0 covers only those that the ledger names nowhere.
+        ranged = any(
+            r == rank and ((i == inc and step >= s) or (i == 0 and unheard)) for r, i, s in claim["open"]
+        )
+        counted = any(u[:2] == [rank, inc] and u[2] <= step <= u[3] for u in claim["unrecorded"])
+        own = [fates.get((*key[:4], key[4] + i)) for i in range(put["n"])]
+        known = [fate is not None and fate.state != "open" for fate in own]
+        ev.check(
+            "D2",
+            all(known) or ranged or counted,
+            "{}: {} put {}, which is neither in the ledger nor in an open range",
+            name,
+            put["by"],
+            key,
+        )
+        ev.check("F4", all(own) or not any(own), "{}: the ledger has only a part of the put {}", name, key)
+        if key in staged:
+            ev.check(
+                "F1",
+                all(known[i] for i in put["kept"]),
+                "{}: {} was marked staged, and the ledger has no fate for it",
+                name,
+                key,
+            )
+    left = Counter(
+        fate.state for fate in fates.values() if fate.state not in ("used", "dropped", "held_out", "open")
+    )
+    ev.check("F4", not left, f"{name}: the run is down, and has {dict(left)}")
+
+
+def _in_hindsight(ev: Evidence) -> None:
+    for name, fates in ev.readings.items():
+        if name.startswith("closed") and ev.claims[name].get("closed"):
+            for key, fate in fates.items():
+                later = ev.fates.get(key, UNKNOWN)
+                ev.check(
+                    "F8",
+                    fate.state == "open" or later[:2] == fate[:2],
+                    "{} was {} at the close, and {} after a resume",
+                    key,
+                    fate,
+                    later,
+                )
+        elif name.startswith("paused"):
+            false = sum(fate.reason == "rolled_back" and key in ev.used for key, fate in fates.items())
+            ev.check(
+                "F9",
+                not false,
+                f"{name}: {false} samples were called rolled back, and are in the final model",
+            )
+    for e in ev.of("rank", "interrupted"):
+        known = {
+            (ev.rank_of[e["by"]], e["inc"], e["step"], e["kind"], e["first"] + i) in ev.fates
+            for i in range(e["n"])
+        }
+        ev.check("B5", len(known) < 2, f"the interrupted put {e} is in the ledger in part")
+
+
+def _totals(ev: Evidence) -> None:
+    unlisted = [put for key, put in ev.puts.items() if key not in ev.fates]
+    for rank, inc in {tuple(row[:2]) for row in ev.final["unrecorded"]}:  # such puts are only a count
+        rows = [row for row in ev.final["unrecorded"] if row[:2] == [rank, inc]]
+        steps, said = (
+            {step for row in rows for step in range(row[2], row[3] + 1)},
+            sum(row[4] for row in rows),
+        )
+        counted = [
+            put for put in unlisted if (put["rank"], put["inc"]) == (rank, inc) and put["step"] in steps
+        ]
+        opens = [step for r, i, step in ev.final["open"] if (r, i) == (rank, inc)]
+        least = sum(put["n"] for put in counted if all(put["step"] < step for step in opens))
+        most = sum(
+            put["n"]
+            for put in counted + [e for e in ev.unfinished if e["rank"] == rank and e["step"] in steps]
+        )
+        ev.check(
+            "D2",
+            least <= said <= most,
+            f"rank {rank} is said to have {said} unrecorded drops, and had {least} to {most}",
+        )
+    unrecorded = sum(row[4] for row in ev.final["unrecorded"])
+    states = Counter(fate.state for fate in ev.fates.values())
+    drops = Counter(fate.reason for fate in ev.fates.values() if fate.state == "dropped") + Counter(
+        ring_full=unrecorded
+    )
+    ours = {
+        "offered": len(ev.fates) + unrecorded,
+        "used": states["used"],
+        "held_out": states["held_out"],
+        "in_flight": 0,
+    }
+    for said in (ev.final["totals"], ev.final["status"]):
+        same = all(said[key] == count for key, count in ours.items()) and +Counter(said["dropped"]) == drops
+        ev.check("L3", same, f"the totals are {said}, and the fates come to {ours} and {drops}")
+    ev.checked["L5"] += ev.mix["compaction"]
+
+
+def _endings(ev: Evidence) -> None:
+    said = {(rank, inc): how for rank, inc, how in ev.final["endings"]}
+    closed = {e["by"] for e in ev.of("rank", "closed")}
+    last = {put["by"]: key[:2] for key, put in ev.puts.items()}  # each life's incarnation
+    for incarnation, life in {key[:2]: put["by"] for key, put in ev.puts.items()}.items():
+        true = "rewound" if last[life] != incarnation else "finished" if life in closed else "died"
+        ev.check(
+            "L6",
+            said.get(incarnation, true) == true,
+            f"{life} {true}, and the ledger says {said.get(incarnation)}",
+        )
+    ev.figures["succeeded"] = ev.final["succeeded"]
+    if (
+        set({rank: life for life, (rank, _) in last.items()}.values()) <= closed
+        and not ev.mix["closing_fault"]
+    ):
+        ev.check(
+            "L7",
+            ev.final["succeeded"],
+            "every rank finished and gradients were applied, yet succeeded is not true",
+        )
+    counts: dict[int, Counter[str]] = defaultdict(Counter)
+    for key, fate in ev.fates.items() if ev.final["members"] else ():
+        counts[key[0] // 2].update([fate.state, "offered"])
+    finished = {ev.rank_of[life] for life in closed}
+    for member, state, *numbers in ev.final["members"]:
+        same = numbers == [counts[member][k] for k in ("offered", "used", "held_out", "dropped")]
+        ev.check(
+            "E3",
+            same or ev.final["unrecorded"],
+            f"member {member} has {numbers}, and its fates {counts[member]}",
+        )
+        ev.check(
+            "E3",
+            state != "finished" or {2 * member, 2 * member + 1} <= finished,
+            f"member {member} is called finished",
+        )
+
+
+def _open_ranges(ev: Evidence) -> None:
+    """Doubt needs a cause. Only with a feeder can a whole start of a rank be lost."""
+    ranges = [row for row in ev.final["open"] if row[0] in ev.rank_of.values()]
+    if ev.mix["calm"]:
+        ev.check("D8", not ranges, f"open ranges with no fault: {ranges[:5]}")
+    feeders = [e for e in ev.events["exit"] if e["life"].startswith("feeder")]
+    if (
+        len(feeders) == ev.mix["feeders"]
+        and not any(e["code"] for e in feeders)
+        and not ev.mix["closing_fault"]
+    ):
+        # One that ran on past the close may have gone back to an earlier step since.
+        doubted = {rank for rank, inc, _ in ranges if not inc} - {rank for rank, inc, _ in ranges if inc}
+        doubted &= {key[0] for key in ev.fates}
+        ev.check(
+            "D8",
+            not doubted,
+            f"no feeder died, yet ranks {doubted} are said to have had starts that left no record",
+        )

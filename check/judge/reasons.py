@@ -1,0 +1,133 @@
+"""Each sample's final fate is what happened to it. buffers.py judges the reason `buffer_full`."""
+
+from collections import Counter
+from functools import cached_property
+
+from check.clients.data import PAIRED
+from check.judge.evidence import UNKNOWN, Evidence, Fate, Sample, fresh_of, process_of, samples_of
+from check.judge.samples import CRAMPED, perhaps_put
+from check.records import Event
+
+FATAL_DEATHS = 3
+OF_TARGETS = ("no_target", "target_dropped", "held_out_overlap")
+
+
+def judge(ev: Evidence) -> None:
+    if not (fates := ev.fates):
+        return
+    for key in ev.used:
+        fate = fates.get(key, UNKNOWN)
+        ev.check("F2", fate.state == "used", "{} is in the final model, and the ledger says {}", key, fate)
+    causes = Causes(ev)
+    for key, fate in fates.items():
+        causes.check(key, fate)
+    reasons = ev.figures["fates"] = Counter(fate.reason or fate.state for fate in fates.values())
+    if ev.mix["calm"] and ev.mix["light"]:
+        ev.check(
+            "D7",
+            set(reasons) <= {"used", "held_out", "no_target", "held_out_overlap"},
+            f"a light load ended as {dict(reasons)}",
+        )
+    if ev.events["settled"] and not any(ev.mix[key] for key in ("members", "stop", "closing_fault")):
+        late = (key for key, put in ev.put_of.items() if put["t"] > ev.events["settled"][-1]["t"])
+        ranks = {key[0] for key in late if fates.get(key, UNKNOWN).state in ("used", "held_out")}
+        ev.check("R8", len(ranks) == ev.mix["ranks"], f"after the faults only ranks {ranks} were trained on")
+
+
+class Causes:
+    """What the records say could have cost a sample its use."""
+
+    def __init__(self, ev: Evidence) -> None:
+        self.ev = ev
+        self.odd = {(key, g["odd"]) for g in ev.gradients.values() if g["odd"] for key in samples_of(g)}
+        self.cramped = {put["rank"] for put in ev.puts.values() if CRAMPED & set(put["dropped"])}
+        self.last_blow = {
+            node: e["t"] for e in sorted(ev.blows, key=lambda e: e["t"]) for node in (*e["nodes"], "unknown")
+        }
+        self.undone = {
+            key
+            for c, g in ev.gradients.items()
+            if c not in ev.tally and ev.outcomes.get(c, {"status": "applied"})["status"] == "applied"
+            for key in fresh_of(g)
+        }
+        rough = [e["t"] for e in ev.events["ending"] if e["stop"]]
+        rough += [e["t"] for e in ev.events["fault"] if "closing" in e["name"]]
+        self.cut_short_until = max(
+            (end + 15 for began, end in ev.closings if any(began <= t <= end for t in rough)), default=0
+        )
+
+    @cached_property
+    def deaths(self) -> Counter[Sample]:
+        """For each sample, how many trainers were killed or failed while they held it, fresh."""
+        ev, deaths = self.ev, Counter[Sample]()
+        died = {e["life"] for e in ev.events["exit"] if e["code"]}
+        for life in ev.trainers:
+            held: set[Sample] = set()
+            for e in ev.lives[life] if process_of(life) in died and f"{life}+" not in ev.lives else ():
+                if e["e"] == "took":
+                    held.update(samples_of(e))
+                elif e["e"] == "outcome" or e.get("odd") == "skip":
+                    held.difference_update(samples_of(ev.gradients[e["c"]]))
+                elif e["e"] in ("interrupted", "closed"):
+                    held.clear()
+            deaths.update(held)
+        return deaths
+
+    def check(self, key: Sample, fate: Fate) -> None:
+        ev, put = self.ev, self.ev.put_of.get(key)
+        ev.check("D3", put or perhaps_put(ev, key), "nobody put {}", key)
+        if (told := ev.dropped_by_rank.get(key)) and fate.state != "open":
+            ev.check(
+                "D4", fate.reason == told, "{} is {} in its receipt, and {} in the ledger", key, told, fate
+            )
+        elif fate.state == "used":
+            if ev.check(
+                "F2",
+                key in ev.used,
+                "{} is called used in {}, and is not in the final model",
+                key,
+                fate.version,
+            ):
+                true = fate.version == ev.used[key] or (fate.version is None and ev.mix["shrink"])
+                ev.check("F3", true, "{} was used in {}, not {}", key, ev.used[key], fate.version)
+        elif fate.reason in ("lost", "link_lost"):
+            node = (fate.process or "").split(" ")[0].split("-")[-1] if fate.reason == "lost" else "unknown"
+            hit = self.last_blow.get(node, 0) > (put["t"] - 6 if put else 0)
+            ev.check(
+                "F7",
+                fate.process and hit,
+                "{} is {} with {}, which nothing had hit",
+                key,
+                fate.reason,
+                fate.process,
+            )
+        elif fate.reason in OF_TARGETS and put:
+            true = key[3] in PAIRED and self._lacked_a_target(put, fate.reason)
+            ev.check("D6", true, "{} is dropped as {}, which is not true of its targets", key, fate.reason)
+        elif fate.state == "dropped":
+            ev.check("D5", self._happened(key, put, fate.reason), "{} is {}, which did not happen", key, fate)
+
+    def _lacked_a_target(self, put: Event, reason: str) -> bool:
+        later, cramped = self.ev.targets_of(put), put["rank"] in self.cramped
+        if reason == "target_dropped":
+            uncopied = any(p and not p["kept"] and (cramped or "run_ended" in p["dropped"]) for p in later)
+            return uncopied or (None in later and (self.ev.mix["interrupts"] or cramped))
+        return (
+            None in later if reason == "no_target" else bool(self.ev.mix["held_out"])
+        )  # held_out.py asks more
+
+    def _happened(self, key: Sample, put: Event | None, reason: str | None) -> bool:
+        match reason:
+            case "skipped":
+                return (key, "skip") in self.odd
+            case "non_finite":
+                return (key, "nan") in self.odd
+            case "rolled_back":
+                return key in self.undone
+            case "run_ended":
+                return not put or put["t"] < self.cut_short_until
+            case "too_old":
+                return "max_age_s" in self.ev.mix["settings"].get("drops", {})
+            case "fatal":
+                return self.deaths[key] >= FATAL_DEATHS
+        return reason == "buffer_full" or (reason is not None and not put)  # with no receipt, a rank's own

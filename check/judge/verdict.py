@@ -1,0 +1,77 @@
+"""Runs every part of the judge, and sums up."""
+
+from collections import Counter
+from typing import Any
+
+from check.judge import (
+    buffers,
+    commits,
+    fairness,
+    gradients,
+    held_out,
+    ledger,
+    pace,
+    processes,
+    reasons,
+    samples,
+    tables,
+    versions,
+)  # fmt: skip
+from check.judge.evidence import Evidence, Record
+
+PARTS = (
+    processes,
+    pace,
+    versions,
+    gradients,
+    commits,
+    samples,
+    ledger,
+    reasons,
+    buffers,
+    tables,
+    held_out,
+    fairness,
+)
+SHOWN = 3  # of each promise's violations
+
+
+def examine(record: Record) -> Evidence:
+    ev, failures = Evidence(record), []
+    for part in PARTS:
+        try:
+            part.judge(ev)
+        except Exception as error:
+            failures.append(error)
+            ev.figures.setdefault("not_judged", []).append(f"{part.__name__}: {error!r}")
+    if failures and not ev.found:  # only the records of a run that went wrong may make no sense
+        raise failures[0]
+    return ev
+
+
+def judge(record: Record) -> dict[str, Any]:
+    ev = examine(record)
+    ev.figures |= {
+        "closed": bool(ev.final.get("closed")),
+        "versions": len(ev.held),
+        "restores": sum(claim["restores"] is not None for v, claim in ev.listed.items() if v),
+        "offered": len(ev.put_of),
+        "used_by_kind": Counter(key[3] for key in ev.used),
+        "applied_by_style": Counter(ev.trainers[g["by"]]["style"] for g in ev.applied),
+        "c_ranks": sorted({e["rank"] for e in ev.of("rank", "start") if e["native"]}),
+        "framework": ev.mix["framework"],
+    }
+    for e in ev.events["figures"]:  # a benchmark's own
+        ev.figures |= e["figures"]
+    return {
+        "seed": ev.mix["seed"],
+        "disks": [e["how"] for e in ev.events["disk"]],
+        "faults": Counter(e["name"] for e in ev.events["fault"]),
+        "moments": Counter(e["at"] for e in ev.events["aimed"]),
+        "figures": ev.figures,
+        "checked": " ".join(sorted(+ev.checked)),
+        "violations": {
+            promise: {"count": len(found), "first": found[:SHOWN]}
+            for promise, found in sorted(ev.found.items())
+        },
+    }

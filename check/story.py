@@ -1,0 +1,226 @@
+"""The story of one seed: a start, faults, perhaps a close and a resume, a calm spell, and the end."""
+
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Sequence
+
+from check.cluster.cluster import HEADRACE, Cluster
+from check.cluster.gauges import samples_on_disk
+from check.cluster.roles import Role
+from check.faults import deck, disks, grey, processes, scripts
+from check.records import now, until
+
+# A drain may outlast its 100 s only while it trains on so many fresh samples in 5 s, and by so long after.
+BRISK_SAMPLES, AFTER_DRAIN_S = 100, 15
+
+
+def recover(c: Cluster, after: str, seconds: float = 60) -> None:
+    c.demand("R1", c.advances(seconds, by=3), f"no new versions for {seconds} s after {after}")
+
+
+def begin(c: Cluster) -> None:
+    with c.down(c.ranks if c.mix["calm"] else []):
+        with c.down(c.roles):
+            c.start()
+        if c.mix["calm"]:
+            until(lambda: (c.seen.status.get("trainers") or 0) >= len(c.trainers), 60)
+    recover(c, "the start", 90)
+    until(lambda: (c.seen.status.get("committed") or 0) > 0, 20)
+
+
+def settle(c: Cluster) -> None:
+    """Once faults have ended, every trainer contributes, and commits come."""
+    c.expect("G9", c.in_step(45), "45 s after the last fault, some trainer has had nothing applied")
+    c.expect("C4", c.commits(), f"no commit after version {c.seen.committed}, long after the last fault")
+
+
+def close(
+    c: Cluster, stop: bool = False, fault: bool = False, end_ranks: bool = True, absent: Sequence[Role] = ()
+) -> None:
+    """Ends the run, perhaps with a fault in its closing, and waits for all but the `absent` to exit."""
+    until(lambda: all(rank.life in c.seen.latest for rank in c.ranks), 10)
+    c.expect("Q1", not (found := samples_on_disk(c.root)), f"before the close, {found} had a sample's bytes")
+    c.ending, stop = True, stop or c.mix["members"] > 6
+    c.record("ending", stop=stop)
+    began, lives = now(), [trainer.life for trainer in c.trainers]
+    if busy := c.mix["busy_end"] and not absent and c.in_step():
+        scripts.busy_at_the_end(c)
+    if end_ranks and not (stop and c.random.random() < 0.5):
+        c.send(c.ranks, signal.SIGTERM)
+    asking = _ask_to_stop(c) if stop else None
+    if fault:
+        _strike_in_closing(c)
+    _await_close(c, asking)
+    if busy and not stop and not fault:
+        c.record("sheltered", promise="V11", began=began, lives=lives, why="busy at the end")
+    c.record("closed")
+    if end_ranks:
+        c.send(c.ranks, signal.SIGTERM)
+    roles = [role for role in c.roles if role not in absent and (end_ranks or role.kind != "rank")]
+    with c.down(roles):
+        c.await_exits(roles, 6 if fault and not busy else 40)
+        left = [role.life for role in roles if role.process]
+        c.expect("R6", fault or not left, f"{left} still ran 40 s after the close")
+        with c.crashed(roles):
+            for role in roles:
+                role.due = None
+
+
+def _ask_to_stop(c: Cluster) -> subprocess.Popen[bytes]:
+    c.record("stop asked", patience_s=(patience_s := c.random.choice(c.mix["patiences_s"])))
+    argv = [*HEADRACE, "stop", str(c.run), "--patience-s", str(patience_s), "--no-wait"]
+    return subprocess.Popen(argv, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+
+def _strike_in_closing(c: Cluster) -> None:
+    def is_closing() -> bool:
+        gone = not all(role.process for role in c.feeders + c.trainers)
+        return gone or c.seen.status.get("phase") in ("closing", "closed")
+
+    moment = c.random.choice(["draining", "closing", "closing", "last version"])
+    until(lambda: c.seen.status.get("phase") != "running", 30)
+    if moment == "closing":
+        until(is_closing, 40)
+    elif moment == "last version":
+        until(lambda: not c.advances(0.25, by=1), 40)
+    c.record("fault", name=f"in closing: {moment}")
+    processes.blow(c)
+
+
+def _await_close(c: Cluster, asking: subprocess.Popen[bytes] | None) -> None:
+    deadline = now() + 100
+    while not (closed := until(lambda: c.seen.status.get("phase") == "closed", 5)):
+        # With no stop, a drain lasts as long as its samples. No more are put, and each is fresh only once.
+        if not asking and c.seen.fresh_between(now() - 5, now()) >= BRISK_SAMPLES:
+            deadline = max(deadline, now() + AFTER_DRAIN_S)
+        if now() >= deadline:
+            break
+        if asking and asking.poll():  # it found no keeper in charge
+            asking = _ask_to_stop(c)
+    c.demand("R5", closed, "the run has not closed 100 s after its end, and is not draining briskly")
+
+
+def resume(c: Cluster, quickly: bool = False) -> None:
+    """Closes the run and opens it again. A node may sleep through both."""
+    recover(c, "the fault before")
+    if c.random.random() > c.mix["sleeper"]:
+        _reopen(c, quickly, [])
+    else:
+        node = c.random.choice([c.random.choice(c.trainers).node, c.random.choice(c.feeders).node])
+        c.record("fault", name="through a close and a resume")
+        with c.paused(c.on(node)) if c.random.random() < 0.5 else c.isolated([node]):
+            _reopen(c, quickly, c.on(node))
+            c.advances(c.random.choice([0, 8]))
+    recover(c, "a resume")
+
+
+def _reopen(c: Cluster, quickly: bool, absent: list[Role]) -> None:
+    """With ranks that ran on, or with new ones. One of those may die before it meets a feeder."""
+    chance = c.random.random
+    run_on = bool(absent) or (chance() < 0.3 and not c.mix["members"])
+    close(
+        c, run_on or chance() < 0.5, not absent and chance() < (0.9 if quickly else 0.3), not run_on, absent
+    )
+    if not quickly or chance() < 0.3:
+        c.read_claims(f"closed-{now():.0f}")
+    c.record("resuming")
+    if not absent:
+        c.retune()
+    if chance() < 0.25 and len(c.keepers) > 1:
+        disks.spoil_disk(c, disks.bad_keeper(c))
+    with c.lock:
+        c.ending, c.seen.status = False, {}
+        for keeper in c.random.choice([c.keepers, c.random.sample(c.keepers, 1)]):
+            keeper.flags = ["--resume"]
+        for keeper in c.keepers:
+            keeper.due = now()
+    opened = until(lambda: c.seen.status.get("live") and c.seen.status.get("phase") == "running", 40)
+    c.demand("R7", opened, "the run is not open 40 s after --resume")
+    for keeper in c.keepers:
+        keeper.flags = []
+    if c.mix["early_death"] and not run_on:
+        c.ranks[1].job["die_after"], c.ranks[1].due = 2, now()
+        until(lambda: "die_after" not in c.ranks[1].job and not c.ranks[1].process, 10)
+    for role in c.roles:
+        if not role.process:
+            role.due = now() + c.random.uniform(0, 1)
+
+
+def close_and_resume(c: Cluster) -> None:
+    resume(c, quickly=True)
+
+
+def odds(chosen: list[str]) -> dict[deck.Fault, float]:
+    """Of the faults and decks with these names, or else of all."""
+    whole = {fault: n for each in deck.DECKS.values() for fault, n in each.items()} | {close_and_resume: 1}
+    named = {fault.__name__: {fault: 1.0} for fault in whole} | deck.DECKS
+    if unknown := set(chosen) - set(named):
+        raise ValueError(f"No fault is called {', '.join(unknown)}. There are: {', '.join(sorted(named))}.")
+    return {fault: n for name in chosen for fault, n in named[name].items()} or whole
+
+
+def strike(c: Cluster, fault: deck.Fault) -> None:
+    c.record("fault", name=fault.__name__)
+    fault(c)
+    if "disk" in fault.__name__ or fault in deck.DECKS["disks"]:
+        c.sync_disks()
+    if c.random.random() < 0.75 or "disk" in fault.__name__:
+        recover(c, fault.__name__)
+        time.sleep(c.random.uniform(0, 2))
+
+
+def _faults(c: Cluster) -> None:
+    mix = c.mix
+    if not mix["faults"] and not mix["light"]:  # these need a calm spell, which few draws would find
+        for target in (c.random.choice(["trainer", "training node"]), ""):
+            c.record("fault", name="pause")
+            processes.pause(c, target)
+        for _ in range(2 * bool(mix["burst"])):
+            strike(c, grey.new_leader_at_peak)
+    disks.copy_disk(c)
+    fitting = {fault: n for fault, n in odds(mix["faults"]).items() if deck.fits(c, fault)}
+    end, resumed = now() + mix["seconds"], not mix["resume"]
+    while now() < end:
+        strike(c, c.random.choices(list(fitting), list(fitting.values()))[0])
+        if not resumed and now() > end - mix["seconds"] / 2:
+            resumed = True
+            resume(c)
+    recover(c, "the last fault")
+
+
+def _stranger(c: Cluster) -> None:
+    """A copy of the settings with another secret learns nothing, and stops nothing."""
+    c.command("init", place := c.root / "stranger").check_returncode()
+    shutil.copy(c.run / "run.toml", place)
+    for verb, *options in (["stop", "--no-wait"], ["export", "-o", str(c.root / "stolen.pt")]):
+        c.expect(
+            "Q10", c.command(verb, place, *options).returncode, f"headrace {verb} worked with another secret"
+        )
+
+
+def _no_good_copy(c: Cluster) -> None:
+    for path in (path for keeper in c.keepers for path in (c.disk(keeper) / "checkpoint").iterdir()):
+        path.write_bytes((content := path.read_bytes())[:-1] + bytes([content[-1] ^ 1]))
+    for promise, verb, *options in (["C6", "export", "-o", str(c.root / "old.pt")], ["L2", "audit"]):
+        failed = c.command(verb, c.run, *options).returncode
+        c.expect(promise, failed, f"headrace {verb} exited with 0, with every copy of the checkpoint damaged")
+
+
+def play(c: Cluster) -> None:
+    mix = c.mix
+    begin(c)
+    if mix["calm"]:
+        end = now() + (60 if mix["members"] else mix["seconds"] / 2)
+        _stranger(c)
+        until(lambda: mix["members"] and all(rank.job["turn"] == 2 for rank in c.ranks), end - now())
+    else:
+        _faults(c)
+    settle(c)
+    c.record("settled")
+    time.sleep(8 if mix["light"] else 4 + mix["step_s"])
+    close(c, mix["stop"], mix["closing_fault"])
+    c.read_claims("final")
+    if mix["calm"]:
+        _no_good_copy(c)
