@@ -85,6 +85,7 @@ class Training:
         return {
             "name": self.job["called"],
             "step_ahead": self.style == "ahead",
+            "averaged_buffers": ["drift"],
             "ema_decay": 0.9 if self.mix["ema"] else None,
             "evaluate": self.within(self.evaluate, False) if self.mix["held_out"] else None,
             "on_version": self.within(self.on_version, False),

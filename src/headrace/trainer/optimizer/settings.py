@@ -15,7 +15,8 @@ from headrace.trainer.optimizer.trial import Trial, Tried
 SETTINGS_CHANGED = (
     "The learning rate, another of the optimizer's settings or the scheduler changed outside trainer.step, "
     "which cannot take effect: give the scheduler to the Trainer and do not step it yourself (with "
-    "Accelerate, pass it to prepare and step the one that is returned), or set the rate in a step hook."
+    "Accelerate, pass it to prepare and step the one that is returned), or set the rate in "
+    "Trainer(before_step=...)."
 )
 SETTINGS_TOO_LATE = (
     "The learning rate, another of the optimizer's settings or the scheduler was changed or loaded after "
@@ -72,7 +73,7 @@ class ScriptSettings:
             scheduler = (lambda: None) if self._scheduler is None else weakref.ref(self._scheduler)
         except TypeError:  # a wrapper that cannot be a key
             return fingerprint, settings
-        setting = snapshot.digest([self._replica.setting(), settings.own["restart"]])
+        setting = snapshot.digest([self._replica.state.setting(), settings.own["restart"]])
         for each in reversed(earlier):
             is_unchanged = (each.setting, each.hyperparameters.last_seen) == (setting, settings.last_seen)
             if each.scheduler() is self._scheduler and is_unchanged:

@@ -25,6 +25,7 @@ from headrace.trainer.optimizer.ahead import AheadStepper
 from headrace.trainer.optimizer.shadow import unfit
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.optimizer.unsaved_state import UnsavedState
+from headrace.trainer.state.whole_state import WholeState
 
 TRIAL_STEPS = 3
 LOUD = 1 << 16  # times a known value, this still fits in half precision
@@ -36,24 +37,13 @@ class Tried(Protocol):
     """What a trial needs of the replica."""
 
     device: Device
+    state: WholeState
     state_bytes: int
     ahead: AheadStepper | None
 
     def save(self) -> bytes: ...
 
     def load(self, data: Bytes | bytes) -> None: ...
-
-    def settle(self) -> None:
-        """The buffers and the extra state become the version's, as they are now."""
-
-    def check_code(self) -> None:
-        """Raises if a function in the state was replaced."""
-
-    def digested(self) -> list[Any]:
-        """All that a digest covers."""
-
-    def setting(self) -> list[Any]:
-        """What replicas must have in common, besides the optimizer's settings."""
 
 
 class Trial:
@@ -140,9 +130,9 @@ class Trial:
             # A schedule may be shorter than the trial.
             with suppress(ValueError, LookupError, ArithmeticError):
                 self._stepping.scheduling.step(1.0)
-            self._replica.check_code()
-            self._replica.settle()  # the scheduler may have written to a buffer
-        return self._replica.device.digest([*self._replica.setting(), trained, self._stepping.state()])
+            self._replica.state.check_code()
+            self._replica.state.settle()  # the scheduler may have written to a buffer
+        return self._replica.device.digest([*self._replica.state.setting(), trained, self._stepping.state()])
 
     def _try_ahead(self, ahead: AheadStepper, expected: int) -> None:
         """Raises unless stepping tensor by tensor gives the bits of the whole step."""
@@ -159,11 +149,11 @@ class Trial:
         except Exception as error:
             raise refusal from error
         self._stepping.step_optimizer(mean)
-        whole = self._replica.device.digest(self._replica.digested())
+        whole = self._replica.device.digest(self._replica.state.digested())
         ahead.flip(user_code_follows=True)  # writes over that result with its own
         self._gradients.flags_in(mean)[:] = 0
         self._stepping.step_optimizer(mean)  # with no gradients, which must change nothing
-        if self._replica.device.digest(self._replica.digested()) != whole:
+        if self._replica.device.digest(self._replica.state.digested()) != whole:
             raise refusal
 
     def _known_values(self) -> NDArray[Any]:
