@@ -30,8 +30,8 @@ CASES: dict[str, tuple[Callable[[], Any], dict[str, Any]]] = {  # each of 256 MB
     "32^3, halo 2, Fortran": (lambda: np.ones((256, 512, 512), "f4", order="F"), CUBES),
     "32^3, halo 2, strided": (lambda: np.ones((260, 516, 516), "f4")[2:-2, 2:-2, 2:-2], CUBES),
     "16^3 x 4, halo 2": (lambda: np.ones((256, 256, 256, 4), "f4"), CUBES | {"tile": (16, 16, 16)}),
-    "128^2, halo 2": (lambda: np.ones((8192, 8192), "f4"), {"tile": (128, 128), "halo": 2}),
-    "16^2, halo 2": (lambda: np.ones((8192, 8192), "f4"), {"tile": (16, 16), "halo": 2}),
+    "128^2, halo 2": (lambda: np.ones((8192, 8192), "f4"), {"tile": (128, 128), "halo": 2, "edge": "repeat"}),
+    "16^2, halo 2": (lambda: np.ones((8192, 8192), "f4"), {"tile": (16, 16), "halo": 2, "edge": "repeat"}),
     "bunches of 1024 x 8": (lambda: np.ones((8 << 20, 8), "f4"), {"bunch": 1024}),
     "bunches of 1024 x 8, Fortran": (lambda: np.ones((8 << 20, 8), "f4", order="F"), {"bunch": 1024}),
 }

@@ -24,6 +24,7 @@ RULES = {
         "halo": (1, 3),
         "ghosts": (0, 1),
         "periodic": (False, True),
+        "edge": "repeat",
         "target_after": TARGET_AFTER,
     },
 }

@@ -11,7 +11,7 @@ import numpy as np
 
 import headrace
 
-ABI, ANY_RANK, FINISHED = 4, -1, 1
+ABI, ANY_RANK, FINISHED = 5, -1, 1
 REASONS = ("deadline", "ring_full", "run_ended", "keep_rate")
 Axes = c_int64 * 8
 
@@ -60,6 +60,7 @@ class Declaration(ctypes.Structure):
         ("match", c_char_p),
         ("axes", POINTER(c_int64)),
         ("targets", c_int64),
+        ("edge", c_int64),
     )
 
 
@@ -108,6 +109,7 @@ class Producer:
 
     def declare(self, kind: str, *, attributes: dict | None = None, axes: tuple = (), **rules) -> None:
         declaration = Declaration(
+            edge=rules.pop("edge", None) == "repeat",
             mesh_axes=len(rules.get("tile", ())),
             attributes=attributes and json.dumps(attributes).encode(),
             axes=Axes(*axes) if axes else None,

@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 import headrace
-from observer import boxes, records
+from observer import boxes, meshes, records
 from observer.checks import Verdict, check
 from observer.watch import Progress, Usage
 from observer.workload import Workload
@@ -36,10 +36,9 @@ def settings(group_size: int, workload: Workload) -> dict:
             "update_log_mb": 24,
             "wire_dtype": workload.wire_dtype,
             "held_out_share": workload.held_out_share,
+            "held_out_steps": _held_out_steps(workload),
         },
     }
-    if workload.boxes:
-        chosen["training"]["held_out_steps"] = boxes.HELD_OUT_STEPS
     if workload.compaction:
         chosen["ledger"] = {"compact_after_mb": COMPACT_AFTER_MB}
     if workload.tls:
@@ -47,8 +46,14 @@ def settings(group_size: int, workload: Workload) -> dict:
     return chosen
 
 
+def _held_out_steps(workload: Workload) -> int:
+    if workload.boxes:
+        return boxes.HELD_OUT_STEPS
+    return 2 * meshes.TARGET_AFTER if workload.meshes else 1
+
+
 def setup(nodes: int, workload: Workload) -> records.Setup:
-    held_out = workload.held_out_share, boxes.HELD_OUT_STEPS if workload.boxes else 1
+    held_out = workload.held_out_share, _held_out_steps(workload)
     return records.Setup(nodes, workload.overload, CHECKPOINT_EVERY_S, workload.wire_dtype, *held_out)
 
 

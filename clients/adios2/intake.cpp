@@ -467,6 +467,7 @@ headrace_declaration Intake::declaration(const Kind &kind) const {
     std::copy(kind.ghosts.begin(), kind.ghosts.end(), declared.ghosts);
     std::copy(kind.periodic.begin(), kind.periodic.end(), declared.periodic);
     declared.axes = kind.axes.empty() ? nullptr : kind.axes.data();
+    declared.edge = kind.repeats_edge ? HEADRACE_REPEAT : 0;
     declared.bunch = kind.bunch;
     declared.target_after = kind.target_after;
     declared.targets = kind.targets;

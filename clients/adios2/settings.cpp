@@ -24,10 +24,21 @@ struct Parameter {
 
     Names names() const {
         Names items;
-        std::istringstream stream(text);
+        std::istringstream stream(text + ','); // or getline would pass over an empty last item
         for (std::string item; std::getline(stream, item, ',');) items.push_back(stripped(item));
-        if (items.empty() || std::count(items.begin(), items.end(), "")) refuse("a list with commas");
+        if (std::count(items.begin(), items.end(), ""))
+            refuse("items with a comma between each two (in quotes, if the program splits them at spaces)");
         return items;
+    }
+
+    std::string name() const {
+        if (stripped(text).empty() || text.find(',') != text.npos) refuse("one name");
+        return stripped(text);
+    }
+
+    bool is(const std::string &word) const {
+        if (stripped(text) != word) refuse(word);
+        return true;
     }
 
     Numbers numbers(int64_t least) const {
@@ -60,8 +71,10 @@ struct Parameter {
         std::map<std::string, std::string> pairs;
         for (const std::string &item : names()) {
             size_t equals = item.find('=');
-            if (equals == item.npos) refuse("a list of OLD = NEW");
-            pairs[stripped(item.substr(0, equals))] = stripped(item.substr(equals + 1));
+            std::string old = stripped(item.substr(0, equals)), name = stripped(item.substr(equals + 1));
+            if (std::count(item.begin(), item.end(), '=') != 1 || old.empty() || name.empty() ||
+                !pairs.emplace(old, name).second)
+                refuse("a list of OLD = NEW, with commas, and each OLD once");
         }
         return pairs;
     }
@@ -70,7 +83,7 @@ struct Parameter {
 void set(Kind &kind, const std::string &word, const Parameter &given) {
     if (word == "take") kind.take = given.names();
     else if (word == "scalars") kind.scalars = given.names();
-    else if (word == "species") kind.species = stripped(given.text);
+    else if (word == "species") kind.species = given.name();
     else if (word == "rename") kind.rename = given.pairs();
     else if (word == "optional") kind.optional = given.one(given.flags());
     else if (word == "moving") kind.moving = given.one(given.flags());
@@ -80,15 +93,16 @@ void set(Kind &kind, const std::string &word, const Parameter &given) {
     else if (word == "halo") kind.halo = given.numbers(0);
     else if (word == "ghosts") kind.ghosts = given.numbers(0);
     else if (word == "periodic") kind.periodic = given.flags();
+    else if (word == "edge") kind.repeats_edge = given.is("repeat");
     else if (word == "bunch") kind.bunch = given.one(given.numbers(1));
     else if (word == "target_after") kind.target_after = given.one(given.numbers(1));
     else if (word == "targets") kind.targets = given.one(given.numbers(1));
-    else if (word == "match") kind.match = stripped(given.text);
+    else if (word == "match") kind.match = given.name();
     else
         throw Mistake(
             "Correct the parameter " + given.key +
             ": after kinds.NAME. comes take, scalars, species, rename, optional, moving, local, tile, axes, "
-            "halo, ghosts, periodic, bunch, target_after, targets or match.");
+            "halo, ghosts, periodic, edge, bunch, target_after, targets or match.");
 }
 
 // The C client checks the rest, when the kind is declared.
@@ -109,6 +123,7 @@ void complete(Kind &kind) {
         if (!values->empty() && values->size() != axes)
             throw Mistake("Give " + start + word + " a value for each axis of the `tile`.");
     }
+    if (kind.repeats_edge && !axes) throw Mistake("Give " + start + "edge only with a `tile`.");
     if (!kind.species.empty() && kind.target_after && kind.match.empty()) kind.match = kind.renamed("id");
 }
 
@@ -132,7 +147,7 @@ Settings::Settings(const std::map<std::string, std::string> &parameters) {
     for (const auto &[key, text] : parameters) {
         Parameter given{key, text};
         size_t dot = key.rfind('.');
-        if (key == "step") step = stripped(text);
+        if (key == "step") step = given.name();
         else if (key == "reserve_mb") reserve_mb = given.one(given.numbers(0));
         else if (key == "keep_flushed") keep_flushed = given.one(given.flags());
         else if (starts_with(key, KINDS) && dot > KINDS.size())

@@ -11,7 +11,7 @@ struct Kind {
     std::string name, species, match;
     Names take, scalars;
     std::map<std::string, std::string> rename;
-    bool optional = false, moving = false, local = false;
+    bool optional = false, moving = false, local = false, repeats_edge = false;
     Numbers tile, axes, halo, ghosts, periodic; // the last three have a value for each axis of the tile
     int64_t bunch = 0, target_after = 0, targets = 0;
 

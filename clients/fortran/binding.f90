@@ -3,7 +3,7 @@ module headrace_binding
     use, intrinsic :: iso_c_binding
     implicit none
 
-    integer(c_int), parameter :: abi = 4, finished = 1, aborted = 2
+    integer(c_int), parameter :: abi = 5, finished = 1, aborted = 2, repeat_edge = 1
     integer, parameter :: max_axes = 8, any_rank = -1, any_member = -1
     integer, parameter :: HEADRACE_OK = 0, HEADRACE_BAD_ARGUMENT = 1, HEADRACE_BAD_RUN = 2, &
                           HEADRACE_WRONG_VERSION = 3, HEADRACE_NOT_OPEN = 4, HEADRACE_NO_RESOURCES = 5
@@ -20,7 +20,7 @@ module headrace_binding
         integer(c_int64_t), dimension(max_axes) :: tile = 0, halo = 0, ghosts = 0, periodic = 0, origin = 0
         integer(c_int64_t) :: bunch = 0, target_after = 0
         type(c_ptr) :: attributes = c_null_ptr, match = c_null_ptr, axes = c_null_ptr
-        integer(c_int64_t) :: targets = 0
+        integer(c_int64_t) :: targets = 0, edge = 0
     end type
 
     type, bind(c) :: headrace_receipt

@@ -22,6 +22,7 @@ class Stream:
             tile=(32, WAKE_RADIUS),
             halo=HALO,
             ghosts=(HALO, 0),
+            edge="repeat",  # at the axis and at the outer radius
             origin=(self.wake.first_cell, 0),  # declared at every step, since the window moves
             attributes=SCALES["fields"],
         )

@@ -56,3 +56,5 @@ They report what they have heard as well, so the knowledge outlasts a leader or 
 **What is left.** What a node has sent before it hears is not called back: `tests/known/samples/halo_is_sent_before_its_feeder_hears_of_the_pairs.py`.
 Ranks that exchange halos keep step, so that is the time from a member's first pair to the next assignment, or to the return of a leader.
 The other side would have to give way: a held-out pair would wait in its ring until every feeder had said how far it had sent. One paused feeder would then fill every ring, and a dead one could never say. That was not built.
+
+**Ended.** `declare` now refuses a stretch that is shorter than two spans of a pair, as it did for windows, and the news of long pairs is gone: see [the ways in](../ways-in-without-guesses.md).

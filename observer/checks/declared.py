@@ -38,11 +38,7 @@ def check(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
 
 def gives_way_to(history: History, lot: Lot) -> set[tuple[int, int]]:
     """The (rank, step)s whose being held out would keep these samples from training."""
-    if lot[3] == "pairs":
-        return {(lot[0], lot[2] + by * meshes.TARGET_AFTER) for by in (-1, 0, 1)}
-    # With boxes a stretch is long enough for a pair, whose target is then held out like any step.
-    has_long_pairs = history.setup and history.setup.held_out_share and not history.boxes
-    return {(lot[0], lot[2] - meshes.TARGET_AFTER)} if has_long_pairs else set()
+    return _steps_of({lot}) if lot[3] == "pairs" else set()
 
 
 def _steps_of(pairs: set[Lot]) -> set[tuple[int, int]]:

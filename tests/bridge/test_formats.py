@@ -18,6 +18,7 @@ step = "cycle"
 take = ["phi", "flow"]
 tile = [4, 6]
 halo = [2, 1]
+edge = "repeat"
 periodic = [true, false]
 target_after = 10
 [kinds.particles]
@@ -28,6 +29,7 @@ bunch = 4
 take = ["patch"]
 tile = [4, 4]
 halo = 1
+edge = "repeat"
 ghosts = 1
 [kinds.rows]
 take = ["n", "mask"]
@@ -41,6 +43,7 @@ OPENPMD = """
 take = ["E"]
 tile = [4, 6]
 halo = 1
+edge = "repeat"
 [kinds.density]
 take = ["rho"]
 tile = [11, 12]

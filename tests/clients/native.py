@@ -14,7 +14,7 @@ import numpy as np
 
 from headrace import HeadraceError, Ragged
 
-ABI, BAD_ARGUMENT, FINISHED, ABORTED = 4, 1, 1, 2
+ABI, BAD_ARGUMENT, FINISHED, ABORTED = 5, 1, 1, 2
 REASONS = ("deadline", "ring_full", "run_ended", "keep_rate")
 Axes = c.c_int64 * 8
 
@@ -38,7 +38,7 @@ class Declaration(c.Structure):
         ("attributes", c.c_char_p),
         ("match", c.c_char_p),
         ("axes", c.POINTER(c.c_int64)),
-        *words("targets"),
+        *words("targets", "edge"),
     )
 
 
@@ -92,11 +92,11 @@ class NativeProducer:
 
     def declare(
         self, kind, *, tile=(), origin=None, bunch=None, target_after=None, match=None, attributes=None,
-        axes=None, targets=None, **per_axis,
+        axes=None, targets=None, edge=None, **per_axis,
     ):  # fmt: skip
         declared = Declaration(len(tile), Axes(*tile), bunch=bunch or 0, target_after=target_after or 0)
         declared.match = None if match is None else match.encode()
-        declared.targets = targets or 0
+        declared.targets, declared.edge = targets or 0, {None: 0, "repeat": 1}.get(edge, -1)
         if axes is not None:
             declared.axes = Axes(*np.atleast_1d(axes))
         declared.origin = Axes(*np.atleast_1d(origin or 0))

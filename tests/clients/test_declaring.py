@@ -102,7 +102,7 @@ def test_wrong_declarations_and_puts_are_refused_and_leave_no_trace(world):
     ]:
         with pytest.raises(ValueError, match=words):
             out.put(1, kind="k", **fields)
-    out.declare("vast", tile=(2,), halo=1 << 50)
+    out.declare("vast", tile=(2,), edge="repeat", halo=1 << 50)
     with pytest.raises(ValueError, match="1 GiB"):
         out.put(1, kind="vast", x=np.ones((4, 0)))
     out.put(1, kind="k", x=mesh)
@@ -121,3 +121,14 @@ def test_a_paired_step_is_copied_only_if_it_is_kept_or_awaited(world):
         out.put(step, kind="k", x=np.ones((8, 8)))
         copied.append(reader.next()[1].first_chunk >= 0)
     assert copied == [False, True, False, True, False, False]
+
+
+def test_a_mesh_whose_declaration_failed_does_not_go_in_as_rows(world):
+    """A C program may not look at a call's status."""
+    out = world.producer()
+    with pytest.raises(ValueError, match="`halo`"):
+        out.declare("k", tile=(2, 2), halo=1)
+    with pytest.raises(ValueError, match="Correct the declaration of the kind 'k'"):
+        out.put(0, "k", u=np.ones((4, 6)))
+    out.declare("k", tile=(2, 2))
+    assert out.put(0, "k", u=np.ones((4, 6))).offered == 6

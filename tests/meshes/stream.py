@@ -19,7 +19,13 @@ def declarations(rank):
             "origin": (10 * rank, 0, -5),
         }
         | {"origin": (10 * rank, 0, -5), "ghosts": (2, 0, 0), "attributes": UNITS},
-        "state": {"tile": (8, 8), "halo": 1, "origin": (0, 30 * rank), "target_after": TARGET_AFTER},
+        "state": {
+            "tile": (8, 8),
+            "halo": 1,
+            "edge": "repeat",
+            "origin": (0, 30 * rank),
+            "target_after": TARGET_AFTER,
+        },
         "rows": {"target_after": TARGET_AFTER, "match": "@row"},
         "electrons": {"bunch": 100},
         "ions": {"bunch": 64, "target_after": TARGET_AFTER, "match": "id"},

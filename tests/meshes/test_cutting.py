@@ -39,7 +39,7 @@ def meshes(draw):
         return draw(st.tuples(*[strategy] * axes))
 
     tile, ghosts = each(st.integers(1, 4)), each(st.sampled_from([0, 0, 1, 2]))
-    how = {"tile": tile, "ghosts": ghosts, "halo": each(st.integers(0, 6 - axes))}
+    how = {"tile": tile, "ghosts": ghosts, "halo": each(st.integers(0, 6 - axes)), "edge": "repeat"}
     how |= {"periodic": each(st.booleans()), "origin": each(st.integers(-50, 50))}
     sizes = [t + 2 * g + draw(st.integers(0, 10 - 2 * axes)) for t, g in zip(tile, ghosts, strict=True)]
     fields = {name: draw(arrays(sizes)) for name in "ba"}
@@ -90,10 +90,10 @@ def turns_to_cut(bench):
 @pytest.mark.parametrize(
     ("how", "shape", "order"),
     [
-        ({"tile": (64 * MB,), "halo": 1}, (64 * MB,), "C"),
+        ({"tile": (64 * MB,), "halo": 1, "edge": "repeat"}, (64 * MB,), "C"),
         ({"tile": (8192, 8192)}, (8192, 8192), "F"),
         ({"bunch": 8192}, (8192, 8192), "F"),
-        ({"tile": (4,), "halo": 32 * MB}, (4,), "C"),
+        ({"tile": (4,), "halo": 32 * MB, "edge": "repeat"}, (4,), "C"),
     ],
 )
 def test_a_large_sample_is_cut_in_many_turns_and_needs_no_more_memory_than_itself(how, shape, order):
@@ -120,7 +120,7 @@ def test_a_put_that_is_dropped_in_mid_cut_makes_way_for_the_next():
 
 def test_a_vast_halo_round_cells_of_no_bytes_is_refused():
     bench = Bench()
-    bench.declare("k", tile=(2,), halo=1 << 50)
+    bench.declare("k", tile=(2,), edge="repeat", halo=1 << 50)
     with pytest.raises(ValueError, match="1 GiB"):
         bench.put(0, "k", x=np.ones((4, 0)))
 
@@ -129,7 +129,7 @@ def test_the_rules_at_the_edges_by_hand():
     bench = Bench()
     line = np.arange(5, dtype="u1")
     for kind, periodic in (("open", False), ("ring", True)):
-        bench.declare(kind, tile=(2,), halo=1, periodic=periodic, origin=10)
+        bench.declare(kind, tile=(2,), edge="repeat", halo=1, periodic=periodic, origin=10)
     receipts = [bench.put(0, kind, x=line) for kind in ("open", "ring")]
     bench.drain()
     got = [[(at, list(f["x"][2])) for _, (at, f) in sorted(bench.delivered(r).items())] for r in receipts]
@@ -141,7 +141,7 @@ def test_sizes_and_the_origin_may_change_and_the_ledger_counts_bytes_as_cut():
     bench = Bench()
     bench.declare("dust", bunch=8)
     for step, size in enumerate([9, 0, 4, 16]):
-        how = {"tile": (4, 2), "halo": 1, "origin": (step, 0)}
+        how = {"tile": (4, 2), "halo": 1, "edge": "repeat", "origin": (step, 0)}
         bench.declare("mesh", **how)
         mesh, dust = (
             {"x": np.random.rand(size, 5), "y": np.random.rand(size, 5, 2)},
@@ -207,7 +207,7 @@ def test_kinds_take_turns_if_there_is_time_for_only_one(first_is_whole):
         ({"tile": (4, 4), "origin": 3}, ValueError, "makes 2"),
         ({"tile": (4,), "bunch": 4}, ValueError, "not both"),
         ({"bunch": 0}, ValueError, "`bunch`"),
-        ({"bunch": 4, "halo": 1}, ValueError, "for meshes"),
+        ({"bunch": 4, "halo": 1, "edge": "repeat"}, ValueError, "for meshes"),
         ({"target_after": 0}, ValueError, "`target_after`"),
         ({"origin": (1,)}, ValueError, "only with"),
         ({"attributes": [1]}, TypeError, "dictionary"),
@@ -256,7 +256,9 @@ def test_a_scribbled_head_never_crashes_the_feeder():
     corrupt = 0
     for seed in range(600):
         random, bench = Random(seed), Bench(8192, slots=16)
-        how = random.choice([{"tile": (2, 2), "halo": 1}, {"bunch": 2, "match": "@row"}, {"match": "@row"}])
+        how = random.choice(
+            [{"tile": (2, 2), "halo": 1, "edge": "repeat"}, {"bunch": 2, "match": "@row"}, {"match": "@row"}]
+        )
         bench.declare("k", **how, target_after=1)
         receipt, _ = (bench.put(step, "k", x=np.ones((5, 4), "u1")) for step in range(2))
         value = random.choice([-1, 0, 1, random.randrange(200), random.getrandbits(64) - (1 << 63)])
@@ -285,7 +287,7 @@ def test_a_put_that_understates_its_size_is_still_cut_in_small_blocks():
 
 def test_puts_that_would_be_vast_once_cut_can_still_be_recorded():
     bench = Bench()
-    bench.declare("k", tile=(1,), halo=(1 << 29) - 1)
+    bench.declare("k", tile=(1,), edge="repeat", halo=(1 << 29) - 1)
     for step in range(16):
         bench.put(step, "k", x=np.broadcast_to(np.uint8(1), (1 << 31) - 1))
     bench.drain()

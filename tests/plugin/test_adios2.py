@@ -104,7 +104,7 @@ MISTAKES = [
     ({"kinds.k.take": "T, id"}, "Put 'T' and 'id' in the same blocks"),
     ({"kinds.k.take": "u"}, "a block has only a part of 'u' along axis 1"),
     (
-        {"kinds.k.take": "T", "kinds.k.tile": "4, 6", "kinds.k.halo": "1"},
+        {"kinds.k.take": "T", "kinds.k.tile": "4, 6", "kinds.k.halo": "1", "kinds.k.edge": "repeat"},
         "Give `ghosts` as wide as the `halo`",
     ),
     ({"kinds.k.take": "T", "kinds.k.tile": "8, 6"}, "at step 0. Give a mesh at least as large as its tile"),

@@ -14,6 +14,7 @@ OUTPUT = {
     "kinds.window.take": "T",
     "kinds.window.tile": "4, 12",
     "kinds.window.halo": "1",
+    "kinds.window.edge": "repeat",
     "kinds.window.ghosts": "1, 0",
     "kinds.window.periodic": "false, true",
     "kinds.window.target_after": "10",

@@ -27,7 +27,7 @@ def shapes_of(world, kind):
 
 
 def test_each_box_has_its_own_origin_size_and_scalars_and_indices_count_on(world):
-    how = {"tile": (4, 4), "halo": 1}
+    how = {"tile": (4, 4), "halo": 1, "edge": "repeat"}
     boxes = [((0, 0), (8, 8)), ((0, 8), (0, 4)), ((-8, 3), (4, 9)), (None, (4, 4))]
     world.feeder()
     out = world.producer()
@@ -99,7 +99,7 @@ def test_scalars_arrive_with_samples_that_are_not_cut(world):
 @pytest.mark.parametrize("large", [False, True])
 def test_channels_keep_their_place_when_the_axes_are_named(world, monkeypatch, order, large):
     monkeypatch.setattr(cutter, "LARGE_BYTES", 0 if large else cutter.LARGE_BYTES)
-    how = {"tile": (4, 3), "halo": (1, 2), "periodic": (True, False), "origin": (5, 6)}
+    how = {"tile": (4, 3), "halo": (1, 2), "edge": "repeat", "periodic": (True, False), "origin": (5, 6)}
     mesh = {"u": random((5, 9, 7)).copy(order), "phi": random((9, 7)), "f": random((2, 3, 9, 7)).copy(order)}
     world.feeder()
     out = world.producer()

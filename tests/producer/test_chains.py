@@ -13,7 +13,7 @@ KB = 1 << 10
 
 
 def test_steps_that_the_keep_rate_sheds_are_still_copied_as_targets(world):
-    how, steps = {"tile": (8, 8), "halo": 1}, 200
+    how, steps = {"tile": (8, 8), "halo": 1, "edge": "repeat"}, 200
     states = [{"phi": np.random.rand(16, 8)} for _ in range(steps)]
     world.keeper.assignment.keep_rate = 0.05
     world.feeder()
@@ -53,10 +53,12 @@ def test_a_window_that_makes_no_sense_is_refused(make_world):
         ({"tile": (2,), "target_after": 1, "targets": -1}, "`targets`"),
         ({"bunch": 2, "target_after": 1, "targets": 2}, "Say how rows are paired"),
         ({"tile": (2,), "target_after": 10, "targets": 4}, "held_out_steps at 80 or more"),
+        ({"tile": (2,), "target_after": 40}, "held_out_steps at 80 or more"),
+        ({"match": "id", "target_after": 40}, "held_out_steps at 80 or more"),
     ]:
         with pytest.raises(ValueError, match=words):
             out.declare("k", **how)
-    out.declare("pairs", tile=(2,), target_after=100)
+    out.declare("pairs", tile=(2,), target_after=39)
     out.declare("k", bunch=1 << 26, target_after=13, targets=3, match="@row")
     with pytest.raises(ValueError, match="fewer `targets`"):
         out.put(0, "k", x=np.ones(4))

@@ -37,7 +37,7 @@ def test_a_mesh_of_many_blocks_arrives_as_tiles_with_its_attributes(world, order
 
 
 def test_large_pairs_arrive_exact_between_small_samples(world):
-    how = {"tile": (700, 900), "halo": 3, "periodic": (True, False)}
+    how = {"tile": (700, 900), "halo": 3, "edge": "repeat", "periodic": (True, False)}
     states = [{"phi": np.random.rand(900, 1000).T} for _ in range(2)]
     world.feeder()
     out = world.producer()
@@ -61,7 +61,7 @@ def test_particles_come_and_go(world):
 
 
 def test_steps_that_wait_for_their_targets_outlive_the_feeder(world):
-    how = {"tile": (8, 8), "halo": 1}
+    how = {"tile": (8, 8), "halo": 1, "edge": "repeat"}
     states = [{"phi": np.random.rand(20, 24)} for _ in range(6)]
     feeder = world.spawn()
     out = world.producer()
@@ -114,3 +114,16 @@ def test_paired_rows_must_say_how_they_are_matched(world):
     out.declare("k", bunch=2, target_after=1, match="id", origin=5)
     with pytest.raises(ValueError, match="before its first put"):
         out.declare("k", bunch=2, target_after=1, match="@row")
+
+
+@pytest.mark.parametrize(
+    "how", [{"halo": 1}, {"halo": 2, "ghosts": (2, 1)}, {"halo": (1, 1), "periodic": (True, False)}]
+)
+def test_a_halo_makes_up_no_cells_unless_it_is_told_to(world, how):
+    out = world.producer()
+    with pytest.raises(ValueError, match="Say what the `halo` has beyond the array"):
+        out.declare("k", tile=(4, 4), **how)
+    with pytest.raises(ValueError, match='Give `edge` as "repeat"'):
+        out.declare("k", tile=(4, 4), edge="reflect", **how)
+    out.declare("k", tile=(4, 4), edge="repeat", **how)
+    out.declare("k", tile=(4, 4), halo=(1, 2), ghosts=(0, 2), periodic=(True, False))

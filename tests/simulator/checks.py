@@ -147,11 +147,6 @@ class Checks:
         if reason == "target_dropped":
             return any(not later.receipt.kept for later in put.targets)
         if reason == "held_out_overlap":
-            if self._pairs_outlast_a_stretch():  # so whatever shows a held-out pair's states gives way
-                holdout, after = Holdout(self._config), self._site.scenario.target_after
-                steps = [put_id.step - after, put_id.step + after * put.paired]
-                around = [PutId(put_id.rank, 0, step, put_id.kind, 0) for step in steps]
-                return put_id not in holdout and any(other in holdout for other in around)
             return put.paired and len(self._sides(put_id)) == 2
         if reason == "run_ended" and put.paired and not self._target_settled_before_the_stop(put_id):
             return self._truth.ended_in.get(put_id.incarnation) is not Phase.RUNNING  # or it is no_target
@@ -173,16 +168,10 @@ class Checks:
             return bool(self._config.drops.max_age_s)
         return reason in ("buffer_full", "run_ended", *NEED_A_FAULT)
 
-    def _pairs_outlast_a_stretch(self) -> bool:
-        scenario = self._site.scenario
-        return not scenario.targets and self._config.training.held_out_steps < 2 * (
-            scenario.target_after or 0
-        )
-
     def _sides(self, put_id: PutId) -> set[bool]:
-        """Whether each step of a window is held out. A pair that outlasts a stretch counts only its first."""
+        """Whether each step of a window is held out."""
         scenario, holdout = self._site.scenario, Holdout(self._config)
-        targets = 0 if self._pairs_outlast_a_stretch() else scenario.targets or 1
+        targets = scenario.targets or 1
         steps = [put_id.step + later * (scenario.target_after or 0) for later in range(targets + 1)]
         return {PutId(put_id.rank, put_id.incarnation, step, put_id.kind, 0) in holdout for step in steps}
 

@@ -205,7 +205,10 @@ def draw(seed: int) -> Scenario:
         return dataclasses.replace(
             scenario, config=config, target_after=after, targets=targets, ring_bytes=ring_bytes
         )
-    return dataclasses.replace(scenario, target_after=pick((0, 1, 1, 3)), ring_bytes=ring_bytes)
+    if (after := pick((0, 1, 1, 3))) and scenario.config.training.held_out_share:
+        training = replace(scenario.config.training, held_out_steps=2 * after)
+        scenario = dataclasses.replace(scenario, config=replace(scenario.config, training=training))
+    return dataclasses.replace(scenario, target_after=after, ring_bytes=ring_bytes)
 
 
 def _with_misses(scenario: Scenario, random: Random) -> Scenario:

@@ -27,7 +27,7 @@ NEXT_VERSION_S, EVERYBODY_S, CLOSE_S, EXIT_S = 10.0, 40.0, 20.0, 15.0
 LONGEST_S = 600.0
 LONG_STRETCH_S = 8.0  # with its windows at both ends: too much of NEXT_VERSION_S to leave time for a recovery
 AFTER_STRETCH_S = 3.0  # from the put that ends it to a version, where that is later than NEXT_VERSION_S
-LONGEST_PAIR_SPELL_S = 20.0  # in which all that is put may be held out, or give way to a held-out pair
+LONGEST_PAIR_SPELL_S = 20.0  # in which all that is put may be held out, in whole or in part
 LOOK_EVERY_S = 0.1
 
 
@@ -148,8 +148,8 @@ def _require_progress(site: Site) -> float:
         """In a dry spell, a bad batch that was ordered before the healing may take all that there is."""
         if is_dry := _may_run_dry(site.scenario):  # no version is due before there is something to train on
             _await(world, LONGEST_S, lambda: no_version() and _nothing_to_train_on(site, since))
-        elif _has_long_pairs(site.scenario):
-            _await(world, LONGEST_PAIR_SPELL_S, lambda: no_version() and _all_gives_way_to_pairs(site, since))
+        elif _holds_pairs_out(site.scenario):
+            _await(world, LONGEST_PAIR_SPELL_S, lambda: no_version() and _all_is_held_out(site, since))
         bound_s = max(NEXT_VERSION_S - (world.now - since), AFTER_STRETCH_S)
         _await(world, bound_s, lambda: "" if is_dry and truth.spoilt_at > since else no_version())
 
@@ -188,13 +188,12 @@ def _nothing_to_train_on(site: Site, since: float) -> str:
     return "nothing has been put that is not held out"
 
 
-def _has_long_pairs(scenario: Scenario) -> bool:
-    after, training = scenario.target_after or 0, scenario.config.training
-    return not scenario.targets and training.held_out_share > 0 and training.held_out_steps < 2 * after
+def _holds_pairs_out(scenario: Scenario) -> bool:
+    return bool(scenario.target_after and not scenario.targets and scenario.config.training.held_out_share)
 
 
-def _all_gives_way_to_pairs(site: Site, since: float) -> str:
-    """As `_nothing_to_train_on`. Both steps of a held-out pair are barred, whatever kind shows them.
+def _all_is_held_out(site: Site, since: float) -> str:
+    """As `_nothing_to_train_on`. A pair is barred if either of its steps is held out.
 
     A run that still has samples to train on gets no allowance.
     """
@@ -203,10 +202,10 @@ def _all_gives_way_to_pairs(site: Site, since: float) -> str:
     after, holdout = site.scenario.target_after or 0, Holdout(site.scenario.config)
     for put_id, put in site.truth.puts.items():
         if put_id.count and len(put.targets) == put.paired and (put.targets or [put])[-1].at >= since:
-            steps = (put_id.step - after, put_id.step, put_id.step + after * put.paired)
-            if not any(replace(put_id, step=step) in holdout for step in steps if step >= 0):
+            steps = (put_id.step, put_id.step + after * put.paired)
+            if not any(replace(put_id, step=step) in holdout for step in steps):
                 return ""
-    return "nothing has been put that shows no step of a held-out pair"
+    return "nothing has been put that shows no held-out step"
 
 
 def _await(world: World, bound_s: float, complaint: Callable[[], str]) -> None:

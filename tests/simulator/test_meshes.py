@@ -24,8 +24,8 @@ def test_a_run_recovers_once_its_ranks_are_past_several_held_out_pairs():
 
 
 def test_a_run_that_gives_up_more_steps_than_those_pairs_bar_has_not_recovered(monkeypatch):
-    leaks = Holdout.leaks
-    monkeypatch.setattr(Holdout, "leaks", lambda self, put, *how: leaks(self, put, *how) or put.step > 10)
+    splits = Holdout.splits
+    monkeypatch.setattr(Holdout, "splits", lambda self, put, *how: splits(self, put, *how) or put.step > 10)
     ((_, sentence),) = simulate(HEALED_BEFORE_HELD_OUT_PAIRS).violations
     assert "after 3 s without a fault, no new version" in sentence
 

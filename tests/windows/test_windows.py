@@ -230,7 +230,7 @@ def test_no_step_is_both_in_a_held_out_window_and_in_one_that_is_trained_on():
     assert len(steps[True]) == pytest.approx(0.2 * 600, abs=30)
 
 
-@pytest.mark.parametrize(("after", "stretch"), [(1, 1), (3, 1), (3, 4), (2, 10)])
+@pytest.mark.parametrize(("after", "stretch"), [(1, 2), (3, 6), (3, 7), (2, 10)])
 def test_no_state_of_a_held_out_pair_is_in_a_pair_that_is_trained_on(after, stretch):
     config = Config(training=TrainingSettings(held_out_share=0.1, held_out_steps=stretch))
     bench, holdout = bench_of(after, None, config=config), Holdout(config)
@@ -245,7 +245,7 @@ def test_no_state_of_a_held_out_pair_is_in_a_pair_that_is_trained_on(after, stre
 
 
 @pytest.mark.parametrize("feeders_die", [False, True])
-@pytest.mark.parametrize(("after", "stretch"), [(1, 1), (3, 1), (7, 6)])
+@pytest.mark.parametrize(("after", "stretch"), [(1, 4), (3, 6), (7, 14)])
 def test_no_kind_trains_on_the_target_of_a_held_out_pair(after, stretch, feeders_die):
     config = Config(training=TrainingSettings(held_out_share=0.1, held_out_steps=stretch))
     bench, holdout = bench_of(after, None, config=config), Holdout(config)
@@ -268,17 +268,3 @@ def test_no_kind_trains_on_the_target_of_a_held_out_pair(after, stretch, feeders
             assert bench.dropped(receipt) == {"held_out_overlap": receipt.offered}
     assert not steps[False] & steps[True]
     assert kinds[False] == kinds[True] == set(reach) and len(steps[False]) >= 90
-
-
-def test_what_waits_in_a_feeder_gives_way_to_the_pairs_that_it_hears_of():
-    config = Config(training=TrainingSettings(held_out_share=0.1))
-    bench, holdout = bench_of(2, None, config=config), Holdout(config)
-    bench.declare("tiles", **TILES)
-    receipts = [bench.put(step, kind, **state(step)) for step in range(60) for kind in ("rows", "tiles")]
-    bench.drain(blocks=0)
-    assert holdout.hear_of_long_pairs(0, [(0, 3), (1, 4)]) and holdout.long_pairs([0, 1]) == ((0, 3),)
-    bench.backlog.drop_leaks(holdout)
-    bench.drain()
-    held_out = {step for step in range(60) if PutId(0, 1, step, "k", 8) in holdout}
-    dropped = [receipt.step for receipt in receipts if not bench.delivered(receipt)]
-    assert dropped and dropped == sorted(2 * [step for step in range(60) if step - 3 in held_out])

@@ -22,7 +22,7 @@ extern "C" {
 #endif
 #pragma GCC visibility push(default)
 
-#define HEADRACE_ABI 4 /* changes whenever a struct or a call below does */
+#define HEADRACE_ABI 5 /* changes whenever a struct or a call below does */
 #define HEADRACE_MAX_AXES 8
 #define HEADRACE_MAX_TARGETS 256
 #define HEADRACE_ANY_RANK (-1)
@@ -73,13 +73,16 @@ typedef struct {
 /* As `match`: your word that rows never change their order, come or go. */
 #define HEADRACE_BY_ROW "@row"
 
+/* As `edge`: past the array and its ghosts, a halo repeats the outermost cells, as suits a wall. */
+#define HEADRACE_REPEAT 1
+
 /* How the feeder is to cut a kind's whole arrays into samples. Leave what does not apply at 0. */
 typedef struct {
     int64_t mesh_axes; /* tiles are cut along this many axes; the rest are components */
     int64_t tile[HEADRACE_MAX_AXES];
     int64_t halo[HEADRACE_MAX_AXES];     /* cells added at each side of a tile */
     int64_t ghosts[HEADRACE_MAX_AXES];   /* cells at each end of the array that only halos read */
-    int64_t periodic[HEADRACE_MAX_AXES]; /* past the array a halo wraps round; with 0, the edge repeats */
+    int64_t periodic[HEADRACE_MAX_AXES]; /* past the array a halo wraps round */
     int64_t origin[HEADRACE_MAX_AXES];   /* where this rank's cells or rows start in the whole domain */
     int64_t bunch;                       /* instead of tiles: rows in a sample */
     int64_t target_after;                /* pair each step with the one this much later */
@@ -87,6 +90,7 @@ typedef struct {
     const char *match;                   /* for pairs without tiles: the field of ids, or HEADRACE_BY_ROW */
     const int64_t *axes; /* which `mesh_axes` axes are the mesh's, with -1 for the last; NULL for the first */
     int64_t targets;                     /* a window instead of a pair: this many, `target_after` apart */
+    int64_t edge;                        /* HEADRACE_REPEAT, or else a halo needs `ghosts` or `periodic` */
 } headrace_declaration;
 
 /* What became of one put: offered = kept + the four counts of drops. It needs no freeing. */
@@ -119,7 +123,8 @@ int64_t headrace_incarnation(const headrace *out);
 /* Optional: make room for this much, up to the ring's limit, and fault it in. A GB may take a second. */
 headrace_status headrace_reserve(headrace *out, int64_t bytes);
 
-/* Call it before the kind's first put, and again only to move the origin. A NULL kind is "default". */
+/* Call it before the kind's first put, and again only to move the origin. A NULL kind is "default".
+ * If a kind's first declaration fails, so do its puts, until one succeeds. */
 headrace_status headrace_declare(headrace *out, const char *kind, const headrace_declaration *declaration);
 
 /* The arrays may be reused once this returns. `receipt` may be NULL. A kind may be put up to 4,096 times in

@@ -31,7 +31,8 @@ headrace_status hr_find_kind(Kinds *kinds, const char *name, Kind **kind) {
 
 void hr_forget_unused_kind(Kinds *kinds) {
     Kind *newest = kinds->newest;
-    if (!newest || newest->schema || newest->declared.attributes || hr_cut_axes(&newest->declared)) return;
+    if (!newest || newest->schema || newest->is_misdeclared) return;
+    if (newest->declared.attributes || hr_cut_axes(&newest->declared)) return;
     kinds->newest = newest->next;
     *bucket_of(kinds, newest->name) = newest->next_in_bucket;
     newest->next = NULL;

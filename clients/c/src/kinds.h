@@ -39,6 +39,7 @@ typedef struct Kind {
     char name[MAX_NAME_BYTES + 1];
     headrace_declaration declared; /* owns its strings */
     char *schema;                  /* NULL until the first put */
+    bool is_misdeclared;           /* its arrays were meant to be cut, and must not go in as rows */
     int64_t name_at;
     int64_t axes[HEADRACE_MAX_AXES]; /* what `declared.axes` points to */
     int64_t put_in, puts, samples;   /* the last budget's number in which it was put, and how much */

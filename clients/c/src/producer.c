@@ -239,6 +239,7 @@ headrace_status headrace_declare(headrace *out, const char *name, const headrace
     TRY(hr_find_kind(&out->rank.kinds, name, &kind));
     headrace_status status = hr_check_held_out(&out->rank.settings, declaration);
     if (!status) status = hr_declare(kind, declaration);
+    kind->is_misdeclared = status && !kind->schema && !hr_cut_axes(&kind->declared);
     hr_forget_unused_kind(&out->rank.kinds);
     spend(&out->rank);
     return status;

@@ -47,6 +47,8 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     if (step < 0) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give a step from 0 to 2**63 - 1, not %ld.", step);
     TRY(hr_find_kind(&rank->kinds, name, &put->kind));
     Kind *kind = put->kind;
+    if (kind->is_misdeclared)
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Correct the declaration of the kind '%s', which failed.", kind->name);
     put->is_first = rank->step != step;
     put->budget = &rank->budget; /* opening counts towards the first step */
     if (put->is_first && rank->step != NO_STEP)

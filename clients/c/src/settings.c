@@ -266,12 +266,13 @@ double hr_weight(const Settings *settings, const char *kind) {
 }
 
 headrace_status hr_check_held_out(const Settings *settings, const headrace_declaration *declared) {
-    if (!declared || !settings->held_out_share || declared->targets < 1) return HEADRACE_OK;
-    if (settings->held_out_steps / 2 / declared->targets >= declared->target_after) return HEADRACE_OK;
+    if (!declared || !settings->held_out_share) return HEADRACE_OK;
+    int64_t targets = MAX(1, declared->targets);
+    if (settings->held_out_steps / 2 / targets >= declared->target_after) return HEADRACE_OK;
     return hr_fail(HEADRACE_BAD_ARGUMENT,
                    "Start a new run with training.held_out_steps at %.0f or more, which is twice the steps "
-                   "that a window spans: a window is held out only if all its steps are.",
-                   2.0 * (double)declared->targets * (double)declared->target_after);
+                   "that a pair or window spans: it is held out only if all its steps are.",
+                   2.0 * (double)targets * (double)declared->target_after);
 }
 
 /* The SHA-256 of one text followed by another. */

@@ -40,7 +40,7 @@ void hr_free_settings(Settings *settings);
 /* As DropSettings.weight in core/config.py. */
 double hr_weight(const Settings *settings, const char *kind);
 
-/* Refuses windows that are too long for the stretches of steps that are held out. NULL passes. */
+/* Refuses pairs and windows that are too long for the stretches that are held out. NULL passes. */
 headrace_status hr_check_held_out(const Settings *settings, const headrace_declaration *declared);
 
 headrace_status hr_sign(Key *signature, const void *key, size_t key_bytes, const void *text,

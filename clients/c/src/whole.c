@@ -34,6 +34,8 @@ headrace_status hr_check_declaration(const headrace_declaration *declared) {
                        "Say how rows are paired: give `match` the name of an integer field of ids, or '%s' if "
                        "rows never change their order, come or go.",
                        HEADRACE_BY_ROW);
+    if (declared->edge && (declared->edge != HEADRACE_REPEAT || !declared->mesh_axes))
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `edge` as \"repeat\" (HEADRACE_REPEAT in C), and only for meshes.");
     for (int axis = 0; axis < HEADRACE_MAX_AXES; axis++) {
         int64_t tile = declared->tile[axis], halo = declared->halo[axis], ghosts = declared->ghosts[axis];
         if (axis >= declared->mesh_axes && (tile || halo || ghosts || declared->periodic[axis]))
@@ -44,6 +46,11 @@ headrace_status hr_check_declaration(const headrace_declaration *declared) {
         if (axis < declared->mesh_axes && !(within(tile, 1) && within(halo, 0) && within(ghosts, 0)))
             return hr_fail(HEADRACE_BAD_ARGUMENT,
                            "Give a `tile` of 1 or more along each axis, and nothing negative.");
+        if (halo > ghosts && !declared->periodic[axis] && !declared->edge)
+            return hr_fail(HEADRACE_BAD_ARGUMENT,
+                           "Say what the `halo` has beyond the array: give `ghosts` as wide as it where a "
+                           "neighbour has those cells, `periodic` where the array wraps round, or `edge` as "
+                           "\"repeat\" (HEADRACE_REPEAT in C) at a wall.");
         if (axis < hr_cut_axes(declared) ? !within(declared->origin[axis], -MAX_NUMBER)
                                          : declared->origin[axis] != 0)
             return hr_fail(HEADRACE_BAD_ARGUMENT,

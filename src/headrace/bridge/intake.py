@@ -104,6 +104,7 @@ class Intake:
         halo, ghosts, periodic = (
             np.broadcast_to(value, len(tile)).tolist() for value in (kind.halo, kind.ghosts, kind.periodic)
         )
+        declaration.Cut(tile, tuple(halo), tuple(ghosts), tuple(periodic)).check_edge(kind.edge)
         origin = self._window(first, len(tile))
         if first.blocks:
             if len(sizes := set(first.blocks) - {0}) > 1:
@@ -120,6 +121,7 @@ class Intake:
         numbers = with_halo(rows, size, halo[0], periodic[0])
         origin[0], ghosts[0], periodic[0] = origin[0] + rows.start, halo[0], False
         cut = {"tile": tile, "halo": halo, "ghosts": ghosts, "periodic": periodic, "origin": origin}
+        cut["edge"] = kind.edge
         fields = {name: array.read(numbers) for name, array in arrays.items()}
         return PutArguments(options | cut, fields, (*first.layout, *self._exact_window(arrays)))
 

@@ -4,7 +4,7 @@ array's rows. docs/guides/adios2-and-openpmd.md explains each key.
 
 import tomllib
 from pathlib import Path
-from typing import Annotated, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -29,6 +29,7 @@ class Kind(Struct, forbid_unknown_fields=True, frozen=True):
     halo: Cells | tuple[Cells, ...] = 0
     ghosts: Cells | tuple[Cells, ...] = 0
     periodic: bool | tuple[bool, ...] = False
+    edge: Literal["repeat"] | None = None
     bunch: Positive | None = None
     target_after: Positive | None = None
     targets: Annotated[int, Meta(ge=1, le=MAX_TARGETS)] | None = None
@@ -43,7 +44,7 @@ class Kind(Struct, forbid_unknown_fields=True, frozen=True):
             raise ValueError("`targets` needs a `target_after`")
         if self.match and (self.tile or not self.target_after):
             raise ValueError("`match` needs a `target_after`, and is not for a `tile`")
-        for key in ("halo", "ghosts", "periodic"):
+        for key in ("halo", "ghosts", "periodic", "edge"):
             value = getattr(self, key)
             if value and not self.tile:
                 raise ValueError(f"`{key}` needs a `tile`")

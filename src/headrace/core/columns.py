@@ -20,7 +20,9 @@ import xxhash
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from numpy.typing import NDArray
 
+Array = NDArray[Any]
 Bytes = NDArray[np.uint8]
+Indices = NDArray[np.int64]
 LENGTH = np.dtype("<u4")
 POSITION = "@position"  # the field that a feeder adds to what it cuts
 MISSED = "@missed"  # among a bridge's attributes: its stream may have others, which it did not hear
@@ -185,3 +187,8 @@ def gather_in_numpy(source: Bytes, starts: Integers, sizes: Integers, out: Bytes
 
 NATIVE = find_spec("headrace.core._runs") is not None
 gather_runs: Gather = import_module("headrace.core._runs").gather if NATIVE else gather_in_numpy
+
+
+def as_raw(array: Array) -> Array:
+    """The same memory in a dtype that NumPy copies bit for bit, padding included."""
+    return array.view(f"u{array.itemsize}" if array.itemsize in (1, 2, 4, 8) else f"V{array.itemsize}")

@@ -14,8 +14,6 @@ indices, which is to say over the rank's piece of space.
 
 import math
 import struct
-from collections import defaultdict
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -126,8 +124,8 @@ class Holdout:
     incarnation does not count: a step that is put again after a rewind is held out again. Nor do priorities,
     so overload sheds both sets alike.
 
-    With `held_out_steps`, the unit is a stretch of that many steps. Windows need that: they overlap, so one
-    with steps on both sides is dropped, and only a stretch that is longer than a window leaves any to score.
+    With `held_out_steps`, the unit is a stretch of that many steps. Pairs and windows need that: one with
+    steps on both sides is dropped, so only a stretch that is longer than they are leaves any to score.
 
     The members of an ensemble that `held_out_members` lists are held out whole, whatever the draw.
 
@@ -141,55 +139,15 @@ class Holdout:
         self._below = int(config.training.held_out_share * TURN)
         self._stretch, self._draw = config.training.held_out_steps, draw
         self._members, self._member_of = set(config.training.held_out_members), config.simulation.member_of
-        self._has_neighbours = config.simulation.ranks_per_member != 1
         self._by_stretch = BY_STEP if self._stretch == 1 else BY_STRETCH
-        self._long_pairs: defaultdict[int, set[int]] = defaultdict(set)  # each member's `target_after`s
 
     def __contains__(self, put: PutId) -> bool:
         return self._has(put, put.step)
-
-    def note_kind(self, rank: int, target_after: int, targets: int) -> None:
-        """Call it for each kind that has targets, before `leaks` is asked about a later step."""
-        if self._below and self._is_long_pair(target_after, targets):
-            self._long_pairs[self._member_of(rank)].add(target_after)
-
-    def long_pairs(self, ranks: Iterable[int]) -> tuple[tuple[int, int], ...]:
-        """What the feeders of these ranks' neighbours must hear, since their halos show the same cells."""
-        members = sorted(set(map(self._member_of, ranks))) if self._has_neighbours else ()
-        return tuple((each, after) for each in members for after in sorted(self._long_pairs.get(each, ())))
-
-    def hear_of_long_pairs(self, rank: int, pairs: Iterable[tuple[int, int]]) -> bool:
-        """Returns whether any is news for this rank."""
-        own = self._member_of(rank)
-        news = {after for member, after in pairs if member == own} - self._long_pairs.get(own, set())
-        if news:
-            self._long_pairs[own] |= news
-        return bool(news)
 
     def splits(self, put: PutId, target_after: int, targets: int) -> bool:
         """Whether the window that begins with this put has some steps that are held out, and some not."""
         steps = range(put.step, put.step + targets * target_after + 1, target_after)
         return self._below > 0 and len({self._has(put, step) for step in steps}) > 1
-
-    def leaks(self, put: PutId, target_after: int = 0, targets: int = 0) -> bool:
-        """Whether this put's samples must go, to keep held-out states out of gradients.
-
-        `targets` is 0 for a plain pair. A stretch may be too short to hold one, and nothing would be left to
-        score. Such a long pair is held out by its first step, and whatever shows its second gives way.
-        """
-        if not self._below:
-            return False
-        if put in self and self._is_long_pair(target_after, targets):
-            return False
-        later = (targets or 1) if target_after else 0
-        if later and self.splits(put, target_after, later):
-            return True
-        steps = [put.step + count * target_after for count in range(later + 1)]
-        reaches = () if put in self else self._long_pairs.get(self._member_of(put.rank), ())
-        return any(self._has(put, step - reach) for reach in reaches for step in steps if step >= reach)
-
-    def _is_long_pair(self, target_after: int, targets: int) -> bool:
-        return not targets and self._stretch < 2 * target_after
 
     def _has(self, put: PutId, step: int) -> bool:
         member = self._member_of(put.rank)

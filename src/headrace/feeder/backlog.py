@@ -2,14 +2,13 @@
 
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from heapq import nsmallest
 from itertools import accumulate, islice
 from math import ceil
 from random import Random
 
 from headrace.core.records import Reason
-from headrace.core.samples import Holdout
 from headrace.feeder.held_put import HeldPut, OutgoingBlock, block_samples
 from headrace.ring.reader import RingReader
 
@@ -65,14 +64,7 @@ class Backlog:
 
     def drop(self, reason: Reason, put_before: float = float("inf"), ring: RingReader | None = None) -> None:
         """All the unsent samples, or only those that are so old, or only those in one ring."""
-        self._drop(reason, (p for p in self._puts if p.put_at < put_before and ring in (None, p.reader)))
-
-    def drop_leaks(self, holdout: Holdout) -> None:
-        """Those that were let in before the feeder had heard of another node's pairs."""
-        self._drop(Reason.HELD_OUT_OVERLAP, (p for p in self._puts if holdout.leaks(p.put, *p.later_steps)))
-
-    def _drop(self, reason: Reason, puts: Iterable[HeldPut]) -> None:
-        doomed = dict.fromkeys(puts)
+        doomed = dict.fromkeys(p for p in self._puts if p.put_at < put_before and ring in (None, p.reader))
         if doomed:
             self._puts = deque(put for put in self._puts if put not in doomed)
         if self._unfinished in doomed:

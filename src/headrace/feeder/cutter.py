@@ -11,11 +11,10 @@ from itertools import accumulate, islice, pairwise
 
 import numpy as np
 
-from headrace.core.columns import LENGTH, Bytes
+from headrace.core.columns import LENGTH, Array, Bytes, Indices, as_raw
 from headrace.core.samples import Permutation
 from headrace.feeder.matching import NO_ROW, later_rows
 from headrace.feeder.slabs import Reach, cut_out, interleave, take_rows
-from headrace.producer.gather import Array, Indices, as_raw
 from headrace.ring.declaration import MAX_NUMBER, Cut, Recipe
 
 LARGE_BYTES = 1 << 20  # of one field of one sample

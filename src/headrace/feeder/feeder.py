@@ -18,7 +18,6 @@ from headrace.core.leader_clock import LeaderClock
 from headrace.core.messages import FeederAssignment, FeederReport
 from headrace.core.messages.relay import cycle_s
 from headrace.core.records import Ended, Followed, Phase, Reason, Sighting, Started
-from headrace.core.samples import Holdout
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.sender import Sender
 from headrace.feeder.source import RingSource, news_of_ending
@@ -38,7 +37,6 @@ class Feeder:
         `on_closed` ends the feeder. If it `is_outdated` by then, start another in its place.
         """
         self._host, self._config, self._name, self._on_closed = host, config, name, on_closed
-        self._holdout = Holdout(config)
         self.id = new_id(host.random)
         self._event_buffer = EventBuffer(self.id)
         self._clock = LeaderClock(host.now)
@@ -102,9 +100,7 @@ class Feeder:
 
     def attach(self, reader: RingReader, on_done: Callable[[], None] = lambda: None) -> RingSource:
         """Take over a ring. `on_done` is called when neither the rank nor the feeder needs it any more."""
-        source = RingSource(
-            reader, self._event_buffer, self._backlog, self._config, self._holdout, self._clock
-        )
+        source = RingSource(reader, self._event_buffer, self._backlog, self._config, self._clock)
         self._sources[source] = on_done
         running = sum(other.reader.capacity_bytes for other in self._sources if not other.hung_up)
         self._most_ring_bytes = max(self._most_ring_bytes, running)
@@ -147,8 +143,6 @@ class Feeder:
     def _steer(self, source: RingSource) -> None:
         if self._news is not None and self._resumes is not None:
             source.steer(self._news.keep_rate, self._news.phase != Phase.RUNNING, self._resumes)
-            if self._holdout.hear_of_long_pairs(source.reader.rank, self._news.long_pairs):
-                self._backlog.drop_leaks(self._holdout)
 
     def _hear(self, news: FeederAssignment) -> None:
         if self._resumes is None:
@@ -252,7 +246,6 @@ class Feeder:
             resumes=self._resumes,
             sent_at=now,
             sent_after=self._clock.at_least(now),
-            long_pairs=self._holdout.long_pairs(source.reader.rank for source in self._sources),
         )
 
 

@@ -81,7 +81,6 @@ class HeldPut:
         self._chunks = deque(chunks)
         self.kept = self.unsent = self._held = sum(chunk.entry.hi - chunk.sent for chunk in chunks)
         self.kept_bytes = self.unsent_bytes = sum(chunk.unsent_bytes for chunk in chunks)
-        self.later_steps = 0, 0  # its kind's `target_after` and `targets`
         self._all_taken = True
         self._cutting: Generator[None, None, OutgoingBlock | None] | None = None
         event_buffer.counts["holding"] += self.kept

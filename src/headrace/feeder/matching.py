@@ -10,7 +10,7 @@ from collections.abc import Generator, Iterator
 
 import numpy as np
 
-from headrace.producer.gather import Array, Indices
+from headrace.core.columns import Array, Indices
 
 NO_ROW = -1
 IDS_AT_ONCE = 1 << 14

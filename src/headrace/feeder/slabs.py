@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from headrace.producer.gather import Array
+from headrace.core.columns import Array
 from headrace.ring.layout import PAGE_BYTES
 
 SLAB_BYTES = 2 << 20

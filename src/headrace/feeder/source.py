@@ -63,10 +63,8 @@ class RingSource:
         event_buffer: EventBuffer,
         backlog: Backlog,
         config: Config,
-        holdout: Holdout | None = None,
         clock: LeaderClock | None = None,
     ) -> None:
-        """A feeder's rings share one `holdout`, so that one rank's pairs are kept from another's kinds."""
         self.reader, self._event_buffer, self._backlog = reader, event_buffer, backlog
         self._drops = config.drops
         self.demand = Demand()
@@ -74,11 +72,7 @@ class RingSource:
         self.has_gone: Callable[[], bool] = lambda: False  # looks at that socket, ahead of its turn
         self.blocked_ms = self._unexcused_ms = 0.0  # the longest steps that are written down
         self.ended = False  # nothing more will be read
-        self._holdout = holdout or Holdout(config)
-        self._windows = Windows(backlog, config, self._holdout)
-        # An heir never sees the settled puts, and a held-out one among them may have a target still to come.
-        for schema in reader.schemas() if config.training.held_out_share else ():
-            self._note_kind(read_recipe(schema))
+        self._windows = Windows(backlog, config, Holdout(config))
         self._stopped = False
         self._was_told = False  # of the stop, while the rank still ran
         self._held_puts = 0
@@ -192,10 +186,6 @@ class RingSource:
         while self._once_durable and self._once_durable[0][0] <= self._event_buffer.durable:
             self._once_durable.popleft()[1]()
 
-    def _note_kind(self, recipe: Recipe | None) -> None:
-        if recipe:
-            self._holdout.note_kind(self.reader.rank, recipe.cut.target_after, recipe.cut.targets)
-
     def _note_block(self, blocked_ms: float, unexcused_ms: float) -> None:
         self.blocked_ms = max(self.blocked_ms, blocked_ms)
         self._unexcused_ms = max(self._unexcused_ms, unexcused_ms)
@@ -276,7 +266,6 @@ class RingSource:
         if recipe := read_recipe(schema):  # from here on, sizes are those of the samples as cut
             entry = entry._replace(nbytes=recipe.cut_bytes(put.count, entry.nbytes))
             chunks = [(slot, c._replace(nbytes=entry.nbytes * c.hi // put.count)) for slot, c in chunks[:1]]
-        self._note_kind(recipe)
         self.demand.note(
             put.incarnation, put.step, entry.put_at, entry.nbytes, (kind, self._drops.weight(put.rank, kind))
         )
@@ -299,10 +288,7 @@ class RingSource:
             self._take_whole(place, entry, put, recipe, unsent, counted_in, on_gone)
         elif unsent:
             held = HeldPut(event_buffer, reader, put, schema, entry, unsent, counted_in, on_gone)
-            if self._holdout.leaks(put):
-                held.drop_unsent(Reason.HELD_OUT_OVERLAP)
-            else:
-                self._backlog.add(held)
+            self._backlog.add(held)
         else:
             on_gone(True)
 

@@ -300,11 +300,7 @@ class FeederUplink(Receiver):
 
 
 def _size(report: FeederReport) -> int:
-    return (
-        128
-        + 20 * len(report.long_pairs)
-        + sum(len(batch.rows) + BATCH_OVERHEAD_BYTES for batch in report.event_batches)
-    )
+    return 128 + sum(len(batch.rows) + BATCH_OVERHEAD_BYTES for batch in report.event_batches)
 
 
 def _batches(reports: list[FeederReport]) -> Iterator[list[FeederReport]]:

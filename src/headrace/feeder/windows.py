@@ -127,7 +127,7 @@ class Windows:
         waiting = self._waiting[copy.box]
         is_target = waiting and waiting[0].target_step == put.step
         windows = self._extend(waiting.popleft(), copy) if is_target else []
-        if held and self._holdout.leaks(put, cut.target_after, cut.targets):
+        if held and self._holdout.splits(put, cut.target_after, cut.later_steps):
             held.drop_unsent(Reason.HELD_OUT_OVERLAP)
         elif held:
             windows.append(_Window(copy, held))
@@ -152,14 +152,11 @@ class Windows:
     def _send(self, window: _Window) -> None:
         first, held = window
         cut, states = first.recipe.cut, []
-        if self._holdout.leaks(first.put, cut.target_after, cut.targets):  # other kinds may have come since
-            return held.drop_unsent(Reason.HELD_OUT_OVERLAP)
         for copy in (first, *first.targets):
             if isinstance(copy.arrays, Reason):
                 return held.drop_unsent(copy.arrays)
             states.append(copy.arrays)
         held.cut_with(Cutter(cut, Permutation(self._seed, first.put), states[0], states[1:]))
-        held.later_steps = cut.target_after, cut.targets
         self._backlog.add(held)
 
 

@@ -51,7 +51,7 @@ NOTES = {
     "grace_ms": "The least that a round waits for a trainer that is late.",
     "wire_dtype": '"bfloat16" halves the bytes of gradients, and keeps 8 bits of their precision.',
     "held_out_share": "The share of the steps that is never trained on, and kept for evaluation.",
-    "held_out_steps": "Steps are held out in stretches of this many. Windows need ten times their span.",
+    "held_out_steps": "Steps are held out in stretches of this many. Give ten times a pair's span.",
     "held_out_members": "Such as [3, 7]: members of an ensemble that are held out whole.",
     "evaluate_every": "Versions between two evaluations on held-out samples.",
     "leave_timeout_s": "How long a trainer that leaves waits for its commit, before it raises.",

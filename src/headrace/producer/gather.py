@@ -12,10 +12,9 @@ from itertools import islice
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from headrace.core import columns
-from headrace.core.columns import LENGTH, Bytes, Ragged, encode_schema
+from headrace.core.columns import LENGTH, Array, Bytes, Indices, Ragged, as_raw, encode_schema
 from headrace.core.samples import MAX_COUNT
 
 CHUNK_BYTES = 4 << 20
@@ -30,8 +29,6 @@ UNINTERRUPTED_VALUES, CHECKED_OFFSETS = 500, 1 << 20  # up to the second, offset
 MAX_LETTERS = 4096  # of a string in a list, since NumPy makes every other as long
 FEW_VALUES = 32  # a list of no more is read, and so checked, however late it is
 
-Array = NDArray[Any]
-Indices = NDArray[np.int64]
 Late = Callable[[], bool]
 SEQUENCES = (list, tuple, range)
 NUMBERS = (int, float, complex)
@@ -441,11 +438,6 @@ def _unmasked(value: Any, depth: int = 0) -> Any:
     if all(issubclass(kind, SINGLE) for kind in kinds):
         return value
     return [row if isinstance(row, SINGLE) else _unmasked(row, depth + 1) for row in value]
-
-
-def as_raw(array: Array) -> Array:
-    """The same memory in a dtype that NumPy copies bit for bit, padding included."""
-    return array.view(f"u{array.itemsize}" if array.itemsize in (1, 2, 4, 8) else f"V{array.itemsize}")
 
 
 def pieces(source: Array, target: Array) -> Iterator[tuple[Array, Array]]:

@@ -11,7 +11,7 @@ from contextlib import suppress
 from functools import partial, wraps
 from random import Random
 from types import TracebackType
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, Literal, ParamSpec, Self, TypeVar
 
 from headrace.core.atomics import require_ordering
 from headrace.core.config import SimulationSettings
@@ -198,6 +198,7 @@ class Producer:
         halo: int | Sequence[int] = 0,
         ghosts: int | Sequence[int] = 0,
         periodic: bool | Sequence[bool] = False,
+        edge: Literal["repeat"] | None = None,
         bunch: int | None = None,
         origin: int | Sequence[int] | None = None,
         target_after: int | None = None,
@@ -220,8 +221,9 @@ class Producer:
             halo: Cells added at both ends of a tile, and of its target. This and the next two take one value,
                 or one for each axis.
             ghosts: Cells at both ends of the array that belong to a neighbour. Only halos read them.
-            periodic: If true, a halo that reaches beyond the array wraps round, ghosts not counted. Otherwise
-                it repeats the edge.
+            periodic: If true, a halo that reaches beyond the array wraps round, ghosts not counted.
+            edge: `"repeat"` lets a halo repeat the array's outermost cells, as suits a wall. Without it, a
+                halo that is wider than `ghosts` is refused along any axis that is not `periodic`.
             bunch: Instead of `tile`, for particles: this many consecutive rows make a sample, and the last
                 has the rest. Fields arrive as `Ragged`.
             origin: Where the first cell that is not a ghost, or the first row, lies in the whole domain.
@@ -237,7 +239,7 @@ class Producer:
         self._stopwatch.start()
         declared = declaration.declare(
             tile=tile, axes=axes, halo=halo, ghosts=ghosts, periodic=periodic, bunch=bunch, origin=origin,
-            target_after=target_after, targets=targets, match=match, attributes=attributes,
+            edge=edge, target_after=target_after, targets=targets, match=match, attributes=attributes,
         )  # fmt: skip
         self._rank.declare(kind, declared)
         self._rank.spend()

@@ -417,11 +417,11 @@ class Rank:
 
     def _check_held_out(self, cut: Cut) -> None:
         """A window is dropped if only some of its steps are held out, so enough must fit in a stretch."""
-        training, least = self._config.training, 2 * cut.targets * cut.target_after
+        training, least = self._config.training, 2 * cut.later_steps * cut.target_after
         if training.held_out_share and training.held_out_steps < least:
             raise ValueError(
                 f"Start a new run with training.held_out_steps at {least} or more, which is twice the steps "
-                "that a window spans: a window is held out only if all its steps are."
+                "that a pair or window spans: it is held out only if all its steps are."
             )
 
     def _check_names(self, kind: str, values: Mapping[str, Any]) -> None:

@@ -13,19 +13,9 @@ from typing import Any
 
 import numpy as np
 
-from headrace.core.columns import Bytes, Ragged
+from headrace.core.columns import Array, Bytes, Ragged, as_raw
 from headrace.core.extents import aligned
-from headrace.producer.gather import (
-    Array,
-    Late,
-    as_array,
-    as_raw,
-    is_list,
-    pieces,
-    plain_copy,
-    scalars_in,
-    schema_of,
-)
+from headrace.producer.gather import Late, as_array, is_list, pieces, plain_copy, scalars_in, schema_of
 from headrace.ring.declaration import Cut, checked_origin
 
 

@@ -113,6 +113,17 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             )
         return tuple(-(-size // tile) for size, tile in zip(inner, self.tile, strict=True))
 
+    def check_edge(self, edge: Any) -> None:
+        """Raises ValueError if a halo would make up cells unasked. An array's end may be a seam."""
+        if edge not in (None, "repeat"):
+            raise ValueError(f'Give `edge` as "repeat", or leave it out: not as {edge!r}.')
+        axes = zip(self.halo, self.ghosts, self.periodic, strict=True)
+        if not edge and any(halo > ghosts and not periodic for halo, ghosts, periodic in axes):
+            raise ValueError(
+                "Say what the `halo` has beyond the array: give `ghosts` as wide as it where a neighbour "
+                'has those cells, `periodic` where the array wraps round, or `edge="repeat"` at a wall.'
+            )
+
     def check(
         self, cells: Mapping[str, tuple[np.dtype[Any], tuple[int, ...]]], scalars: Iterable[str] = ()
     ) -> None:
@@ -160,6 +171,7 @@ def declare(
     halo: Any = 0,
     ghosts: Any = 0,
     periodic: Any = False,
+    edge: Any = None,
     bunch: Any = None,
     origin: Any = None,
     target_after: Any = None,
@@ -168,8 +180,8 @@ def declare(
     attributes: Any = None,
 ) -> Declaration:
     """Checks the arguments of `Producer.declare`. Raises TypeError or ValueError if they are wrong."""
-    if tile is None and (np.any(halo) or np.any(ghosts) or np.any(periodic) or axes is not None):
-        raise ValueError("Give a `tile` too: `axes`, `halo`, `ghosts` and `periodic` are for meshes.")
+    if tile is None and (np.any(halo) or np.any(ghosts) or np.any(periodic) or axes is not None or edge):
+        raise ValueError("Give a `tile` too: `axes`, `halo`, `ghosts`, `periodic` and `edge` are for meshes.")
     if match is not None and not isinstance(match, str):
         raise TypeError(f"Give `match` as the name of a field of ids, or as {BY_ROW!r}.")
     if tile is None and bunch is None and target_after is None and targets is None and not match:
@@ -193,6 +205,7 @@ def declare(
         str(match or ""),
         along,
     )
+    cut.check_edge(edge)
     origin = (0,) * cut.axes if origin is None else checked_origin(cut, origin)
     return Declaration(cut, origin, _as_json(attributes))
 

@@ -2,7 +2,6 @@
 
 import math
 from collections import deque
-from collections.abc import Iterator
 from functools import partial
 from itertools import takewhile
 from typing import Any, NamedTuple
@@ -124,13 +123,6 @@ class RingReader:
             self.damaged = True
             return None
         return found[0].decode(errors="replace"), found[1]
-
-    def schemas(self) -> Iterator[bytes]:
-        """Those of all the kinds that have been put so far."""
-        at = 0
-        while found := self._name_at(at):
-            yield found[1]
-            at += ring.NAME_HEAD.size + sum(map(len, found))
 
     def _name_at(self, at: int) -> tuple[bytes, bytes] | None:
         names, start = self._ring.names, at + ring.NAME_HEAD.size

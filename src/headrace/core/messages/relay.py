@@ -41,7 +41,6 @@ class FeederAssignment(Message):
     resumes: Natural = 0  # how often the run has closed and been opened again
     sent_s: Reading = 0.0  # since the term began
     resumed_s: Reading = 0.0  # likewise: the run has not been opened again since then
-    long_pairs: tuple[tuple[Natural, Natural], ...] = ()  # all that the feeders have reported
 
 
 class FeederReport(Struct, array_like=True):
@@ -63,8 +62,6 @@ class FeederReport(Struct, array_like=True):
     resumes: Natural | None = 0  # as in the first assignment that it heard, if it has heard one
     sent_at: Reading = 0.0  # by its node's clock
     sent_after: LeaderTime | None = None
-    # Each member and `target_after` that its ranks must heed: see `Holdout.note_kind`.
-    long_pairs: tuple[tuple[Natural, Natural], ...] = ()
 
 
 class FeederReports(Message):

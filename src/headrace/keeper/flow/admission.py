@@ -177,9 +177,6 @@ class Admission:
                 resumes=self._commit_log.log_state.resumes,
                 sent_s=self._term_s(),
                 resumed_s=self._resumed_s,
-                long_pairs=tuple(
-                    sorted({pair for each in self.reports.values() for pair in each.long_pairs})
-                ),
                 suspected=sorted(rounds.suspected),
                 durable={
                     f: event_batches[f]
