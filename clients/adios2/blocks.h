@@ -89,6 +89,7 @@ class Blocks {
     std::map<std::string, Written> by_variable;
     Buffers buffers;
     double stop_at = 0; // when copying must stop, by hr_own_now_s
+    int64_t latest_step = -1; // that this engine has put
 
     Turns *turns = nullptr;
     Effort effort; // of this step's copying

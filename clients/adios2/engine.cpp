@@ -44,6 +44,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
                 throw Mistake("Give the plugin only to an IO that writes: it has nothing to read.");
             process.open(Settings()); // so that the ledger also hears of a mistake in the settings
             process.open(settings = Settings(m_IO.Parameters()));
+            process.note_io(m_IO.Name(), settings);
             blocks.turns = &process.turns[settings.kinds.empty() ? "" : settings.kinds[0].name];
             for (const Kind &kind : settings.kinds)
                 for (const auto &[name, value] : process.scalars[kind.name]) single_values[name] = value;
@@ -341,6 +342,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         Frames frames;
         int64_t latest = 0; // of the simulation's own steps: the plugin's count says nothing of iterations
         for (const std::string &iteration : iterations) {
+            if (iteration.empty() && openpmd::is_series(m_IO)) continue; // its own arrays, as the table of ranks
             int64_t step = step_of(frame_of(iteration));
             frames.emplace(step, frame_of(iteration));
             if (!iteration.empty() || !settings.step.empty()) latest = std::max(latest, step);
@@ -356,7 +358,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
 
     int64_t step_of(const Frame &frame) const {
         if (!frame.iteration.empty()) return openpmd::iteration_number(m_IO, frame.iteration);
-        if (settings.step.empty()) return static_cast<int64_t>(process.steps);
+        if (settings.step.empty()) return process.counted_step();
         Scalar step = frame.scalar(settings.step);
         if (!step.type.as_integer)
             throw Mistake("Name as `step` an integer, not " + quoted(settings.step) + ".");

@@ -100,6 +100,34 @@ void Process::follow(const Settings &settings, int64_t step) {
     for (const Kind &kind : settings.kinds) intakes[kind.name].follow(step);
 }
 
+void Process::note_io(const std::string &name, const Settings &settings) {
+    std::string io = name;
+    for (const Kind &kind : settings.kinds) io += '\0' + kind.name;
+    if (first_io.empty()) first_io = io;
+    has_other_ios |= io != first_io;
+}
+
+int64_t Process::counted_step() const {
+    const std::string fix = "Set the parameter `step` to the variable that holds the simulation's step: ";
+    if (has_other_ios) throw Mistake(fix + "several IOs use the plugin, and nothing else tells their steps apart.");
+    if (hr_holds_steps_out(out))
+        throw Mistake(fix + "the run holds steps out, and a restart would count other steps as those.");
+    return static_cast<int64_t>(steps);
+}
+
+// The producer takes any earlier step for a rewind. It is one only if the series' own step has not gone on.
+void Process::check_order(const Frame &frame, int64_t step, bool has_boxes) {
+    const std::string &name = frame.settings.kinds[0].name;
+    int64_t of_series = std::exchange(series_steps.try_emplace(name, -1).first->second, step);
+    int64_t of_engine = std::exchange(frame.blocks.latest_step, step); // two series may have the same kinds
+    if (!has_boxes) return;
+    if (step < producers_step && step > (of_engine < 0 ? of_series : of_engine))
+        throw Mistake("Close each iteration, or end each step, before any series or IO writes a later one: step " +
+                      std::to_string(step) + " of the kind " + quoted(name) + " comes after another's step " +
+                      std::to_string(producers_step) + ".");
+    producers_step = step;
+}
+
 void Process::put(const Frame &frame, int64_t step) {
     follow(frame.settings, step);
     // All the gathering comes first, since the puts may use all the time that is left.
@@ -112,6 +140,7 @@ void Process::put(const Frame &frame, int64_t step) {
             lap();
             check(headrace_declare(out, kind.name.c_str(), &declaration));
         });
+    check_order(frame, step, std::any_of(boxes.begin(), boxes.end(), [](auto &own) { return !own.empty(); }));
     Blocks &blocks = frame.blocks;
     double allowed_s = gathering_allowance_s(frame.settings);
     blocks.turns->learn(std::exchange(blocks.effort, {}), allowed_s + hr_own_now_s() - blocks.stop_at,

@@ -38,16 +38,26 @@ class Process {
     // How long an engine with these settings may spend in a step before its first put.
     double gathering_allowance_s(const Settings &settings) const;
 
+    // The step for an IO that names none: `steps`. It is a Mistake where that count would mislead.
+    int64_t counted_step() const;
+    void note_io(const std::string &name, const Settings &settings); // as each engine opens
+
     void put(const Frame &frame, int64_t step);
     void follow(const Settings &settings, int64_t step); // in place of `put`, if the step has no array
 
   private:
+    void check_order(const Frame &frame, int64_t step, bool has_boxes);
+
     headrace *out = nullptr;
     bool gave_up = false;
     std::map<std::string, Intake> intakes;
     std::set<std::string> declared;
     int64_t reserved_mb = 0, latest_step = -1;
     std::set<std::string> kinds_in_latest_step;
+    int64_t producers_step = -1;                 // the latest that had any box
+    std::map<std::string, int64_t> series_steps; // the latest, by an IO's first kind
+    std::string first_io;                        // its name and its kinds'
+    bool has_other_ios = false;
 };
 
 } // namespace headrace_adios2

@@ -13,15 +13,7 @@ set(modules ${CMAKE_CURRENT_BINARY_DIR}/modules)
 set_target_properties(headrace_fortran PROPERTIES Fortran_MODULE_DIRECTORY ${modules})
 set_source_files_properties(fields.f90 PROPERTIES Fortran_PREPROCESS ON)
 if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
-  target_compile_definitions(headrace_fortran PRIVATE PASSES_TEMPORARIES)  # fields.f90 says why
-  target_sources(headrace_fortran PRIVATE freed.c)
-  set(link_options -Wl,--wrap=free)  # freed.c says why
-  target_link_options(headrace_fortran PUBLIC ${link_options})
-  # Or an expression's place, as in headrace_field("t", step*dt), is used again before the put, which is then refused.
-  set(compile_options -fstack-reuse=none)
-  target_compile_options(headrace_fortran INTERFACE $<$<COMPILE_LANG_AND_ID:Fortran,GNU>:${compile_options}>)
-  find_package(Threads REQUIRED)
-  target_link_libraries(headrace_fortran PRIVATE ${CMAKE_DL_LIBS} Threads::Threads)
+  target_compile_definitions(headrace_fortran PRIVATE FOR_GFORTRAN)  # descriptor.c says what it passes wrongly
 endif()
 target_compile_definitions(headrace_fortran PRIVATE $<$<COMPILE_LANGUAGE:C>:BINDING_HEADER="${FORTRAN_BINDING_HEADER}">)
 target_include_directories(headrace_fortran PUBLIC $<BUILD_INTERFACE:${modules}>)

@@ -1,286 +1,126 @@
-!> Describes a Fortran array to the C library.
-!>
-!> The axes are reversed, as HDF5 and netCDF do: `tiles(32, 16, n)` is `[n, 16, 32]` in C and in the trainer, and no
-!> value moves. A field outlives the call that makes it, so its array is best taken as a pointer. The compiler then
-!> accepts only an array with the TARGET or POINTER attribute, and never passes a temporary copy.
-!>
-!> gfortran 12 cannot pass `particles%x` so. To a Fortran procedure it gives the address of `particles`, and for a
-!> BIND(C) one it moves the simulation's own `particles` on to `x`, for good. It is right only where it passes a
-!> temporary, which descriptor.c then keeps until the put. journal/bugs/bug-410-fortran-components.md has what was tried.
-!> That form also takes a function's result, which freed.c sees go.
-#ifdef PASSES_TEMPORARIES
-#define ARRAY_ATTRIBUTE target
-#else
-#define ARRAY_ATTRIBUTE pointer
-#endif
+!> Collects the fields of one put, as the C library takes them. They point to the put's own arguments, which the language
+!> keeps alive until it returns, be they variables, expressions or the compiler's copies.
 module headrace_fields
     use, intrinsic :: iso_c_binding
     use headrace_binding, only: c_field, max_axes
     implicit none
     private
-    public :: headrace_field, headrace_scalar, to_c, mistake_in, arrays_exist, copies_are_fresh, free_copies
-    public :: numbers_are_unchanged
+    public :: field_list, add_field, add_offsets, read_origin, mistake_in
 
-    integer, parameter :: max_name = 255, max_rank = 15
-    integer, parameter :: none = 0, no_array = 1, bad_components = 2, bad_offsets = 3, bad_scalar = 4, no_memory = 5
-    integer, parameter :: unsure_address = 6
-    character(*), parameter :: fixes(none:unsure_address) = [character(110) :: "", &
-        "Give each field an array that exists: allocate it, or associate its pointer.", &
-        "Give `component_axes` as 0 or more, and fewer than the array has.", &
-        "Give `offsets` as a contiguous array, with one more entry than samples.", &
-        "Give a scalar as a real, complex, logical or integer value of 4 or 8 bytes.", &
-        "Put smaller parts of a component: there is no memory for its copy.", &
-        "Put a component in parentheses, as `(x(2:))` or `(transpose(cells%x))`: gfortran may pass a wrong address."]
+    integer, parameter :: max_fields = 32, max_name = 255
+    integer, parameter :: none = 0, no_array = 1, bad_components = 3, bad_offsets = 6, bad_origin = 7
+    character(*), parameter :: fixes(none:bad_origin) = [character(120) :: "", &
+        "Follow each name with an array that is allocated or associated, and give the kind as `kind=`.", &
+        "Give an array of real or complex of kind 4 or 8, or of integers; or one such number, or one logical.", &
+        "Give `component_axes` an entry for each field: 0 or more, and fewer than its array has axes.", &
+        "Give an assumed-size array its last bound, as `a(:, :m)`, and an empty array the last bounds `1:0`.", &
+        "Put a component's pointer or a `transpose` in parentheses, as `(x(2:))`: gfortran may pass a wrong address.", &
+        "Give `offsets` one more entry than samples for each set, and `ragged` for each field its set, or 0 for none.", &
+        "Give `origin` as a list of integers of 4 or 8 bytes, one for each axis that is cut."]
 
-    type, bind(c) :: headrace_field
-        private
-        character(kind=c_char) :: name(max_name + 2) = c_null_char  ! with room to be too long, and refused
-        character(kind=c_char) :: dtype(5) = c_null_char
-        integer(c_int) :: mistake = no_array
-        type(c_ptr) :: data = c_null_ptr, offsets = c_null_ptr
-        integer(c_int64_t) :: ndim = 0, shape(max_rank) = 0, strides(max_rank) = 0, samples = 0, number = 0
-        integer(c_int8_t) :: scalar(16) = 0  ! its bytes, if `data` is null
+    !> It points into itself, so it must have the TARGET attribute.
+    type :: field_list
+        integer(c_int) :: count, mistake  ! the first that was met
+        type(c_field) :: fields(max_fields)
+        character(max_name + 2, c_char) :: names(max_fields)  ! with room to be too long, and refused
+        integer(c_int64_t) :: strides(max_axes, max_fields)
     end type
 
-    !> With `offsets`, sample i is `array(..., offsets(i) + 1 : offsets(i + 1))`.
-    !> With `component_axes`, that many of the last axes are components, as in `u(nx, ny, 3)` or `xv(np, 6)`.
-    interface headrace_field
-        module procedure of_real32, of_real64, of_complex32, of_complex64, of_int8, of_int16, of_int32, of_int64
-    end interface
-
     interface
-        !> False if one of them was freed after its field was made, as a function's allocatable result is.
-        logical(c_bool) function arrays_exist(fields, count) bind(c, name="headrace_arrays_exist")
-            import
-            type(headrace_field), intent(in) :: fields(*)
-            integer(c_int), value :: count
+        integer(c_int) function describe(array, components, field, strides) bind(c, name="headrace_describe")
+            import :: c_field, c_int, c_ptr
+            type(*), intent(in), target :: array(..)
+            integer(c_int), value :: components
+            type(c_field), intent(out) :: field
+            type(c_ptr), value :: strides
         end function
 
-        !> Frees the copies that an earlier step had. False if one of these fields needed such a copy.
-        logical(c_bool) function copies_are_fresh(fields, count, step) bind(c, name="headrace_copies_are_fresh")
-            import
-            type(headrace_field), intent(in) :: fields(*)
-            integer(c_int), value :: count
-            integer(c_int64_t), value :: step
-        end function
-
-        !> False if one of them holds a copy of a single number, and that may no longer be the value that is meant.
-        logical(c_bool) function numbers_are_unchanged(fields, count) bind(c, name="headrace_numbers_are_unchanged")
-            import
-            type(headrace_field), intent(in) :: fields(*)
-            integer(c_int), value :: count
+        integer(c_int) function reverse(numbers, reversed) bind(c, name="headrace_reverse")
+            import :: c_int, c_int64_t, max_axes
+            type(*), intent(in) :: numbers(..)
+            integer(c_int64_t), intent(out) :: reversed(max_axes)
         end function
 
         !> Without BIND(C), so that it gets gfortran's own descriptor.
-        subroutine headrace_check_span(field, array, is_unsure)
-            import
-            type(headrace_field), intent(in) :: field
+        subroutine headrace_check_span(array, mistake)
+            import :: c_int
             type(*), intent(in) :: array(..)
-            integer, intent(out) :: is_unsure
+            integer(c_int), intent(inout) :: mistake
         end subroutine
-
-        subroutine free_copies() bind(c, name="headrace_free_copies")
-        end subroutine
-
-        type(headrace_field) function headrace_field_of_real32(name, array, offsets, component_axes) bind(c)
-            import
-            character(*, c_char), intent(in) :: name
-            real(c_float), pointer, intent(in) :: array(..)
-            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-            integer(c_int), intent(in), optional :: component_axes
-        end function
-
-        type(headrace_field) function headrace_field_of_real64(name, array, offsets, component_axes) bind(c)
-            import
-            character(*, c_char), intent(in) :: name
-            real(c_double), pointer, intent(in) :: array(..)
-            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-            integer(c_int), intent(in), optional :: component_axes
-        end function
-
-        type(headrace_field) function headrace_field_of_complex32(name, array, offsets, component_axes) bind(c)
-            import
-            character(*, c_char), intent(in) :: name
-            complex(c_float_complex), pointer, intent(in) :: array(..)
-            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-            integer(c_int), intent(in), optional :: component_axes
-        end function
-
-        type(headrace_field) function headrace_field_of_complex64(name, array, offsets, component_axes) bind(c)
-            import
-            character(*, c_char), intent(in) :: name
-            complex(c_double_complex), pointer, intent(in) :: array(..)
-            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-            integer(c_int), intent(in), optional :: component_axes
-        end function
-
-        type(headrace_field) function headrace_field_of_int8(name, array, offsets, component_axes) bind(c)
-            import
-            character(*, c_char), intent(in) :: name
-            integer(c_int8_t), pointer, intent(in) :: array(..)
-            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-            integer(c_int), intent(in), optional :: component_axes
-        end function
-
-        type(headrace_field) function headrace_field_of_int16(name, array, offsets, component_axes) bind(c)
-            import
-            character(*, c_char), intent(in) :: name
-            integer(c_int16_t), pointer, intent(in) :: array(..)
-            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-            integer(c_int), intent(in), optional :: component_axes
-        end function
-
-        type(headrace_field) function headrace_field_of_int32(name, array, offsets, component_axes) bind(c)
-            import
-            character(*, c_char), intent(in) :: name
-            integer(c_int32_t), pointer, intent(in) :: array(..)
-            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-            integer(c_int), intent(in), optional :: component_axes
-        end function
-
-        type(headrace_field) function headrace_field_of_int64(name, array, offsets, component_axes) bind(c)
-            import
-            character(*, c_char), intent(in) :: name
-            integer(c_int64_t), pointer, intent(in) :: array(..)
-            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-            integer(c_int), intent(in), optional :: component_axes
-        end function
     end interface
 
 contains
 
-    !> gfortran passes no temporary for a pointer to a component if another procedure associated it. A section of it
-    !> then has a wrong address, and cannot be told from the whole. Nor does it for the `transpose` of a component,
-    !> which has the address of the first record.
-    subroutine check_address(field, array)
-        type(headrace_field), intent(inout) :: field
-        type(*), intent(in) :: array(..)
-#ifdef PASSES_TEMPORARIES
-        integer :: is_unsure
-        if (field%mistake /= none .or. rank(array) == 0) return
-        call headrace_check_span(field, array, is_unsure)
-        if (is_unsure /= 0 .and. all(field%shape(:field%ndim) > 0)) field%mistake = unsure_address
+    !> An array that is not allocated or associated counts as absent. With no name either, nothing is added.
+    subroutine add_field(list, name, array, component_axes)
+        type(field_list), intent(inout), target :: list
+        character(*), intent(in), optional :: name
+        type(*), intent(in), optional, target :: array(..)
+        integer, intent(in), optional :: component_axes(:)
+        integer(c_int) :: at, components
+        if (list%mistake /= none) return
+        if (present(name) .neqv. present(array)) list%mistake = no_array
+        if (.not. (present(name) .and. present(array))) return
+        list%count = list%count + 1
+        at = list%count
+        components = 0
+        if (present(component_axes)) then
+            if (at <= size(component_axes)) components = component_axes(at)
+        end if
+        list%mistake = describe(array, components, list%fields(at), c_loc(list%strides(1, at)))
+        list%names(at) = name(:min(len_trim(name), max_name + 1))//c_null_char
+        list%fields(at)%name = c_loc(list%names(at))
+#ifdef FOR_GFORTRAN
+        if (list%mistake == none .and. rank(array) > 0 .and. size(array, kind=c_int64_t) > 0) &
+            call headrace_check_span(array, list%mistake)
 #endif
     end subroutine
 
-    type(headrace_field) function of_real32(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
-        real(c_float), ARRAY_ATTRIBUTE, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
-        field = headrace_field_of_real32(name, array, offsets, component_axes)
-        call check_address(field, array)
-    end function
+    !> `offsets` has one set, or several of one length, end to end. By default every array has the first.
+    subroutine add_offsets(list, offsets, ragged)
+        type(field_list), intent(inout) :: list
+        integer(c_int64_t), intent(in), optional, target :: offsets(:)  ! with no gaps
+        integer, intent(in), optional :: ragged(:)
+        integer, allocatable :: sets(:)
+        integer(c_int64_t) :: entries, each
+        integer :: at
+        if (list%mistake /= none .or. .not. (present(offsets) .or. present(ragged))) return
+        sets = merge(1, 0, list%fields(:list%count)%ndim > 0)
+        if (present(ragged)) sets = ragged
+        entries = 0
+        if (present(offsets)) entries = size(offsets, kind=c_int64_t)
+        each = entries/max(1, maxval(sets))
+        if (size(sets) /= list%count .or. any(sets < 0) .or. each == 0 .or. each*maxval(sets) /= entries) then
+            list%mistake = bad_offsets
+            return
+        end if
+        do at = 1, list%count
+            if (sets(at) == 0) cycle
+            list%fields(at)%offsets = c_loc(offsets(1 + (sets(at) - 1)*each))
+            list%fields(at)%samples = each - 1
+        end do
+    end subroutine
 
-    type(headrace_field) function of_real64(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
-        real(c_double), ARRAY_ATTRIBUTE, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
-        field = headrace_field_of_real64(name, array, offsets, component_axes)
-        call check_address(field, array)
-    end function
+    !> In the C library's order of axes. A mistake is noted in `list`.
+    subroutine read_origin(list, origin, reversed, axes)
+        type(field_list), intent(inout) :: list
+        type(*), intent(in) :: origin(..)
+        integer(c_int64_t), intent(out) :: reversed(max_axes)
+        integer(c_int), intent(out) :: axes
+        axes = reverse(origin, reversed)
+        if (axes == 0) list%mistake = bad_origin
+#ifdef FOR_GFORTRAN
+        if (axes > 0) call headrace_check_span(origin, list%mistake)
+#endif
+    end subroutine
 
-    type(headrace_field) function of_complex32(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
-        complex(c_float_complex), ARRAY_ATTRIBUTE, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
-        field = headrace_field_of_complex32(name, array, offsets, component_axes)
-        call check_address(field, array)
-    end function
-
-    type(headrace_field) function of_complex64(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
-        complex(c_double_complex), ARRAY_ATTRIBUTE, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
-        field = headrace_field_of_complex64(name, array, offsets, component_axes)
-        call check_address(field, array)
-    end function
-
-    type(headrace_field) function of_int8(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
-        integer(c_int8_t), ARRAY_ATTRIBUTE, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
-        field = headrace_field_of_int8(name, array, offsets, component_axes)
-        call check_address(field, array)
-    end function
-
-    type(headrace_field) function of_int16(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
-        integer(c_int16_t), ARRAY_ATTRIBUTE, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
-        field = headrace_field_of_int16(name, array, offsets, component_axes)
-        call check_address(field, array)
-    end function
-
-    type(headrace_field) function of_int32(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
-        integer(c_int32_t), ARRAY_ATTRIBUTE, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
-        field = headrace_field_of_int32(name, array, offsets, component_axes)
-        call check_address(field, array)
-    end function
-
-    type(headrace_field) function of_int64(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
-        integer(c_int64_t), ARRAY_ATTRIBUTE, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
-        field = headrace_field_of_int64(name, array, offsets, component_axes)
-        call check_address(field, array)
-    end function
-
-    !> One number, such as the time, to arrive with each sample of a put. It is copied, so it may be an expression.
-    type(headrace_field) function headrace_scalar(name, value) result(field)
-        character(*), intent(in) :: name
-        class(*), intent(in) :: value
-        integer :: length
-        length = min(len_trim(name), max_name + 1)
-        field%name(:length) = transfer(name(:length), field%name, length)
-        field%mistake = bad_scalar
-        select type (value)
-        type is (real(c_float))
-            call keep("<f4", transfer(value, field%scalar))
-        type is (real(c_double))
-            call keep("<f8", transfer(value, field%scalar))
-        type is (complex(c_float_complex))
-            call keep("<c8", transfer(value, field%scalar))
-        type is (complex(c_double_complex))
-            call keep("<c16", transfer(value, field%scalar))
-        type is (integer(c_int32_t))
-            call keep("<i4", transfer(value, field%scalar))
-        type is (integer(c_int64_t))
-            call keep("<i8", transfer(value, field%scalar))
-        type is (logical)
-            call keep("|b1", [merge(1_c_int8_t, 0_c_int8_t, value)])
-        end select
-    contains
-        subroutine keep(dtype, bytes)
-            character(*), intent(in) :: dtype
-            integer(c_int8_t), intent(in) :: bytes(:)
-            field%dtype(:len(dtype)) = transfer(dtype, field%dtype, len(dtype))
-            field%scalar(:size(bytes)) = bytes
-            field%mistake = none
-        end subroutine
-    end function
-
-    !> Blank unless a field has a fault that C could not see.
-    function mistake_in(fields) result(mistake)
-        type(headrace_field), intent(in) :: fields(:)
+    !> Blank unless the fields have a fault that the C library could not see.
+    function mistake_in(list, component_axes) result(mistake)
+        type(field_list), intent(in) :: list
+        integer, intent(in), optional :: component_axes(:)
         character(len(fixes)) :: mistake
-        mistake = fixes(max(none, maxval(fields%mistake)))
-    end function
-
-    !> It points into `field`.
-    type(c_field) function to_c(field)
-        type(headrace_field), intent(in), target :: field
-        to_c = c_field(c_loc(field%name), c_loc(field%dtype), field%data, field%ndim, field%shape(:max_axes), &
-                       c_loc(field%strides), field%offsets, field%samples)
-        if (.not. c_associated(field%data)) to_c%data = c_loc(field%scalar)
+        mistake = fixes(list%mistake)
+        if (list%mistake /= none .or. .not. present(component_axes)) return
+        if (size(component_axes) /= list%count) mistake = fixes(bad_components)
     end function
 end module

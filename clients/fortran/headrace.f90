@@ -1,7 +1,8 @@
 !> Hands a simulation's arrays to a Headrace run. docs/guides/c-and-fortran.md shows how.
 !>
-!> No call stops the program. Each takes `stat` and `errmsg`, as ALLOCATE does; a call that fails without `stat` writes
-!> its message to standard error instead. Either way it has put nothing.
+!> No call stops the program, and one that fails has put nothing. Each takes `stat` and `errmsg`, as ALLOCATE does.
+!> Without `stat` the program cannot know of a failure. So the call writes its message to standard error, and closes
+!> the rank as aborted: otherwise the run would succeed without those samples.
 module headrace
     use, intrinsic :: iso_c_binding
     use, intrinsic :: iso_fortran_env, only: error_unit
@@ -9,20 +10,20 @@ module headrace
     use headrace_fields
     implicit none
     private
-    public :: headrace_producer, headrace_field, headrace_scalar, headrace_receipt, headrace_index
+    public :: headrace_producer, headrace_receipt, headrace_index
     public :: HEADRACE_OK, HEADRACE_BAD_ARGUMENT, HEADRACE_BAD_RUN, HEADRACE_WRONG_VERSION, HEADRACE_NOT_OPEN
     public :: HEADRACE_NO_RESOURCES
 
     type :: headrace_producer
         private
         type(c_ptr) :: handle = c_null_ptr
+        logical :: has_given_up = .false.  ! a call without `stat` has failed
     contains
         procedure :: open => open_producer, close => close_producer, member => member_of
-        procedure :: reserve, staged, free
+        procedure :: reserve, put, staged, free
         ! One for each kind of `origin`: to CLASS(*), gfortran 12 passes `axis%first` with the address of `axis`.
-        procedure, private :: declare_at_int32, declare_at_int64, put_at_int32, put_at_int64
+        procedure, private :: declare_at_int32, declare_at_int64
         generic :: declare => declare_at_int32, declare_at_int64
-        generic :: put => put_at_int32, put_at_int64
     end type
 
 contains
@@ -39,7 +40,8 @@ contains
         its_member = any_member
         if (present(member)) its_member = wide(member)
         if (present(rank)) number = wide(rank)
-        call report(c_open(abi, self%handle, c_text(run, ""), its_member, number, c_text(node, "")), stat, errmsg)
+        call report(self, c_open(abi, self%handle, c_text(run, ""), its_member, number, c_text(node, "")), stat, errmsg)
+        if (self%has_given_up) call self%close(abort=.true.)  ! it failed before there was a rank to abort
     end subroutine
 
     !> Counted from 0, and 0 unless the run is an ensemble.
@@ -53,49 +55,49 @@ contains
         class(*), intent(in) :: bytes
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
-        call report(c_reserve(self%handle, wide(bytes)), stat, errmsg)
+        call report(self, c_reserve(self%handle, wide(bytes)), stat, errmsg)
     end subroutine
 
     subroutine declare_at_int32(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, &
-                                attributes, stat, errmsg, axes, targets)
+                                attributes, stat, errmsg, axes, targets, edge)
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
         integer(c_int32_t), intent(in), optional :: origin(:)
         logical, intent(in), optional :: periodic(:)
-        character(*), intent(in), optional :: match, attributes
+        character(*), intent(in), optional :: match, attributes, edge
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
         integer(c_int64_t), allocatable :: widened(:)  ! absent, unless it is allocated
         if (present(origin)) widened = origin
         call declare(self, kind, tile, halo, ghosts, periodic, widened, bunch, target_after, match, attributes, &
-                     stat, errmsg, axes, targets)
+                     stat, errmsg, axes, targets, edge)
     end subroutine
 
     subroutine declare_at_int64(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, &
-                                attributes, stat, errmsg, axes, targets)
+                                attributes, stat, errmsg, axes, targets, edge)
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
         integer(c_int64_t), intent(in) :: origin(:)
         logical, intent(in), optional :: periodic(:)
-        character(*), intent(in), optional :: match, attributes
+        character(*), intent(in), optional :: match, attributes, edge
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
         call declare(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, attributes, &
-                     stat, errmsg, axes, targets)
+                     stat, errmsg, axes, targets, edge)
     end subroutine
 
     !> Lists are in the order of the array's own axes. `halo`, `ghosts` and `periodic` may have one entry for all.
     !> `axes` are those that the tile's sizes are for, counted from 1, or from -1 for the last.
     subroutine declare(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, attributes, &
-                       stat, errmsg, axes, targets)
+                       stat, errmsg, axes, targets, edge)
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
         integer(c_int64_t), intent(in), optional :: origin(:)
         logical, intent(in), optional :: periodic(:)
-        character(*), intent(in), optional :: match, attributes
+        character(*), intent(in), optional :: match, attributes, edge
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
         type(c_declaration) :: declared
@@ -123,6 +125,7 @@ contains
         if (present(bunch)) declared%bunch = bunch
         if (present(target_after)) declared%target_after = target_after
         if (present(targets)) declared%targets = targets
+        if (present(edge)) declared%edge = merge(repeat_edge, -1, edge == "repeat")
         if (present(match)) then
             ids = c_text(match, "")
             declared%match = c_loc(ids)
@@ -132,9 +135,9 @@ contains
             declared%attributes = c_loc(json)
         end if
         if (fits) then
-            call report(c_declare(self%handle, c_text(kind, ""), declared), stat, errmsg)
+            call report(self, c_declare(self%handle, c_text(kind, ""), declared), stat, errmsg)
         else
-            call fail(HEADRACE_BAD_ARGUMENT, "Give `tile` 1 to 8 axes, `origin` and `axes` as many, and `halo`, " &
+            call fail(self, HEADRACE_BAD_ARGUMENT, "Give `tile` 1 to 8 axes, `origin` and `axes` as many, and `halo`, " &
                       //"`ghosts` and `periodic` one value or as many.", stat, errmsg)
         end if
     contains
@@ -146,48 +149,76 @@ contains
         end subroutine
     end subroutine
 
-    subroutine put_at_int32(self, step, fields, kind, receipt, stat, errmsg, origin)
+    !> Each field is a name and then its array, or a single number. The arrays may be reused once this returns.
+    !>
+    !> `origin`, of integers of 4 or 8 bytes, places this put alone, as one of several boxes.
+    !> `component_axes` says for each field how many of its last axes are components, as in `u(nx, ny, 3)`.
+    !> With `offsets`, sample i of an array is `array(..., offsets(i) + 1 : offsets(i + 1))`. If the fields differ in
+    !> that, `offsets` has several sets end to end, and `ragged` has the number of each field's, or 0 for none.
+    subroutine put(self, step, name1, array1, name2, array2, name3, array3, name4, array4, name5, array5, &
+                   name6, array6, name7, array7, name8, array8, name9, array9, name10, array10, name11, array11, &
+                   name12, array12, name13, array13, name14, array14, name15, array15, name16, array16, &
+                   name17, array17, name18, array18, name19, array19, name20, array20, name21, array21, &
+                   name22, array22, name23, array23, name24, array24, name25, array25, name26, array26, &
+                   name27, array27, name28, array28, name29, array29, name30, array30, name31, array31, &
+                   name32, array32, kind, origin, component_axes, offsets, ragged, receipt, stat, errmsg)
         class(headrace_producer), intent(inout) :: self
         class(*), intent(in) :: step
-        type(headrace_field), intent(in), target :: fields(:)
+        character(*), intent(in), optional :: name1, name2, name3, name4, name5, name6, name7, name8, name9, name10, &
+            name11, name12, name13, name14, name15, name16, name17, name18, name19, name20, name21, name22, name23, &
+            name24, name25, name26, name27, name28, name29, name30, name31, name32
+        type(*), dimension(..), intent(in), optional, target :: array1, array2, array3, array4, array5, array6, &
+            array7, array8, array9, array10, array11, array12, array13, array14, array15, array16, array17, array18, &
+            array19, array20, array21, array22, array23, array24, array25, array26, array27, array28, array29, &
+            array30, array31, array32
         character(*), intent(in), optional :: kind
+        type(*), intent(in), optional, target :: origin(..)
+        integer, intent(in), optional :: component_axes(:), ragged(:)
+        integer(c_int64_t), intent(in), optional, contiguous, target :: offsets(:)
         type(headrace_receipt), intent(out), optional :: receipt
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
-        integer(c_int32_t), intent(in), optional :: origin(:)
-        integer(c_int64_t), allocatable :: widened(:)  ! absent, unless it is allocated
-        if (present(origin)) widened = origin
-        call put(self, step, fields, kind, receipt, stat, errmsg, widened)
-    end subroutine
-
-    subroutine put_at_int64(self, step, fields, kind, receipt, stat, errmsg, origin)
-        class(headrace_producer), intent(inout) :: self
-        class(*), intent(in) :: step
-        type(headrace_field), intent(in), target :: fields(:)
-        character(*), intent(in), optional :: kind
-        type(headrace_receipt), intent(out), optional :: receipt
-        integer, intent(out), optional :: stat
-        character(*), intent(inout), optional :: errmsg
-        integer(c_int64_t), intent(in) :: origin(:)
-        call put(self, step, fields, kind, receipt, stat, errmsg, origin)
-    end subroutine
-
-    !> The arrays may be reused once this returns. `origin` places this put alone, as one of several boxes.
-    subroutine put(self, step, fields, kind, receipt, stat, errmsg, origin)
-        class(headrace_producer), intent(inout) :: self
-        class(*), intent(in) :: step
-        type(headrace_field), intent(in), target :: fields(:)
-        character(*), intent(in), optional :: kind
-        type(headrace_receipt), intent(out), optional :: receipt
-        integer, intent(out), optional :: stat
-        character(*), intent(inout), optional :: errmsg
-        integer(c_int64_t), intent(in), optional :: origin(:)
+        type(field_list), target :: list
         type(headrace_receipt) :: got
         character(:, c_char), allocatable, target :: name
         integer(c_int64_t), target :: reversed(max_axes)
         type(c_ptr) :: named, placed
         integer(c_int) :: origin_axes
-        integer :: i
+        list%count = 0
+        list%mistake = 0
+        call add_field(list, name1, array1, component_axes)
+        call add_field(list, name2, array2, component_axes)
+        call add_field(list, name3, array3, component_axes)
+        call add_field(list, name4, array4, component_axes)
+        call add_field(list, name5, array5, component_axes)
+        call add_field(list, name6, array6, component_axes)
+        call add_field(list, name7, array7, component_axes)
+        call add_field(list, name8, array8, component_axes)
+        call add_field(list, name9, array9, component_axes)
+        call add_field(list, name10, array10, component_axes)
+        call add_field(list, name11, array11, component_axes)
+        call add_field(list, name12, array12, component_axes)
+        call add_field(list, name13, array13, component_axes)
+        call add_field(list, name14, array14, component_axes)
+        call add_field(list, name15, array15, component_axes)
+        call add_field(list, name16, array16, component_axes)
+        call add_field(list, name17, array17, component_axes)
+        call add_field(list, name18, array18, component_axes)
+        call add_field(list, name19, array19, component_axes)
+        call add_field(list, name20, array20, component_axes)
+        call add_field(list, name21, array21, component_axes)
+        call add_field(list, name22, array22, component_axes)
+        call add_field(list, name23, array23, component_axes)
+        call add_field(list, name24, array24, component_axes)
+        call add_field(list, name25, array25, component_axes)
+        call add_field(list, name26, array26, component_axes)
+        call add_field(list, name27, array27, component_axes)
+        call add_field(list, name28, array28, component_axes)
+        call add_field(list, name29, array29, component_axes)
+        call add_field(list, name30, array30, component_axes)
+        call add_field(list, name31, array31, component_axes)
+        call add_field(list, name32, array32, component_axes)
+        call add_offsets(list, offsets, ragged)
         origin_axes = 0
         named = c_null_ptr
         placed = c_null_ptr
@@ -196,27 +227,14 @@ contains
             named = c_loc(name)
         end if
         if (present(origin)) then
-            do i = 1, min(size(origin), size(reversed))
-                reversed(i) = origin(size(origin) + 1 - i)
-            end do
+            call read_origin(list, origin, reversed, origin_axes)
             placed = c_loc(reversed)
-            origin_axes = size(origin)
         end if
-        if (.not. arrays_exist(fields, int(size(fields), c_int))) then
-            call fail(HEADRACE_BAD_ARGUMENT, "Give a function's result or a `matmul` in parentheses, as `(f())`, and " &
-                      //"make a field anew if its array is deallocated: this one's was freed, or used for a later field.", &
-                      stat, errmsg)
-        else if (.not. copies_are_fresh(fields, int(size(fields), c_int), wide(step))) then
-            call fail(HEADRACE_BAD_ARGUMENT, "Make the field of a component, such as `particles%x`, " &
-                      //"anew for each step, in the thread that puts it: it holds a copy.", stat, errmsg)
-        else if (.not. numbers_are_unchanged(fields, int(size(fields), c_int))) then
-            call fail(HEADRACE_BAD_ARGUMENT, "Give a single number as `headrace_scalar(name, value)`, in the call to " &
-                      //"`put`: this one has changed or gone since its field was made.", stat, errmsg)
-        else if (mistake_in(fields) /= "") then
-            call fail(HEADRACE_BAD_ARGUMENT, trim(mistake_in(fields)), stat, errmsg)
+        if (mistake_in(list, component_axes) /= "") then
+            call fail(self, HEADRACE_BAD_ARGUMENT, trim(mistake_in(list, component_axes)), stat, errmsg)
         else
-            call report(c_put(self%handle, wide(step), named, placed, origin_axes, &
-                              [(to_c(fields(i)), i=1, size(fields))], int(size(fields), c_int), got), stat, errmsg)
+            call report(self, c_put(self%handle, wide(step), named, placed, origin_axes, list%fields, list%count, got), &
+                        stat, errmsg)
         end if
         if (present(receipt)) receipt = got
     end subroutine
@@ -244,8 +262,7 @@ contains
         integer(c_int) :: how
         how = finished
         if (present(abort)) how = merge(aborted, finished, abort)
-        call report(c_close(self%handle, how), stat, errmsg)
-        call free_copies()
+        call report(self, c_close(self%handle, how), stat, errmsg)
     end subroutine
 
     !> Optional, and without a deadline: gives the ring's address space back.
@@ -278,7 +295,8 @@ contains
         if (present(text)) c_text = trim(text)//c_null_char
     end function
 
-    subroutine report(status, stat, errmsg)
+    subroutine report(self, status, stat, errmsg)
+        class(headrace_producer), intent(inout) :: self
         integer(c_int), intent(in) :: status
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
@@ -286,19 +304,23 @@ contains
         if (present(stat)) stat = HEADRACE_OK
         if (status == HEADRACE_OK) return
         call c_f_pointer(c_message(), letters, [c_length(c_message())])
-        call fail(int(status), transfer(letters, repeat(" ", size(letters))), stat, errmsg)
+        call fail(self, int(status), transfer(letters, repeat(" ", size(letters))), stat, errmsg)
     end subroutine
 
-    subroutine fail(status, message, stat, errmsg)
+    subroutine fail(self, status, message, stat, errmsg)
+        class(headrace_producer), intent(inout) :: self
         integer, intent(in) :: status
         character(*), intent(in) :: message
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
+        integer(c_int) :: ignored
         if (present(errmsg)) errmsg = message
         if (present(stat)) then
             stat = status
-        else
-            write (error_unit, "(2a)") "headrace: ", message
+        else if (.not. self%has_given_up) then
+            self%has_given_up = .true.
+            write (error_unit, "(3a)") "headrace: ", message, " This rank goes on, and hands over nothing more."
+            ignored = c_close(self%handle, aborted)
         end if
     end subroutine
 end module

@@ -16,7 +16,7 @@ program stir
     integer, parameter :: nx = 128, ny = 16, ghosts = 2  ! ny is one rank's share
     integer, parameter :: steps = 800, put_every = 4
     real, parameter :: two_pi = 8*atan(1.0), speed = 0.2, diffusion = 0.03
-    real, target :: n(nx, 1 - ghosts:ny + ghosts), u(nx, 1 - ghosts:ny + ghosts, 2)
+    real :: n(nx, 1 - ghosts:ny + ghosts), u(nx, 1 - ghosts:ny + ghosts, 2)
     type(headrace_producer) :: out
     type(headrace_receipt) :: receipt
     integer :: rank, ranks, step, kept, ignored
@@ -34,7 +34,7 @@ program stir
     do step = 0, steps
         call exchange_ghosts()
         if (mod(step, put_every) == 0) then
-            call out%put(step, [headrace_field("n", n), headrace_field("u", u, component_axes=1)], "fields", receipt)
+            call out%put(step, "n", n, "u", u, kind="fields", receipt=receipt, component_axes=[0, 1])
             kept = kept + int(receipt%kept)
         end if
         call advance()

@@ -75,3 +75,5 @@ and, without `--wrap=free`, a result whose memory the allocator does not give ou
 **The digest, tried by a second tester.** It crashed a thread whose array had shrunk in place since a field that was never put: the heap's large arrays lie above a thread's stack, were taken to be on it, and were read at their old size.
 The stack's top is now asked for. It also refused a lasting field of an allocated array that was filled and then given a second field. An array on the heap cannot go unseen where the process's `free` is this library's,
 so it is now spared there. One on the stack or in static memory is still refused in that case, since it may be a `matmul`'s. `test_fortran_fields_may_share_an_allocated_array_in_any_thread` shows both.
+
+**Ended.** Arrays are now arguments of the put itself, so no field outlives its array: see [the ways in](../ways-in-without-guesses.md).

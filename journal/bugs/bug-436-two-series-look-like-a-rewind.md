@@ -19,3 +19,5 @@ Closing each iteration avoids it. That, and the other two encodings with flushes
 **Test.** `test_two_series_at_different_intervals_are_no_rewind` in `tests/plugin/test_calls.py`.
 
 **Tried by a second tester.** It held in the drawn programs of [bug 435](bug-435-flushed-files-pile-up.md).
+
+**Ended.** A series that goes forward, but lies behind another, is now a mistake that names its fix: see [the ways in](../ways-in-without-guesses.md).

@@ -12,3 +12,5 @@ All were the same. So a refusal would stop a sound simulation whose rank has an 
 **Cost.** None.
 
 **Test.** `tests/known/samples/fortran_assumed_size_array_is_put_as_empty.py`, which is expected to fail.
+
+**Ended.** A last extent of -1 is refused: see [the ways in](../ways-in-without-guesses.md).

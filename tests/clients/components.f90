@@ -19,7 +19,6 @@ program components
 
     type(headrace_producer) :: out
     type(headrace_receipt) :: receipt
-    type(headrace_field) :: kept
     type(particle), allocatable, target :: owned(:)
     type(particle), allocatable, target :: cells(:, :)
     type(particle), pointer :: pointed(:)
@@ -39,28 +38,25 @@ program components
 
     call out%open()
     do step = 0, 1
-        kept = headrace_field("owned", owned%x)
-        call out%put(step, [kept, headrace_field("pointed", pointed%x), headrace_field("re", psi%re), &
-                            headrace_field("im", aimag(psi)/2), headrace_field("section", x(2:))], "rows")
+        call out%put(step, "owned", owned%x, "pointed", pointed%x, "re", psi%re, "im", aimag(psi)/2, "section", x(2:), &
+                     kind="rows")
     end do
     if (any(owned%mass /= -1) .or. any(pointed%mass /= -1) .or. psi(2) /= (1, 2)) error stop "harmed"
     deallocate (owned, pointed, psi)
-    call out%put(2, [kept], "stale", stat=stat)
-    if (stat /= HEADRACE_BAD_ARGUMENT) error stop "stale"
 
     call put_tail(x)
     cells = reshape([(particle(-1, i, -2), i=0, 2)], [3, 1])
     waves = cmplx(-1, cells%x)
-    call out%put(2, [headrace_field("x", transpose(cells%x))], "transposed", stat=stat)
+    call out%put(2, "x", transpose(cells%x), kind="transposed", stat=stat)
     if (stat /= HEADRACE_BAD_ARGUMENT) error stop "another component was taken"
-    call out%put(2, [headrace_field("x", transpose(waves%re))], "transposed", stat=stat)
+    call out%put(2, "x", transpose(waves%re), kind="transposed", stat=stat)
     if (stat /= HEADRACE_BAD_ARGUMENT) error stop "the address of a part of a complex number was trusted"
-    call out%put(2, [headrace_field("x", (transpose(cells%x)))], "transposed")
+    call out%put(2, "x", (transpose(cells%x)), kind="transposed")
 
     call out%declare("declared", tile=axis%cells, origin=axis%first)
-    call out%put(2, [headrace_field("u", u)], "declared")
+    call out%put(2, "u", u, kind="declared")
     call out%declare("placed", tile=axis%cells)
-    call out%put(2, [headrace_field("u", u)], "placed", origin=axis%far, receipt=receipt)
+    call out%put(2, "u", u, kind="placed", origin=axis%far, receipt=receipt)
     do while (.not. out%staged(receipt))
     end do
     call out%close()
@@ -70,8 +66,8 @@ contains
     !> Here the compiler does not know that the pointer is to a component.
     subroutine put_tail(column)
         real, pointer, intent(in) :: column(:)
-        call out%put(2, [headrace_field("tail", column(2:))], "tail", stat=stat)
+        call out%put(2, "tail", column(2:), kind="tail", stat=stat)
         if (stat /= HEADRACE_BAD_ARGUMENT) error stop "a wrong address was taken"
-        call out%put(2, [headrace_field("tail", (column(2:)))], "tail")
+        call out%put(2, "tail", (column(2:)), kind="tail")
     end subroutine
 end program

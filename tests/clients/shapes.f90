@@ -16,18 +16,18 @@ program shapes
 
     type(headrace_producer) :: out
     type(headrace_receipt) :: receipt
-    real(real32), target :: tiles(4, 3, 5), phi(0:9, -1:4), u(10, 6, 3)
-    real(real64), target :: v(2, 10, 6), xv(7, 6)
-    complex(real32), target :: c4(5)
-    complex(real64), target :: c8(5)
-    integer(int8), target :: i1(5)
-    integer(int16), target :: i2(5)
-    integer(int32), target :: i4(2, 7)
-    integer(int64), target :: ends(0:3) = [0, 3, 3, 7]
-    type(particle), target :: dust(5)
-    type(cell), target :: cells(4, 3)
+    real(real32) :: tiles(4, 3, 5), phi(0:9, -1:4), u(10, 6, 3)
+    real(real64) :: v(2, 10, 6), xv(7, 6)
+    complex(real32) :: c4(5)
+    complex(real64) :: c8(5)
+    integer(int8) :: i1(5)
+    integer(int16) :: i2(5)
+    integer(int32) :: i4(2, 7)
+    integer(int64) :: ends(0:3) = [0, 3, 3, 7]
+    type(particle) :: dust(5)
+    type(cell) :: cells(4, 3)
     real, pointer :: nothing(:) => null()
-    real, allocatable, target :: never(:), none(:, :)
+    real, allocatable :: never(:), none(:, :)
     character(200) :: message
     integer :: i, stat
 
@@ -45,44 +45,46 @@ program shapes
     cells = reshape([(cell(-1, i), i=0, 11)], shape(cells))
     allocate (none(3, 0:-1))
 
-    call out%put(0, [headrace_field("x", tiles)], stat=stat)
+    call out%put(0, "x", tiles, stat=stat)
     call expect(HEADRACE_NOT_OPEN)
     call out%open(rank=3, stat=stat)
     call expect(HEADRACE_OK)
     call out%reserve(1000_int64)
 
-    call out%put(0, [headrace_field("x", tiles), headrace_field("section", tiles(4:1:-2, 2:, :))], receipt=receipt)
+    call out%put(0, "x", tiles, "section", tiles(4:1:-2, 2:, :), receipt=receipt)
     if (receipt%kept /= 5 .or. sum(headrace_index(receipt, [1, 2, 3, 4, 5, 6])) /= 15) error stop "receipt"
-    call out%put(0_int64, [headrace_field("i1", i1), headrace_field("i2", i2), headrace_field("c4", c4), &
-                           headrace_field("c8", c8), headrace_field("x", dust%x), headrace_field("id   ", dust%id)], "types")
-    call out%put(0, [headrace_field("psi", cells%psi)], "cells")
-    call out%put(0, [headrace_field("x", i4, offsets=ends), headrace_field("end", ends(1:))], "ragged")
-    call out%put(0, [headrace_field("x", none)], "empty", stat=stat)
+    call out%put(0_int64, "i1", i1, "i2", i2, "c4", c4, "c8", c8, "x", dust%x, "id   ", dust%id, kind="types")
+    call out%put(0, "psi", cells%psi, kind="cells")
+    call out%put(0, "x", i4, "end", ends(1:), kind="ragged", offsets=ends, ragged=[1, 0])
+    call out%put(0, "x", i4, "t", 0.5, "y", i1, kind="sets", offsets=[ends(::3), 1_int64, 4_int64], ragged=[1, 0, 2])
+    call out%put(0, "x", i4, "t", 0.5, kind="gaps", offsets=ends(::3))
+    call out%put(0, "x", none, kind="empty", stat=stat)
     call expect(HEADRACE_OK)
     call out%declare("mesh", tile=[4, 2], halo=[1], ghosts=[1, 0], periodic=[.false., .true.], origin=[100, 7], &
                      attributes='{"phi": {"unitSI": 1.5}}')
-    call out%put(0, [headrace_field("phi", phi), headrace_field("u", u, component_axes=1), headrace_field("v", v)], "mesh")
+    call out%put(0, "phi", phi, "u", u, "v", v, kind="mesh", component_axes=[0, 1, 0])
     call out%declare("particles", bunch=3, origin=[2_int64**40])
-    call out%put(0, [headrace_field("xv", xv, component_axes=1), headrace_field("id", i4)], "particles")
+    call out%put(0, "xv", xv, "id", i4, kind="particles", component_axes=[1, 0])
     call out%declare("ions", bunch=3, target_after=1, match="id  ")
-    call out%put(0, [headrace_field("id", dust%id)], "ions")
+    call out%put(0, "id", dust%id, kind="ions")
 
-    call out%put(1, [headrace_field("x", v), headrace_field("section", v)], stat=stat, errmsg=message)
+    call out%put(1, "x", v, "section", v, stat=stat, errmsg=message)
     call expect(HEADRACE_BAD_ARGUMENT)
     print "(a)", trim(message)
-    call out%put(1, [headrace_field("x", nothing)], "k", stat=stat)
+    call out%put(1, "x", nothing, kind="k", stat=stat)
     call expect(HEADRACE_BAD_ARGUMENT)
-    call out%put(1, [headrace_field("x", never)], "k", stat=stat)
+    call out%put(1, "x", never, kind="k", stat=stat)
     call expect(HEADRACE_BAD_ARGUMENT)
-    call out%put(1, [headrace_field("x", i4, offsets=ends(::3))], "k", stat=stat)
+    call out%put(1, "x", i4, kind="k", stat=stat, offsets=ends, ragged=[3])
     call expect(HEADRACE_BAD_ARGUMENT)
-    call out%put(1, [headrace_field("x", i4, component_axes=2)], "k", stat=stat)
+    call out%put(1, "x", i4, kind="k", stat=stat, component_axes=[2])
     call expect(HEADRACE_BAD_ARGUMENT)
-    call out%put(1.5, [headrace_field("x", i4)], "k", stat=stat)
+    call out%put(1.5, "x", i4, kind="k", stat=stat)
     call expect(HEADRACE_BAD_ARGUMENT)
-    call out%declare("k", tile=[4, 4], halo=[1, 1, 1])  ! says so, and goes on
+    call out%declare("k", tile=[4, 4], halo=[1, 1, 1], stat=stat, errmsg=message)
+    print "(a)", trim(message)
 
-    call out%put(1, [headrace_field("id", dust(5:1:-2)%id)], "ions")
+    call out%put(1, "id", dust(5:1:-2)%id, kind="ions")
 
     do while (.not. out%staged(receipt))
     end do

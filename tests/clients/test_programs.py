@@ -23,7 +23,7 @@ from tests.system.rig import ENV, PATIENCE_S, until
 HERE = Path(__file__).parent
 
 
-def finish(world, *command, **variables):
+def finish(world, *command, ending="finished", **variables):
     """Runs a rank beside a feeder. Returns what it printed."""
     feeder = world.feeder()
     world.until(lambda: feeder.id in world.keeper.reports)
@@ -34,7 +34,7 @@ def finish(world, *command, **variables):
     world.until(lambda: rank.poll() is not None)
     printed = rank.communicate()[0].decode()
     assert rank.returncode == 0, printed
-    world.until(lambda: "finished" in [row.how for row in world.keeper.of(RankClosed)])
+    world.until(lambda: ending in [row.how for row in world.keeper.of(RankClosed)])
     return printed
 
 
@@ -94,13 +94,13 @@ def test_fortran_arrays_arrive_exact_with_their_axes_reversed(world, clients):
     run("gfortran", *checks, HERE / "shapes.f90", "-o", program, *clients.flags("headrace-fortran"))
     printed = finish(world, program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node")
     assert "Keep the fields, dtypes and shapes of the kind 'default'" in printed
-    assert "headrace: Give `tile` 1 to 8 axes" in printed
+    assert "Give `tile` 1 to 8 axes" in printed
     lines = (HERE / "shapes.f90").read_text().splitlines()
     copied = [lines[int(number) - 1] for number in re.findall(r"At line (\d+) .*\n.*temporary", printed)]
     assert len(copied) == printed.count("temporary")
-    components = [line for line in lines for _ in re.findall(r'headrace_field\("[^"]*", [\w(:)-]+%', line)]
-    assert len(copied) <= len(components), printed  # only components are copied
-    assert all(re.search(r"(dust|cells)(\(.*\))?%", line) for line in copied)
+    components = [line for line in lines for _ in re.findall(r'"[^"]*", [\w(:)-]+%|=ends\(::3', line)]
+    assert len(copied) <= len(components), printed  # only components, and offsets with gaps
+    assert all(re.search(r"(dust|cells)(\(.*\))?%|=ends\(::3", line) for line in copied)
 
     tiles, five, pairs = counting("f4", 5, 3, 4), np.arange(5), counting("i4", 7, 2)
     plain = {
@@ -115,6 +115,7 @@ def test_fortran_arrays_arrive_exact_with_their_axes_reversed(world, clients):
     }
     how = {"tile": (2, 4), "halo": 1, "ghosts": (0, 1), "periodic": (True, False), "origin": (7, 100)}
     particles, ids = {"xv": counting("f8", 6, 7).T, "id": pairs}, plain["types"]["id"]
+    one_list = {"x": pairs.tobytes(), "x.rows": 7, "t": np.float32(0.5).tobytes()}
     expected = {
         kind: {i: {name: array[i].tobytes() for name, array in fields.items()} for i in range(5)}
         for kind, fields in plain.items()
@@ -125,6 +126,8 @@ def test_fortran_arrays_arrive_exact_with_their_axes_reversed(world, clients):
         },
         "cells": {i: {"psi": row.tobytes()} for i, row in enumerate(np.arange(12, dtype="c8").reshape(3, 4))},
         "empty": {},
+        "sets": {0: one_list | {"y": bytes([1, 2, 3]), "y.rows": 3}},
+        "gaps": {0: one_list},
         "mesh": as_delivered(reference.cut(mesh, **how)),
         "particles": as_delivered(reference.cut(particles, bunch=3, origin=1 << 40), ragged=True),
         "ions": as_delivered(reference.matched({"id": ids}, {"id": ids[::-2]}, "id", bunch=3), ragged=True),
@@ -259,58 +262,30 @@ def test_fortran_components_arrive_and_their_arrays_are_unharmed(world, clients,
     }
 
 
-@pytest.mark.parametrize("how", ["as the guide says", "by hand", "with another allocator"])
-def test_a_fortran_function_result_is_refused_and_an_expression_arrives(world, clients, how):
+@pytest.mark.parametrize("options", ["-O0", "-O2", "-Ofast", "-O2 -fsanitize=address"])
+def test_fortran_expressions_and_results_arrive(world, clients, options):
     need("gfortran", "pkg-config")
     program, flags = world.directory / "results", clients.flags("headrace-fortran")
-    if how == "by hand":
-        flags = [flag for flag in flags if "--wrap" not in flag and "stack-reuse" not in flag]
-        flags.append("-fstack-reuse=all")  # the default, which tells the program that it may be refused
-    if how == "with another allocator":
-        flags.append("-fsanitize=address")
-    run("gfortran", "-O2", HERE / "results.f90", "-o", program, *flags)
+    run("gfortran", *options.split(), HERE / "results.f90", "-o", program, *flags)
     variables = {"HEADRACE_RUN": str(world.directory), "HEADRACE_NODE": "node"}
     assert finish(world, program, ASAN_OPTIONS="detect_leaks=0", **variables) == ""
     world.until(lambda: world.keeper.counts["staged"] == 4)
-    added = {"u": 0, "brief": 0, "e": 0, "half": 0.5, "next": 1}
-    samples = [{name: np.float32(step + more).tobytes() for name, more in added.items()} for step in (0, 1)]
-    assert {row.put.step: world.delivered(row.put) for row in world.keeper.of(Offered)} == {
+    names = ("result", "product", "other", "number", "sum", "list")
+    samples = [dict.fromkeys(names, np.float32(n).tobytes()) | {"is_late": bytes([n])} for n in (0, 1)]
+    assert {row.put.step: world.delivered(row.put) for row in world.keeper.of(Offered) if row.put.count} == {
         step: {0: sample, 1: sample} for step, sample in enumerate(samples)
     }
 
 
-def test_a_fortran_result_whose_place_is_used_again_is_refused(world, clients):
+def test_a_fortran_mistake_names_its_fix_and_without_stat_aborts_the_rank(world, clients):
     need("gfortran", "pkg-config")
-    library = world.directory / "reused.so"
-    flags = [flag for flag in clients.flags("headrace-fortran") if "--wrap" not in flag]
-    run("gfortran", "-O2", "-shared", "-fPIC", HERE / "reused.f90", "-o", library, *flags)
-    program = [sys.executable, "-c", f"import ctypes; ctypes.CDLL({str(library)!r}).reused()"]
-    assert finish(world, *program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node") == ""
-    world.until(lambda: world.keeper.counts["offered"] == 6 * 8)
-
-
-def test_fortran_fields_may_share_an_allocated_array_in_any_thread(world, clients):
-    need("gfortran", "pkg-config")
-    program = world.directory / "shared"
-    run("gfortran", "-O2", "-fopenmp", HERE / "shared.f90", "-o", program, *clients.flags("headrace-fortran"))
-    assert finish(world, program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node") == ""
-    world.until(lambda: world.keeper.counts["staged"] == 11)
-    puts = [row.put for row in world.keeper.of(Offered) if row.put.kind != "shrunk"]
-    assert {put.step: world.delivered(put) for put in puts} == {
-        step: {i: {"u": np.float32(step + 1).tobytes()} for i in range(4 if step % 2 else 1)}
-        for step in range(4)
-    }
-
-
-def test_no_sound_fortran_field_is_taken_for_a_freed_or_stale_one(world, clients):
-    need("gfortran", "pkg-config")
-    program = world.directory / "sound"
-    flags = [f"-J{world.directory}", *clients.flags("headrace-fortran")]
-    run("gfortran", "-O2", HERE / "sound.f90", "-o", program, *flags)
-    assert finish(world, program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node") == ""
-    world.until(lambda: world.keeper.counts["staged"] == 3)
-    puts = [row.put for row in world.keeper.of(Offered) if row.put.count]
-    values = [{"u": step, "time": step / 2, "heat": step + 7, "dt": 0.5} for step in (1, 2, 3)]
-    assert [world.delivered(put) for put in puts] == [
-        {0: {name: np.float32(value).tobytes() for name, value in sample.items()}} for sample in values
+    program = world.directory / "mistakes"
+    run("gfortran", "-O2", HERE / "mistakes.f90", "-o", program, *clients.flags("headrace-fortran"))
+    variables = {"HEADRACE_RUN": str(world.directory), "HEADRACE_NODE": "node"}
+    (line,) = finish(world, program, ending="aborted", **variables).splitlines()
+    assert line.startswith("headrace: Keep the fields") and line.endswith("hands over nothing more.")
+    assert {row.how for row in world.keeper.of(RankClosed)} == {"aborted"}
+    assert [(row.put.kind, row.put.count) for row in world.keeper.of(Offered)] == [
+        ("bounded", 6),
+        ("default", 6),
     ]

@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
+from headrace.launch.rundir import create_run
 from tests.clients.build import run
-from tests.system.rig import HEADRACE, until
+from tests.system.rig import until
 
 ROW = {"kinds.k.tile": "1, 1024"}
 
@@ -211,10 +212,10 @@ def test_an_iteration_that_has_gone_in_cannot_be_added_to(rig):
     assert "Write all of an iteration before the next is flushed" in writer.close()
 
 
-def refusal(rig, parameters, calls):
+def refusal(rig, parameters, calls, settings=None, **other_ios):
     """What the plugin says. It needs a run to say it of, but none of the run's processes."""
-    run(*HEADRACE, "init", rig.directory)
-    writer = rig.rank(0, rig.built / "calls", rig.xml(0, output=parameters))
+    create_run(rig.directory, settings or {})
+    writer = rig.rank(0, rig.built / "calls", rig.xml(0, output=parameters, **other_ios))
     writer.write(line=f"{calls} ack")
     return writer.close()
 
@@ -341,3 +342,53 @@ def test_only_a_members_first_rank_knows_its_place_in_a_joined_array(rig, rank, 
     until(lambda: rig.notes.read("sample"))
     assert writer.close() == ""
     assert [(sample.fields["a"].max(), list(sample.position)) for sample in rig.samples("k")] == [(7, [0, 0])]
+
+
+@pytest.mark.parametrize(
+    ("word", "text"),
+    [
+        *[("take", "a,"), ("take", ",a"), ("scalars", "t, "), ("tile", "1,"), ("periodic", "true,")],
+        *[("bunch", "4,"), ("species", "ions,"), ("match", "id,"), ("edge", "repeat,"), ("rename", "a = b,")],
+        *[("rename", "a="), ("rename", "a = b c = d"), ("rename", "a = b, a = c")],
+    ],
+)
+def test_a_value_that_was_cut_short_is_refused(rig, word, text):
+    """A program may pass on only the first word of a list that is not in quotes."""
+    said = refusal(rig, ROW | {f"kinds.k.{word}": text}, "begin put a 1 0 end")
+    assert f"Give the parameter kinds.k.{word} as" in said
+
+
+def test_a_local_blocks_halo_is_refused_unless_it_may_repeat_the_edge(rig):
+    assert "Say what the `halo` has" in refusal(rig, ROW | {"kinds.k.halo": "1"}, "begin put a 1 0 end")
+
+
+@pytest.mark.parametrize("other", [ROW, {"kinds.p.bunch": "4"}, {"kinds.p.bunch": "4", "step": "cycle"}])
+def test_steps_are_not_counted_beside_another_io(rig, other):
+    calls = (
+        "io other begin integer cycle 0 put a 1 0 end io output begin put a 1 0 end io other close io output"
+    )
+    assert "several IOs use the plugin" in refusal(rig, ROW, calls, other=other)
+
+
+@pytest.mark.parametrize("step", [{}, {"step": "cycle"}])
+def test_steps_are_not_counted_in_a_run_that_holds_some_out(rig, step):
+    settings = {"training": {"held_out_share": 0.1}}
+    said = refusal(rig, ROW | step, "begin integer cycle 0 put a 1 0 end", settings)
+    assert said == "" if step else "the run holds steps out" in said
+
+
+@pytest.mark.parametrize(
+    ("other", "steps", "is_refused"),
+    [
+        ("rare", "output 0, other 0, output 9, other 5", True),
+        ("rare", "output 4, other 0", True),
+        ("k", "output 0, other 0, output 9, other 5", True),
+        ("rare", "output 5, other 5, output 9, other 5, output 5, output 10, other 10", False),
+        ("rare", "output 10, other 10, output 3, output 5, other 5", False),
+    ],
+)
+def test_a_series_that_only_lags_behind_another_is_no_rewind(rig, other, steps, is_refused):
+    turns = map(str.split, steps.split(", "))
+    calls = " ".join(f"io {io} series begin {iteration(step)} end" for io, step in turns)
+    said = refusal(rig, ROW, f"{calls} io other close io output", other={f"kinds.{other}.tile": "1, 1024"})
+    assert "Close each iteration" in said if is_refused else said == ""

@@ -12,8 +12,8 @@ program simulate
     end interface
 
     type(headrace_producer) :: out
-    integer(c_int32_t), target :: n(12, 8)
-    real(c_double), target :: time
+    integer(c_int32_t) :: n(12, 8)
+    real(c_double) :: time
     integer :: pass, step, turn, box, cell
 
     call out%open()
@@ -25,7 +25,7 @@ program simulate
             do turn = 0, 1
                 box = mod(step/3 + turn, 2)
                 n = reshape([((((4 + pass)*1000 + step)*2 + box)*100 + cell, cell=0, 95)], shape(n))
-                call out%put(step, [headrace_field("n", n), headrace_scalar("time", time)], "state", origin=[0, 8*box])
+                call out%put(step, "n", n, "time", time, kind="state", origin=[0, 8*box])
             end do
             call usleep(20000)
         end do

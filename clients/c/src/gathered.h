@@ -14,5 +14,6 @@ typedef struct {
 void hr_note_gathering(headrace *out, Gathering gathering);
 
 int64_t hr_rank_in_member(const headrace *out);
+bool hr_holds_steps_out(const headrace *out);
 double hr_deadline_s(const headrace *out);
 double hr_left_s(const headrace *out); /* in the step of the latest put */

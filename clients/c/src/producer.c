@@ -13,6 +13,7 @@
 #include "memory.h"
 #include "rank.h"
 #include "status.h"
+#include "whole.h"
 
 #ifndef MADV_POPULATE_WRITE
 #define MADV_POPULATE_WRITE 23 /* Linux 5.14 and later */
@@ -53,6 +54,7 @@ static void disown_in_child(void) {
 
 static void watch_forks(void) { pthread_atfork(lock, unlock, disown_in_child); }
 
+bool hr_holds_steps_out(const headrace *out) { return out->rank.settings.held_out_share > 0; }
 double hr_deadline_s(const headrace *out) { return out->rank.budget.deadline_s; }
 double hr_left_s(const headrace *out) { return hr_deadline_s(out) - out->rank.budget.spent_s; }
 void hr_note_gathering(headrace *out, Gathering gathering) { out->rank.gathering = gathering; }

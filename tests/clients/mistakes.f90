@@ -1,0 +1,76 @@
+!> Makes mistakes that the compiler cannot see. The last has no `stat`.
+program mistakes
+    use headrace
+    use iso_fortran_env, only: real128
+    implicit none
+
+    type :: particle
+        real :: x = 0, v = 0
+    end type
+    type(headrace_producer) :: out
+    type(headrace_receipt) :: receipt
+    type(particle) :: dust(6)
+    real :: phi(4, 6) = 1
+    class(*), allocatable :: anything(:)
+    character(4) :: words(6) = "word"
+    character(300) :: message
+    integer :: stat, step
+
+    allocate (anything(6), source=1.0)
+    call out%open()
+    call put_assumed_sizes(phi, phi)
+    call out%put(0, "phi", phi, "fields", stat=stat, errmsg=message)
+    call expect("`kind=`")
+    call out%put(0, "phi", phi, "note", "text", stat=stat, errmsg=message)
+    call expect("Give an array of real")
+    call out%put(0, "phi", phi, "note", words(1), stat=stat, errmsg=message)
+    call expect("Give an array of real")
+    call out%put(0, "words", words, stat=stat, errmsg=message)
+    call expect("Give an array of real")
+    call out%put(0, "dust", dust, stat=stat, errmsg=message)
+    call expect("Give an array of real")
+    call out%put(0, "any", anything, stat=stat, errmsg=message)
+    call expect("Give an array of real")
+    call out%put(0, "mask", phi > 0, stat=stat, errmsg=message)
+    call expect("Give an array of real")
+    call out%put(0, "quad", real(phi, real128), stat=stat, errmsg=message)
+    call expect("Give an array of real")
+    call out%put(0, "phi", phi, "u", phi, component_axes=[1], stat=stat, errmsg=message)
+    call expect("an entry for each field")
+    call out%put(0, "phi", phi, ragged=[1], stat=stat, errmsg=message)
+    call expect("Give `offsets`")
+    call out%put(0, stat=stat, errmsg=message)
+    call expect("at least one field")
+    call out%declare("mesh", tile=[2, 2], halo=[1], stat=stat, errmsg=message)
+    call expect("Say what the `halo` has")
+    call out%declare("mesh", tile=[2, 2], halo=[1], edge="mirror", stat=stat, errmsg=message)
+    call expect("Give `edge`")
+    call out%declare("mesh", tile=[2, 2], halo=[1], edge="repeat")
+    call out%put(0, "phi", phi, kind="mesh", origin=[0.0, 1.0], stat=stat, errmsg=message)
+    call expect("Give `origin`")
+
+    call out%put(0, "phi", phi, receipt=receipt)
+    do while (.not. out%staged(receipt))
+    end do
+    do step = 1, 3
+        call out%put(step, "phi", dble(phi))
+    end do
+    call out%close()
+
+contains
+
+    subroutine put_assumed_sizes(from_one, from_zero)
+        real, intent(in) :: from_one(4, *), from_zero(0:*)
+        call out%put(0, "phi", from_one, stat=stat, errmsg=message)
+        call expect("its last bound")
+        call out%put(0, "phi", from_zero, stat=stat, errmsg=message)
+        call expect("its last bound")
+        call out%put(0, "phi", from_one(:, :6), kind="bounded")
+    end subroutine
+
+    subroutine expect(words)
+        character(*), intent(in) :: words
+        if (stat /= HEADRACE_BAD_ARGUMENT .or. index(message, words) == 0) error stop words//", not: "//message
+        message = ""
+    end subroutine
+end program
