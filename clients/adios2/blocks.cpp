@@ -8,8 +8,6 @@
 namespace headrace_adios2 {
 namespace {
 
-constexpr size_t MAX_BLOCKS = 4096; // as many as a kind may have puts in a step
-
 // ADIOS2's default engine copies a smaller block at once even if its Put is deferred, and programs rely on
 // that.
 constexpr int64_t LEAST_DEFERRED_BYTES = 4 * MB;
@@ -83,12 +81,9 @@ void Blocks::add(Written &variable, Block block, bool is_deferred) {
     if (is_read && !is_readable(block.data))
         throw Mistake("Leave " + quoted(variable.name) + " out of `take`, or put it from the host's memory.");
     std::vector<Block> &blocks = variable.blocks;
-    if (blocks.size() == MAX_BLOCKS)
-        throw Mistake("Put " + quoted(variable.name) + " at most 4096 times between BeginStep and EndStep.");
-    if (auto number = static_cast<size_t>(block.number); number < MAX_BLOCKS) {
-        latest.resize(std::max(latest.size(), number + 1));
-        if (!latest[number].lies_as(block)) latest[number] = block;
-    }
+    auto number = static_cast<size_t>(block.number);
+    latest.resize(std::max(latest.size(), number + 1));
+    if (!latest[number].lies_as(block)) latest[number] = block;
     if (is_copied) copy_in_turn(block);
     if (blocks.empty()) blocks.reserve(latest.size());
     blocks.push_back(std::move(block));

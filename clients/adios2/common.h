@@ -9,6 +9,7 @@
 
 extern "C" {
 #include "copy.h"
+#include "errands.h"
 #include "gathered.h"
 #include "stopwatch.h"
 #include "text.h"

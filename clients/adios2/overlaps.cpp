@@ -6,7 +6,7 @@
 namespace headrace_adios2 {
 namespace {
 
-constexpr size_t MOST_OVERLAPS = 1 << 18; // 4,096 blocks with 26 neighbours each have a fifth as many
+constexpr size_t MOST_OVERLAPS = 1 << 18, OR_FOR_EACH_BLOCK = 64; // 26 neighbours make a fifth as many
 
 using Pairs = std::vector<std::pair<size_t, size_t>>;
 
@@ -40,7 +40,7 @@ Pairs overlapping(const std::string &name, const std::vector<Block> &array) {
         for (auto other = one + 1; other != order.end() && array[*other].start[axis] < end; ++other)
             if (overlap(array[*one], array[*other]))
                 pairs.emplace_back(std::max(*one, *other), std::min(*one, *other));
-        if (pairs.size() > MOST_OVERLAPS)
+        if (pairs.size() > std::max(MOST_OVERLAPS, OR_FOR_EACH_BLOCK * array.size()))
             throw Mistake("Put " + quoted(name) + " in blocks that overlap less often.");
     }
     std::sort(pairs.begin(), pairs.end());

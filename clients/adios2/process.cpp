@@ -52,6 +52,7 @@ __attribute__((destructor)) void close_last() {
             // A signal handler may call exit in the middle of a put. The feeder then sees a rank that died.
             std::unique_lock lock(Process::get().mutex, std::try_to_lock);
             if (lock) Process::get().close(status ? HEADRACE_ABORTED : HEADRACE_FINISHED);
+            hr_await_errands_at_exit();
         },
         nullptr);
 }

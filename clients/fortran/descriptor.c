@@ -11,8 +11,8 @@
 #include <stdlib.h>
 #include BINDING_HEADER
 
-/* As `fixes` in fields.f90. */
-enum { NONE, NO_ARRAY, BAD_TYPE, BAD_COMPONENTS, NO_LAST_BOUND, UNSURE_ADDRESS };
+/* As in fields.f90. */
+enum { EMPTY_OR_UNBOUNDED = -1, NONE, NO_ARRAY, BAD_TYPE, BAD_COMPONENTS, NO_LAST_BOUND, UNSURE_ADDRESS };
 
 static const char *dtype_of(const CFI_cdesc_t *array) {
     if (array->type == CFI_type_float) return HEADRACE_FLOAT32;
@@ -39,14 +39,27 @@ static bool is_logical(const CFI_cdesc_t *array) {
 typedef struct {
     void *data;
     size_t offset, element_bytes;
-    int32_t version, rank_and_type;
+    int32_t version;
+    int8_t rank, type_and_attribute[3];
     ptrdiff_t span;
+    struct {
+        ptrdiff_t stride, lower, upper;
+    } axes[];
 } OwnDescriptor;
 
-/* A section of a pointer to a component has a wrong address, if another procedure associated the pointer.
+/* For an array with axes. gfortran counts a variable's elements from 1, and those of its own copies from 0. But an
+ * assumed-size array keeps its lower bounds, and ends at -1. So `a(0:*)` looks just like an empty copy.
+ *
+ * A section of a pointer to a component has a wrong address, if another procedure associated the pointer.
  * Nothing tells it from the whole. */
-void headrace_check_span_(const OwnDescriptor *array, int *mistake) {
-    if (array->span > (ptrdiff_t)array->element_bytes) *mistake = UNSURE_ADDRESS;
+void headrace_check_own_(const OwnDescriptor *array, int *mistake) {
+    bool is_from_0 = true, is_empty = false;
+    for (int axis = 0; axis < array->rank; axis++) {
+        is_from_0 &= !array->axes[axis].lower;
+        is_empty |= array->axes[axis].upper < array->axes[axis].lower;
+    }
+    if (array->axes[array->rank - 1].upper == -1) *mistake = is_from_0 ? EMPTY_OR_UNBOUNDED : NO_LAST_BOUND;
+    else if (!is_empty && array->span > (ptrdiff_t)array->element_bytes) *mistake = UNSURE_ADDRESS;
 }
 
 /* For `transpose(cells%x)` and `transpose(psi%re)`, gfortran passes the transpose of the whole. */

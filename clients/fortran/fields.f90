@@ -8,12 +8,13 @@ module headrace_fields
     public :: field_list, add_field, add_offsets, read_origin, mistake_in
 
     integer, parameter :: max_fields = 32, max_name = 255
-    integer, parameter :: none = 0, no_array = 1, bad_components = 3, bad_offsets = 6, bad_origin = 7
+    integer, parameter :: empty_or_unbounded = -1, none = 0, no_array = 1, bad_components = 3, no_last_bound = 4
+    integer, parameter :: bad_offsets = 6, bad_origin = 7
     character(*), parameter :: fixes(none:bad_origin) = [character(120) :: "", &
         "Follow each name with an array that is allocated or associated, and give the kind as `kind=`.", &
         "Give an array of real or complex of kind 4 or 8, or of integers; or one such number, or one logical.", &
         "Give `component_axes` an entry for each field: 0 or more, and fewer than its array has axes.", &
-        "Give an assumed-size array its last bound, as `a(:, :m)`, and an empty array the last bounds `1:0`.", &
+        "Give an assumed-size array its last bound, as `a(:, :m)`. If it is empty, allocate it as `1:0` or skip the put.", &
         "Put a component's pointer or a `transpose` in parentheses, as `(x(2:))`: gfortran may pass a wrong address.", &
         "Give `offsets` one more entry than samples for each set, and `ragged` for each field its set, or 0 for none.", &
         "Give `origin` as a list of integers of 4 or 8 bytes, one for each axis that is cut."]
@@ -21,6 +22,7 @@ module headrace_fields
     !> It points into itself, so it must have the TARGET attribute.
     type :: field_list
         integer(c_int) :: count, mistake  ! the first that was met
+        logical :: is_mesh  ! then it is not taken to be empty where that is in doubt, as particles are
         type(c_field) :: fields(max_fields)
         character(max_name + 2, c_char) :: names(max_fields)  ! with room to be too long, and refused
         integer(c_int64_t) :: strides(max_axes, max_fields)
@@ -42,7 +44,7 @@ module headrace_fields
         end function
 
         !> Without BIND(C), so that it gets gfortran's own descriptor.
-        subroutine headrace_check_span(array, mistake)
+        subroutine headrace_check_own(array, mistake)
             import :: c_int
             type(*), intent(in) :: array(..)
             integer(c_int), intent(inout) :: mistake
@@ -71,8 +73,8 @@ contains
         list%names(at) = name(:min(len_trim(name), max_name + 1))//c_null_char
         list%fields(at)%name = c_loc(list%names(at))
 #ifdef FOR_GFORTRAN
-        if (list%mistake == none .and. rank(array) > 0 .and. size(array, kind=c_int64_t) > 0) &
-            call headrace_check_span(array, list%mistake)
+        if (list%mistake == none .and. rank(array) > 0) call headrace_check_own(array, list%mistake)
+        if (list%mistake == empty_or_unbounded) list%mistake = merge(no_last_bound, none, list%is_mesh)
 #endif
     end subroutine
 
@@ -110,7 +112,7 @@ contains
         axes = reverse(origin, reversed)
         if (axes == 0) list%mistake = bad_origin
 #ifdef FOR_GFORTRAN
-        if (axes > 0) call headrace_check_span(origin, list%mistake)
+        if (axes > 0) call headrace_check_own(origin, list%mistake)
 #endif
     end subroutine
 

@@ -18,6 +18,7 @@ module headrace
         private
         type(c_ptr) :: handle = c_null_ptr
         logical :: has_given_up = .false.  ! a call without `stat` has failed
+        character(:), allocatable :: meshes  ! the kinds that have a `tile`, each between two nulls
     contains
         procedure :: open => open_producer, close => close_producer, member => member_of
         procedure :: reserve, put, staged, free
@@ -134,6 +135,10 @@ contains
             json = c_text(attributes, "")
             declared%attributes = c_loc(json)
         end if
+        if (present(tile) .and. .not. is_mesh(self, kind)) then
+            if (.not. allocated(self%meshes)) self%meshes = c_null_char
+            self%meshes = self%meshes//c_text(kind, "")
+        end if
         if (fits) then
             call report(self, c_declare(self%handle, c_text(kind, ""), declared), stat, errmsg)
         else
@@ -186,6 +191,7 @@ contains
         integer(c_int) :: origin_axes
         list%count = 0
         list%mistake = 0
+        list%is_mesh = is_mesh(self, kind)
         call add_field(list, name1, array1, component_axes)
         call add_field(list, name2, array2, component_axes)
         call add_field(list, name3, array3, component_axes)
@@ -271,6 +277,13 @@ contains
         call c_free(self%handle)
         self%handle = c_null_ptr
     end subroutine
+
+    logical function is_mesh(self, kind)
+        class(headrace_producer), intent(in) :: self
+        character(*), intent(in), optional :: kind
+        is_mesh = allocated(self%meshes)
+        if (is_mesh) is_mesh = index(self%meshes, c_null_char//c_text(kind, "default")) > 0
+    end function
 
     !> An integer of any kind. Anything else becomes a number that every call refuses.
     pure integer(c_int64_t) function wide(number)

@@ -18,7 +18,7 @@ program mistakes
 
     allocate (anything(6), source=1.0)
     call out%open()
-    call put_assumed_sizes(phi, phi)
+    call put_assumed_sizes(phi, phi, phi, phi)
     call out%put(0, "phi", phi, "fields", stat=stat, errmsg=message)
     call expect("`kind=`")
     call out%put(0, "phi", phi, "note", "text", stat=stat, errmsg=message)
@@ -59,11 +59,16 @@ program mistakes
 
 contains
 
-    subroutine put_assumed_sizes(from_one, from_zero)
-        real, intent(in) :: from_one(4, *), from_zero(0:*)
+    subroutine put_assumed_sizes(from_one, from_zero, from_below, from_two)
+        real, intent(in) :: from_one(4, *), from_zero(0:3, 0:*), from_below(-2:*), from_two(2:*)
         call out%put(0, "phi", from_one, stat=stat, errmsg=message)
         call expect("its last bound")
-        call out%put(0, "phi", from_zero, stat=stat, errmsg=message)
+        call out%put(0, "phi", from_below, stat=stat, errmsg=message)
+        call expect("its last bound")
+        call out%put(0, "phi", from_two, stat=stat, errmsg=message)
+        call expect("its last bound")
+        call out%declare("tiles", tile=[2, 2])
+        call out%put(0, "phi", from_zero, kind="tiles", stat=stat, errmsg=message)
         call expect("its last bound")
         call out%put(0, "phi", from_one(:, :6), kind="bounded")
     end subroutine

@@ -214,6 +214,7 @@ def test_an_iteration_that_has_gone_in_cannot_be_added_to(rig):
 
 def refusal(rig, parameters, calls, settings=None, **other_ios):
     """What the plugin says. It needs a run to say it of, but none of the run's processes."""
+    rig.directory.mkdir(0o700)
     create_run(rig.directory, settings or {})
     writer = rig.rank(0, rig.built / "calls", rig.xml(0, output=parameters, **other_ios))
     writer.write(line=f"{calls} ack")

@@ -173,14 +173,6 @@ def test_a_wrong_put_takes_no_index_and_leaves_no_record(world):
     assert [(row.put.kind, row.put.first) for row in world.keeper.of(Offered)] == [("mesh", 0), ("mesh", 4)]
 
 
-def test_a_step_has_a_bounded_number_of_puts_of_a_kind(world):
-    out, x = world.producer(), np.zeros(1)
-    assert [out.put(0, x=x).first for _ in range(4096)] == list(range(4096))
-    with pytest.raises(ValueError, match="at most 4096 times"):
-        out.put(0, x=x)
-    assert out.put(1, x=x).first == 0
-
-
 def test_small_boxes_are_shed_independently(world):
     """With one draw for all of a step's boxes, either every box would keep its one tile, or none."""
     world.keeper.assignment.keep_rate = 0.25

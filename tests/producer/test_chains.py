@@ -1,8 +1,12 @@
 """Windows through a real ring and a real feeder, from both libraries."""
 
+import mmap
+import struct
+
 import numpy as np
 import pytest
 
+from headrace.ring import layout as ring
 from tests.meshes import reference
 from tests.producer.rig import each_client
 from tests.producer.test_declared import as_delivered
@@ -86,3 +90,16 @@ def test_a_window_never_spans_two_members_though_one_takes_up_the_steps_of_anoth
     for step, receipt in enumerate(receipts):
         whole = as_delivered(reference.window(states[step : step + 3], tile=(2,))) if step % 4 < 2 else {}
         assert world.delivered(receipt) == whole
+
+
+def test_every_box_of_a_step_is_copied_for_rows_that_may_have_moved_into_it(world):
+    """The keep rate sheds the later steps, which have a box more than the first."""
+    out, path = world.producer_and_ring()
+    out.declare("k", bunch=4, match="id", target_after=1, targets=2)
+    assert out.put(0, "k", id=np.arange(4)).kept
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), ring.Geometry().data_at + 64 * KB) as memory:
+        struct.pack_into("d", memory, 8 * ring.KEEP_RATE, 0.0)
+        for step in (1, 2, 3):
+            boxes = [np.arange(4) + 1000 * step + 100 * box for box in range(2)]
+            assert not any(out.put(step, "k", id=ids).kept for ids in boxes)
+            assert [memory.find(ids.tobytes()) > 0 for ids in boxes] == [step < 3] * 2

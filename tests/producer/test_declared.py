@@ -22,7 +22,13 @@ def as_delivered(samples, ragged=False):
 
 @pytest.mark.parametrize("order", "CF")
 def test_a_mesh_of_many_blocks_arrives_as_tiles_with_its_attributes(world, order):
-    how = {"tile": (16, 32, 16), "halo": 2, "periodic": (True, False, True), "origin": (0, 128, -7)}
+    how = {
+        "tile": (16, 32, 16),
+        "halo": 2,
+        "edge": "repeat",
+        "periodic": (True, False, True),
+        "origin": (0, 128, -7),
+    }
     random = np.random.default_rng(0).random
     mesh = {"n": random((70, 100, 90), "f4").copy(order), "u": random((70, 100, 90, 3)).copy(order)}
     world.feeder()

@@ -96,7 +96,7 @@ def test_they_leave_nothing_that_would_set_off_the_garbage_collector(how):
         "arrays": lambda n: rank.put(0, "b", {"x": BOX}),
         "ragged": lambda n: rank.put(0, "b", {"x": ragged}),
         "pairs": lambda n: rank.put(0, "pairs", {"x": BOX, "origin": (n, 0)}),
-        "kinds": lambda n: rank.put(0, f"kind-{n}", {"x": BOX}),
+        "kinds": lambda n: rank.put(0, f"kind-{n % 250}", {"x": BOX}),
     }[how]
     gc.collect()
     gc.disable()

@@ -9,7 +9,7 @@ from tests.simulator.scenario import CUTTING_FROM
 from tests.simulator.story import NEXT_VERSION_S, check_seeds, simulate
 
 SEEDS, CHUNK = range(CUTTING_FROM, CUTTING_FROM + 40), 10
-HEALED_BEFORE_HELD_OUT_PAIRS = 2114402  # steps 4 to 7 are held out, which bars every pair from 1 to 10
+HEALED_BEFORE_HELD_OUT_PAIRS = 2114402
 
 
 @pytest.mark.parametrize("first", SEEDS[::CHUNK])
@@ -17,12 +17,25 @@ def test_every_promise_holds_with_whole_arrays(first):
     check_seeds(range(first, first + CHUNK), must_see=("used", "no_target", "faults"))
 
 
+@pytest.fixture
+def _long_stretch(monkeypatch):
+    """It bars every pair from step 1 to 10."""
+    has = Holdout._has
+    monkeypatch.setattr(
+        Holdout,
+        "_has",
+        lambda self, put, step: step >= 4 if step <= 10 else step > 20 and has(self, put, step),
+    )
+
+
+@pytest.mark.usefixtures("_long_stretch")
 def test_a_run_recovers_once_its_ranks_are_past_several_held_out_pairs():
     result = simulate(HEALED_BEFORE_HELD_OUT_PAIRS)
     assert result.violations == []
     assert result.recovery_s > NEXT_VERSION_S
 
 
+@pytest.mark.usefixtures("_long_stretch")
 def test_a_run_that_gives_up_more_steps_than_those_pairs_bar_has_not_recovered(monkeypatch):
     splits = Holdout.splits
     monkeypatch.setattr(Holdout, "splits", lambda self, put, *how: splits(self, put, *how) or put.step > 10)

@@ -7,9 +7,14 @@
  *     headrace_put(out, step, "fields", &phi, 1, NULL);
  *     headrace_close(out, HEADRACE_FINISHED);
  *
- * No call aborts, prints, raises a signal, starts a thread or waits for another process. A call that fails
- * has put nothing. Overload and dead peers are not failures: they show as drops in the receipt. Use a
- * producer from one thread at a time.
+ * No call aborts, prints or raises a signal. A call that fails has put nothing, and the run never hears of
+ * those samples: check each status, and close with HEADRACE_ABORTED if you cannot mend it. Overload and dead
+ * peers are not failures: they show as drops in the receipt. Use a producer from one thread at a time.
+ *
+ * No put waits for another process or a file. Opening reads run.toml and the secret. Closing waits up to 40 ms
+ * for the feeder's answer or, if there is no feeder, for one to start until the step's deadline. Either may
+ * need a note in the run's directory. A short-lived thread, with all signals blocked, reads or writes that. The
+ * call waits up to 40 ms for it, and the process's exit up to 10 s.
  */
 #ifndef HEADRACE_H
 #define HEADRACE_H
@@ -127,8 +132,8 @@ headrace_status headrace_reserve(headrace *out, int64_t bytes);
  * If a kind's first declaration fails, so do its puts, until one succeeds. */
 headrace_status headrace_declare(headrace *out, const char *kind, const headrace_declaration *declaration);
 
-/* The arrays may be reused once this returns. `receipt` may be NULL. A kind may be put up to 4,096 times in
- * a step. */
+/* The arrays may be reused once this returns. `receipt` may be NULL. A rank may have 256 kinds, and put each
+ * any number of times in a step. Beyond about 4,000 puts in a step, the rest are only counted as dropped. */
 headrace_status headrace_put(headrace *out, int64_t step, const char *kind, const headrace_field *fields,
                              int field_count, headrace_receipt *receipt);
 

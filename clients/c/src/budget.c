@@ -4,6 +4,7 @@
 
 #define MARGIN 1.25 /* on a need that must be met in full */
 #define PUT_S 3e-6  /* about what a put takes that copies nothing */
+#define MOST_HELD 0.875 /* of the deadline, for puts that are only counted */
 #define FEW_PUTS 8
 #define LEAST_NEED_S 1e-9
 
@@ -26,8 +27,9 @@ static bool guessed_wrong(const Budget *budget) {
     return budget->starved && budget->spent_s < budget->deadline_s / 2;
 }
 
-void hr_next_budget(Budget *next, const Budget *budget, const Series *all, uint64_t random) {
-    *next = (Budget){.deadline_s = budget->deadline_s,
+void hr_next_budget(Budget *next, const Budget *budget, const Series *all, uint64_t random, double counting_s) {
+    *next = (Budget){.whole_s = budget->whole_s,
+                     .deadline_s = budget->whole_s - MIN(counting_s, MOST_HELD * budget->whole_s),
                      .number = budget->number + 1,
                      .longest_s = MAX(budget->longest_s, budget->needed_s),
                      .part = 1,
@@ -43,7 +45,7 @@ void hr_next_budget(Budget *next, const Budget *budget, const Series *all, uint6
         next->most_owed_s = MAX(next->most_owed_s, owed_s(next, series));
     }
     bool is_indivisible = has_whole || next->owed_series > PLACES;
-    if (!is_indivisible || MARGIN * next->all_owed_s <= budget->deadline_s) return;
+    if (!is_indivisible || MARGIN * next->all_owed_s <= next->deadline_s) return;
     next->turns = random;
     for (; all; all = all->next) next->owed_by_place_s[place_of(next, all)] += owed_s(next, all);
     double most_s = next->deadline_s - PUT_S * next->owed_series;
@@ -96,4 +98,9 @@ void hr_charge(Budget *budget, Series *series, double spent_s, double done, int6
     budget->timed_s += series->need_s;
     budget->timed_owed_s += own_s;
     budget->timed_bytes += (double)bytes;
+}
+
+void hr_charge_counting(Budget *budget, double spent_s) {
+    budget->spent_s += spent_s;
+    budget->deadline_s = MIN(budget->whole_s, budget->deadline_s + spent_s);
 }

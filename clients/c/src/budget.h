@@ -11,7 +11,8 @@ enum { PLACES = 256 }; /* in the order of turns. Kinds may share one, so that a 
 
 typedef struct {
     int64_t number;
-    double deadline_s, spent_s, most_s;
+    double whole_s, deadline_s; /* the second lacks what is still held back for counting: see turns.h */
+    double spent_s, most_s;
     double excused_s;           /* the rest of the block: see stopwatch.h */
     double needed_s, longest_s; /* by this step so far, and by any before it */
     double part;                /* of their needs that the kinds are owed */
@@ -26,10 +27,13 @@ typedef struct {
 } Budget;
 
 /* Changes only `next`, so that a put may still be refused. */
-void hr_next_budget(Budget *next, const Budget *budget, const Series *all, uint64_t random);
+void hr_next_budget(Budget *next, const Budget *budget, const Series *all, uint64_t random, double counting_s);
 void hr_adopt_budget(Budget *budget, const Budget *next, Series *all);
 
 double hr_allowance_s(const Budget *budget, const Series *series);
 
 /* `done` is the fraction of the kind's copying that there was time for. */
 void hr_charge(Budget *budget, Series *series, double spent_s, double done, int64_t bytes);
+
+/* For a put that was only counted. */
+void hr_charge_counting(Budget *budget, double spent_s);

@@ -2,7 +2,7 @@
 
 #include <xxhash.h>
 
-enum { TURN_WINDOWS = 8 }; /* a turn lasts for this many times K steps */
+#include "whole.h"
 
 static int64_t cost_of(const Chains *chains, int64_t bytes) { return MAX(bytes, chains->least_cost); }
 
@@ -38,8 +38,12 @@ void hr_begin_chains_step(Chains *chains, int64_t step, int64_t ring_bytes) {
     if (ring_bytes != chains->ring_bytes) resize(chains, ring_bytes);
     int64_t arriving = 0;
     int waiting = 0, due_now = 0;
-    for (const Chain *chain = chains->list; chain < chains->list + chains->count; chain++) {
+    for (Chain *chain = chains->list; chain < chains->list + chains->count; chain++) {
         if (!chain->steps_left) continue;
+        /* Its box has gone, but its rows may be in others. */
+        for (int64_t after = chain->by_id_after;
+             after && chain->due < MIN(step, INT64_MAX - after) && chain->steps_left > 1; chain->steps_left--)
+            chain->due += after;
         if (chain->due == step) arriving += cost_of(chains, chain->bytes);
         due_now += chain->due == step;
         if (chain->due < step) count(chains, chain, -1);
@@ -76,6 +80,12 @@ Chain hr_take_chain(Chains *chains, Box box) {
     return (Chain){.box = box};
 }
 
+bool hr_is_awaited_whole(const Chains *chains, const struct Kind *kind) {
+    for (const Chain *chain = chains->list; chain < chains->list + chains->count; chain++)
+        if (chain->by_id_after && chain->box.kind == kind && chain->due == chains->step) return true;
+    return false;
+}
+
 bool hr_admit_chain(Chains *chains, Box box, const headrace_declaration *declared, int64_t bytes,
                     bool fits_now) {
     int64_t cost = cost_of(chains, bytes), targets = MAX(1, declared->targets);
@@ -105,6 +115,7 @@ void hr_extend_chain(Chains *chains, Chain chain, const headrace_declaration *de
     if (chain.steps_left < 1 || chains->step > INT64_MAX - declared->target_after) return;
     if (chains->count == SLOTS) return; /* the ring cannot hold so many */
     chain.due = chains->step + declared->target_after;
+    chain.by_id_after = hr_is_matched_by_id(declared) ? declared->target_after : 0;
     chain.bytes = bytes;
     chain.length++;
     chains->list[chains->count++] = chain;

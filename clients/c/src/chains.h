@@ -5,6 +5,8 @@
 #pragma once
 #include "writer.h"
 
+enum { TURN_WINDOWS = 8 }; /* a turn lasts for this many times K steps */
+
 /* What a put shares with its targets, and with no other put of its step. */
 typedef struct {
     const struct Kind *kind;
@@ -19,6 +21,7 @@ typedef struct {
     int64_t steps_left; /* that its windows still need; 0 if there is no chain */
     int64_t length;     /* its steps so far */
     bool ending;        /* its turn is over, so its steps are copied only as targets */
+    int64_t by_id_after; /* its `target_after` if its rows are matched by id, and else 0 */
 } Chain;
 
 typedef struct {
@@ -46,6 +49,9 @@ void hr_begin_chains_step(Chains *chains, int64_t step, int64_t ring_bytes);
 
 /* The chain that waits for this put. It ends unless it is passed to hr_extend_chain. */
 Chain hr_take_chain(Chains *chains, Box box);
+
+/* Whether rows that are matched by id wait for this step, so that each of the kind's puts is a target. */
+bool hr_is_awaited_whole(const Chains *chains, const struct Kind *kind);
 
 /* Whether a put that is nobody's target may begin a chain. */
 bool hr_admit_chain(Chains *chains, Box box, const headrace_declaration *declared, int64_t bytes,

@@ -2,7 +2,6 @@
 
 #include <errno.h>
 #include <fcntl.h>
-#include <limits.h>
 #include <linux/sockios.h>
 #include <stddef.h>
 #include <stdio.h>
@@ -18,8 +17,6 @@
 
 #include "status.h"
 #include "stopwatch.h"
-
-enum { MOST_NOTES_BYTES = 1 << 20 };
 
 static void close_descriptor(int *descriptor) {
     if (*descriptor >= 0) close(*descriptor);
@@ -201,23 +198,13 @@ bool hr_ring_doorbell(Handover *handover) {
     return handover->file >= 0 && offer(handover);
 }
 
-static int open_notes(const Settings *settings, const char *suffix, int flags) {
-    char path[PATH_MAX];
-    int length = snprintf(path, sizeof path - 64, "%s/logs", settings->directory);
-    if (length < 0 || length >= (int)sizeof path - 64) return -1;
-    if (flags & O_CREAT) mkdir(path, 0700);
-    strcpy(write_half_in_hex(stpcpy(path + length, "/headrace-"), &settings->address_key), suffix);
-    return open(path, flags | O_NONBLOCK | O_CLOEXEC, 0600);
+static const char *name_notes(char name[static 64], const Settings *settings, const char *suffix) {
+    strcpy(write_half_in_hex(stpcpy(name, "headrace-"), &settings->address_key), suffix);
+    return name;
 }
 
 static void append_line(const Settings *settings, const char *suffix, const char *line) {
-    int file = open_notes(settings, suffix, O_WRONLY | O_APPEND | O_CREAT);
-    struct stat facts;
-    if (file >= 0 && !fstat(file, &facts) && facts.st_size < MOST_NOTES_BYTES) {
-        ssize_t written = write(file, line, strlen(line));
-        (void)written; /* no failure here may stop a simulation */
-    }
-    close_descriptor(&file);
+    hr_start_appending(settings->directory, name_notes((char[64]){0}, settings, suffix), line);
 }
 
 void hr_leave_note(const Settings *settings, int64_t incarnation) {
@@ -245,16 +232,8 @@ void hr_leave_bytes(const Settings *settings, const Handover *handover) {
     append_line(settings, ".left", line);
 }
 
-int64_t hr_bytes_left_behind(const Settings *settings) {
-    int file = open_notes(settings, ".left", O_RDONLY);
-    FILE *notes = file < 0 ? NULL : fdopen(file, "r");
-    if (!notes) return close_descriptor(&file), 0;
-    char line[32], stop;
-    int64_t sum = 0, bytes;
-    while (sum < INT64_MAX / 2 && fgets(line, sizeof line, notes))
-        if (sscanf(line, "%15ld %c", &bytes, &stop) == 2 && stop == '.' && bytes > 0) sum += bytes;
-    fclose(notes);
-    return sum;
+Errand *hr_sum_bytes_left_behind(const Settings *settings) {
+    return hr_start_summing(settings->directory, name_notes((char[64]){0}, settings, ".left"));
 }
 
 void hr_hang_up(Handover *handover) {

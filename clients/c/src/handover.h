@@ -1,5 +1,6 @@
 /* How a ring gets to its feeder: "Handing it over" in docs/ring.md. Nothing here draws a signal. */
 #pragma once
+#include "errands.h"
 #include "ring.h"
 #include "settings.h"
 
@@ -31,7 +32,7 @@ Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings
 /* Closes the descriptors, and leaves the memory mapped. */
 void hr_hang_up(Handover *handover);
 
-/* Says in the run directory that this rank has started, as ring/notes.py does. */
+/* The rest only start errands. This says in the run directory that this rank has started, as ring/notes.py does. */
 void hr_leave_note(const Settings *settings, int64_t incarnation);
 
 /* Says there how it has ended, as ring/endings.py does. */
@@ -39,4 +40,4 @@ void hr_leave_ending(const Settings *settings, const Header *header);
 
 /* Says there how much memory its ring keeps while it waits for a paused feeder, and sums what others said. */
 void hr_leave_bytes(const Settings *settings, const Handover *handover);
-int64_t hr_bytes_left_behind(const Settings *settings);
+Errand *hr_sum_bytes_left_behind(const Settings *settings);

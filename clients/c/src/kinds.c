@@ -21,7 +21,11 @@ headrace_status hr_find_kind(Kinds *kinds, const char *name, Kind **kind) {
     if (!hr_is_name(name))
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `kind` a name of 1 to %d bytes of UTF-8.",
                        MAX_NAME_BYTES);
+    if (kinds->count == MAX_KINDS)
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Use at most %d kinds: one kind may be put for any number of boxes.",
+                       MAX_KINDS);
     if (!(*kind = calloc(1, sizeof(Kind)))) return hr_no_memory();
+    kinds->count++;
     strcpy((*kind)->name, name);
     (*kind)->next = kinds->newest;
     (*kind)->next_in_bucket = *bucket;
@@ -34,6 +38,7 @@ void hr_forget_unused_kind(Kinds *kinds) {
     if (!newest || newest->schema || newest->is_misdeclared) return;
     if (newest->declared.attributes || hr_cut_axes(&newest->declared)) return;
     kinds->newest = newest->next;
+    kinds->count--;
     *bucket_of(kinds, newest->name) = newest->next_in_bucket;
     newest->next = NULL;
     hr_free_kinds(newest);
@@ -47,7 +52,7 @@ void hr_free_kinds(Kind *kinds) {
         free(kinds->schema);
         while (kinds->series_count) free(kinds->series[--kinds->series_count]);
         free(kinds->series);
-        free(kinds->boxes);
+        free(kinds->boxes.places);
         free(kinds);
     }
 }
@@ -57,12 +62,36 @@ headrace_status hr_add_series(Kinds *kinds, Kind *kind, int64_t earlier_puts) {
     size_t count = (size_t)earlier_puts + 1;
     Series **list = realloc(kind->series, count * sizeof *list), *series;
     if (list) kind->series = list;
-    int64_t *boxes = realloc(kind->boxes, count * sizeof *boxes);
-    if (boxes) kind->boxes = boxes;
-    if (!list || !boxes || !(series = calloc(1, sizeof *series))) return hr_no_memory();
+    if (!list || !(series = calloc(1, sizeof *series))) return hr_no_memory();
     series->hash = XXH3_64bits_withSeed(kind->name, strlen(kind->name), count);
     series->next = kinds->series;
     kinds->series = list[kind->series_count++] = series;
+    return HEADRACE_OK;
+}
+
+/* Where the box is, or would go. */
+static struct SeenBox *place_of(SeenBoxes seen, struct SeenBox sought) {
+    uint64_t at = XXH3_64bits(&sought.box, sizeof sought.box), mask = (uint64_t)seen.size - 1;
+    while (seen.places[at & mask].mark == sought.mark && seen.places[at & mask].box != sought.box) at++;
+    return &seen.places[at & mask];
+}
+
+bool hr_has_box(const Kind *kind, int64_t box, int64_t number) {
+    return kind->boxes.size && place_of(kind->boxes, (struct SeenBox){box, number + 1})->mark == number + 1;
+}
+
+headrace_status hr_add_box(Kind *kind, int64_t box, int64_t number, int64_t earlier_puts) {
+    SeenBoxes old = kind->boxes;
+    struct SeenBox added = {box, number + 1};
+    if (2 * earlier_puts >= old.size) {
+        SeenBoxes larger = {.size = MAX(8, 2 * old.size)};
+        if (!(larger.places = calloc((size_t)larger.size, sizeof added))) return hr_no_memory();
+        for (int64_t at = 0; at < old.size; at++)
+            if (old.places[at].mark == added.mark) *place_of(larger, old.places[at]) = old.places[at];
+        free(old.places);
+        kind->boxes = larger;
+    }
+    *place_of(kind->boxes, added) = added;
     return HEADRACE_OK;
 }
 
@@ -72,7 +101,7 @@ static bool has_field(const Kind *kind, const char *name) {
     return strstr(kind->schema, start);
 }
 
-/* As _may_be_meant in producer/rank.py. */
+/* As _may_be_meant in producer/kinds.py. */
 static bool may_be_meant(const Kind *kind, const Fields *fields) {
     int axes = hr_cut_axes(&kind->declared);
     if (!axes && !kind->declared.attributes) return false;

@@ -16,9 +16,9 @@ typedef struct {
     double part;
 } Claim;
 
-enum { MAX_PUTS = 4096 }; /* of one kind in a step */
+enum { MAX_KINDS = 256 }; /* so that each can have its part of the ring's slots in every step */
 
-/* The first put of a kind in each step, or the second, and so on. Time and room are shared among these. */
+/* A kind's first put that is looked at in each step, or its second, and so on. They share time and room. */
 typedef struct Series {
     struct Series *next; /* of any kind */
     uint64_t hash;
@@ -28,11 +28,25 @@ typedef struct Series {
     Claim claim;
 } Series;
 
-/* As Turns in producer/rank.py: which of a kind's puts in a step get a slot. With `puts` at 0, all do. */
+/* As Turns in producer/turns.py: which of a kind's puts in a step get a slot. With `puts` at 0, all do. */
 typedef struct {
     int64_t puts, first, granted;
     bool spares_targets;
 } Turns;
+
+/* As Thinning in producer/turns.py: which of a kind's puts are looked at. With `puts` at 0, all are. */
+typedef struct {
+    uint32_t point; /* where they begin, in 2^32nds; 0 before the first */
+    int64_t moved_in, puts, first, granted;
+} Thinning;
+
+/* The boxes that a paired kind has had in a step: a hash table, in which older steps' entries count as empty. */
+typedef struct {
+    struct SeenBox {
+        int64_t box, mark; /* the budget's number, plus 1 */
+    } *places;
+    int64_t size;
+} SeenBoxes;
 
 typedef struct Kind {
     struct Kind *next, *next_in_bucket;
@@ -43,17 +57,20 @@ typedef struct Kind {
     int64_t name_at;
     int64_t axes[HEADRACE_MAX_AXES]; /* what `declared.axes` points to */
     int64_t put_in, puts, samples;   /* the last budget's number in which it was put, and how much */
+    int64_t looked_at, last_looked_at; /* of those puts, and in its latest step that had any */
+    Thinning thinning;
     Turns turns;
     uint32_t turn_point; /* where its turns last began, in 2^32nds of its puts; 0 before the first */
     int64_t series_count;
     Series **series;
-    int64_t *boxes; /* of those puts */
+    SeenBoxes boxes;
 } Kind;
 
-enum { BUCKETS = 4096 };
+enum { BUCKETS = 2 * MAX_KINDS };
 
 typedef struct {
     Kind *newest, *by_hash[BUCKETS];
+    int count;
     Series *series;
 } Kinds;
 
@@ -66,6 +83,12 @@ void hr_free_kinds(Kind *kinds);
 
 /* Makes sure that the kind has a series for a put that follows so many in a step. */
 headrace_status hr_add_series(Kinds *kinds, Kind *kind, int64_t earlier_puts);
+
+/* Whether a put of the kind had this box in the step whose budget has that number. */
+bool hr_has_box(const Kind *kind, int64_t box, int64_t number);
+
+/* Notes that one has, after so many earlier puts. */
+headrace_status hr_add_box(Kind *kind, int64_t box, int64_t number, int64_t earlier_puts);
 
 /* For the first put of all that names no kind: fails if it was probably meant for one that is declared. */
 headrace_status hr_check_unnamed(const Kinds *kinds, const Fields *fields);

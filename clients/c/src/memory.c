@@ -92,7 +92,8 @@ static void look(Share *share, const Settings *settings) {
 }
 
 void hr_read_notes(Share *share, const Settings *settings) {
-    if (settings->ranks_per_member && share->handover->socket >= 0) share->left_bytes = hr_bytes_left_behind(settings);
+    if (settings->ranks_per_member && share->handover->socket >= 0)
+        share->left_bytes = hr_sum_bytes_left_behind(settings);
 }
 
 int64_t hr_most_bytes(Share *share, const Settings *settings, const Writer *writer) {
@@ -104,6 +105,6 @@ int64_t hr_most_bytes(Share *share, const Settings *settings, const Writer *writ
         look(share, settings);
     }
     if (share->handover->socket < 0 || load(&writer->ring->header.feeder)) return share->bytes;
-    int64_t bytes = share->bytes - share->left_bytes / share->ranks;
+    int64_t bytes = share->bytes - hr_errand_sum(share->left_bytes) / share->ranks;
     return MAX(0, bytes);
 }

@@ -11,12 +11,12 @@ typedef struct {
     bool counts_ranks;               /* since no launcher has said how many there are */
     double looked_at;
     int64_t top;                     /* the ring's highest at any look */
-    int64_t left_bytes;              /* by earlier members */
+    Errand *left_bytes;              /* by earlier members */
 } Share;
 
 void hr_start_share(Share *share, const Settings *settings, const Handover *handover);
 
-/* Only as the rank opens, when it reads the run directory anyway. No put may wait for that. */
+/* As the rank opens. It only starts an errand. */
 void hr_read_notes(Share *share, const Settings *settings);
 
 /* For the step that begins, as in producer/share.py. */

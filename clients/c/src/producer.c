@@ -1,12 +1,9 @@
 /* The public calls: a shell of memory, sockets and forks around rank.c. */
-#include <fcntl.h>
-#include <limits.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include "handover.h"
@@ -49,13 +46,14 @@ static void disown_in_child(void) {
         out->refusal = "This producer belongs to the parent process: open a new one after the fork.";
         hr_hang_up(&out->handover);
     }
+    hr_forget_errands();
     unlock();
 }
 
 static void watch_forks(void) { pthread_atfork(lock, unlock, disown_in_child); }
 
 bool hr_holds_steps_out(const headrace *out) { return out->rank.settings.held_out_share > 0; }
-double hr_deadline_s(const headrace *out) { return out->rank.budget.deadline_s; }
+double hr_deadline_s(const headrace *out) { return out->rank.budget.whole_s; }
 double hr_left_s(const headrace *out) { return hr_deadline_s(out) - out->rank.budget.spent_s; }
 void hr_note_gathering(headrace *out, Gathering gathering) { out->rank.gathering = gathering; }
 
@@ -79,20 +77,15 @@ static void spend(Rank *rank) {
     note_longest(&header->unexcused_us, &header->unexcused_step, budget->spent_s, rank->step);
 }
 
-/* As ring/overruns.py does. No failure here may stop a simulation. */
+/* As ring/overruns.py does. */
 static void note_overrun(Rank *rank) {
     Header *header = &rank->writer.ring->header;
     int64_t us = load(&header->unexcused_us), step = load(&header->unexcused_step);
-    char path[PATH_MAX];
+    char line[72];
     if (us <= LIMIT_US) return;
-    int length = snprintf(path, sizeof path - 16, "%s/logs", rank->settings.directory);
-    if (length < 0 || length >= (int)sizeof path - 16) return;
-    mkdir(path, 0700);
-    strcpy(path + length, "/overruns");
-    int file = open(path, O_WRONLY | O_APPEND | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0600);
-    if (file < 0) return;
-    if (lseek(file, 0, SEEK_END) < MB) dprintf(file, "\n%ld %ld %ld\n", rank->settings.rank, MAX(0, step), us);
-    close(file);
+    snprintf(line, sizeof line, "\n%ld %ld %ld\n", rank->settings.rank, MAX(0, step), us);
+    hr_start_appending(rank->settings.directory, "overruns", line);
+    hr_await_errands(ERRAND_S);
 }
 
 static headrace_status check_open(const headrace *out) {
@@ -119,7 +112,7 @@ static headrace_status start(headrace *out, const char *run, int64_t member, int
     TRY(hr_start_writer(&rank->writer, out->handover.memory, out->handover.bytes, rank->settings.rank));
     store(&rank->writer.ring->header.opened_ns, (int64_t)(now_s() * 1e9));
     hr_reset_chains(&rank->chains, &rank->writer);
-    rank->budget.deadline_s = rank->settings.deadline_s;
+    rank->budget.whole_s = rank->budget.deadline_s = rank->settings.deadline_s;
     rank->step = NO_STEP;
     return HEADRACE_OK;
 }
@@ -162,6 +155,7 @@ static void destroy(headrace *out) {
         hr_hang_up(&out->handover);
         munmap(out->handover.memory, (size_t)out->handover.bytes);
     }
+    hr_release_errand(out->rank.share.left_bytes);
     hr_free_settings(&out->rank.settings);
     hr_free_writer(&out->rank.writer);
     hr_free_kinds(out->rank.kinds.newest);
@@ -203,6 +197,7 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
     if (!hr_ring_doorbell(&out->handover) || (settings->ranks && settings->rank >= settings->ranks))
         hr_leave_note(settings, out->rank.writer.incarnation);
     hr_read_notes(&out->rank.share, settings);
+    hr_await_errands(ERRAND_S);
     spend(&out->rank);
     return HEADRACE_OK;
 }
@@ -261,7 +256,7 @@ headrace_status headrace_put_at(headrace *out, int64_t step, const char *kind, c
     TRY(check_open(out));
     bool new_step = step != out->rank.step;
     TRY(hr_put(&out->rank, step, kind, origin, origin_axes, fields, field_count, receipt));
-    hr_ring_doorbell(&out->handover);
+    if (!out->rank.was_only_counted) hr_ring_doorbell(&out->handover); /* the feeder also looks at each tick */
     hr_note_footprint(&out->footprint, new_step, out->rank.writer.extents.top, out->rank.stopwatch.since);
     Extent idle = hr_left_s(out) > SHRINK_S ? hr_take_idle_pages(&out->footprint) : (Extent){0, 0};
     if (idle.bytes) {
@@ -296,13 +291,15 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     Header *header = &out->rank.writer.ring->header;
     store(&header->closed_ns, (int64_t)(now_s() * 1e9));
     store(&header->closed, how);
-    double answer_by = began + MIN(ANSWER_S, LAST_ANSWER_S - out->rank.budget.spent_s);
+    double last_wait_at = began + LAST_ANSWER_S - out->rank.budget.spent_s;
+    double answer_by = MIN(began + ANSWER_S, last_wait_at);
     bool has_feeder = hr_ring_doorbell(&out->handover);
     hr_may_sleep(true);
     /* The note comes before the last offer, so that a feeder that starts now gets one or the other. */
     if (!hr_is_answered(&out->handover, answer_by) && !load(&header->refused)) {
         hr_leave_ending(&out->rank.settings, header);
         if (has_feeder && out->rank.settings.ranks_per_member) hr_leave_bytes(&out->rank.settings, &out->handover);
+        hr_await_errands(MIN(ERRAND_S, last_wait_at - now_s()));
     }
     while (!(out->has_feeder = hr_ring_doorbell(&out->handover)) && now_s() < give_up_at) {
         hr_may_sleep(false); /* so short a nap is never taken for a freeze */

@@ -9,11 +9,11 @@
 #include "whole.h"
 
 enum { STEPS_OF_ROOM = 3, MIN_CAPACITY_BYTES = 64 * MB };
-#define TURN_STRIDE 1013904243u /* as in rank.py, in 2^32nds */
 
 typedef struct {
     Kind *kind;
     int64_t earlier_puts; /* of this kind in this step */
+    int64_t number;       /* how many of those were looked at */
     Series *series;
     const int64_t *origin;
     int origin_axes;
@@ -29,17 +29,14 @@ typedef struct {
 static headrace_status find_box(Put *put, int64_t given) {
     const headrace_declaration *declared = &put->kind->declared;
     put->entry.box = given ? given : put->earlier_puts;
-    if (given || !declared->target_after || (declared->match && strcmp(declared->match, HEADRACE_BY_ROW)))
-        return HEADRACE_OK;
+    if (given || !declared->target_after || hr_is_matched_by_id(declared)) return HEADRACE_OK;
     uint64_t hash = XXH3_64bits(put->origin, (size_t)hr_cut_axes(declared) * sizeof *put->origin);
     put->entry.box = (int64_t)(hash >> 1);
-    for (int64_t at = 0; at < put->earlier_puts; at++)
-        if (put->kind->boxes[at] == put->entry.box)
-            return hr_fail(HEADRACE_BAD_ARGUMENT,
-                           "Give each put of the kind '%s' in step %ld an `origin` of its own: that is how "
-                           "it finds its target.",
-                           put->kind->name, put->entry.step);
-    return HEADRACE_OK;
+    if (!hr_has_box(put->kind, put->entry.box, put->budget->number)) return HEADRACE_OK;
+    return hr_fail(HEADRACE_BAD_ARGUMENT,
+                   "Give each put of the kind '%s' in step %ld an `origin` of its own: that is how it finds "
+                   "its target.",
+                   put->kind->name, put->entry.step);
 }
 
 static headrace_status check(Rank *rank, Put *put, const char *name, const headrace_field *given, int count) {
@@ -53,14 +50,11 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     put->budget = &rank->budget; /* opening counts towards the first step */
     if (put->is_first && rank->step != NO_STEP)
         hr_next_budget(put->budget = &rank->next_budget, &rank->budget, rank->kinds.series,
-                       (uint64_t)(rank->writer.incarnation ^ step));
+                       (uint64_t)(rank->writer.incarnation ^ step), hr_expected_counting_s(&rank->crowds));
     if (kind->put_in == put->budget->number) put->earlier_puts = kind->puts, put->entry.first = kind->samples;
-    if (put->earlier_puts == MAX_PUTS)
-        return hr_fail(HEADRACE_BAD_ARGUMENT,
-                       "Put the kind '%s' at most %d times in step %ld: join its arrays.", kind->name,
-                       MAX_PUTS, step);
+    put->number = put->earlier_puts ? kind->looked_at : 0;
     const Series unknown = {0}, *series = &unknown;
-    if (put->earlier_puts < kind->series_count) series = kind->series[put->earlier_puts];
+    if (put->number < kind->series_count) series = kind->series[put->number];
     put->budget->spent_s += rank->gathering.spent_s;
     put->budget->excused_s += rank->gathering.excused_s;
     double began = rank->stopwatch.since - rank->stopwatch.excused_s; /* by hr_own_now_s */
@@ -78,9 +72,10 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     if (!kind->schema && put->entry.samples) TRY(hr_check_axes(&put->fields, declared));
     TRY(find_box(put, rank->gathering.box));
     if (!rank->gathering.is_late || !kind->schema) TRY(hr_learn_schema(kind, &put->fields, &rank->writer));
-    TRY(hr_add_series(&rank->kinds, kind, put->earlier_puts));
-    put->series = kind->series[put->earlier_puts];
-    return HEADRACE_OK;
+    TRY(hr_add_series(&rank->kinds, kind, put->number));
+    put->series = kind->series[put->number];
+    if (!declared->target_after) return HEADRACE_OK;
+    return hr_add_box(kind, put->entry.box, put->budget->number, put->earlier_puts);
 }
 
 void hr_heed_share(Rank *rank) {
@@ -101,12 +96,20 @@ static headrace_status move_to_step(Rank *rank, Put *put) {
     if (put->is_first) hr_begin_chains_step(&rank->chains, put->entry.step, rank->writer.most_bytes);
     rank->step_bytes = MIN(MAX_PUT_BYTES, put->fields.bytes + (put->is_first ? 0 : rank->step_bytes));
     rank->step = put->entry.step;
-    if (put->budget != &rank->budget) hr_adopt_budget(&rank->budget, put->budget, rank->kinds.series);
-    put->kind->put_in = rank->budget.number;
-    if (!put->earlier_puts) put->kind->turns = (Turns){.puts = put->kind->puts}; /* those of its last step */
-    put->kind->puts = put->earlier_puts + 1;
-    put->kind->samples = put->entry.first + put->entry.samples;
-    put->kind->boxes[put->earlier_puts] = put->entry.box;
+    if (put->budget != &rank->budget) {
+        hr_end_crowds_step(&rank->crowds, &rank->kinds, rank->budget.number,
+                           put->budget->deadline_s / put->budget->whole_s);
+        hr_adopt_budget(&rank->budget, put->budget, rank->kinds.series);
+    }
+    Kind *kind = put->kind;
+    if (!put->earlier_puts) hr_draw_thinning(kind, rank->step, (uint64_t)rank->writer.incarnation);
+    kind->put_in = rank->budget.number;
+    kind->puts = put->earlier_puts + 1;
+    kind->samples = put->entry.first + put->entry.samples;
+    kind->looked_at = put->number;
+    if ((rank->was_only_counted = hr_is_left_out(&rank->crowds, kind, put->earlier_puts))) return HEADRACE_OK;
+    if (!put->number) kind->turns = (Turns){.puts = kind->last_looked_at};
+    kind->last_looked_at = ++kind->looked_at;
     return HEADRACE_OK;
 }
 
@@ -123,7 +126,7 @@ static void make_room(Rank *rank, const Put *put) {
 static bool has_turn(const Rank *rank, const Put *put, bool is_target) {
     const Writer *writer = &rank->writer;
     Turns *turns = &put->kind->turns;
-    if (!put->earlier_puts) {
+    if (!put->number) {
         int64_t slots = hr_slots_for_puts(writer), all_puts = MAX(turns->puts, rank->room.due + 1);
         if (turns->puts < 2 || 2 * all_puts <= slots) turns->puts = 0;
         if (!turns->puts) return true;
@@ -137,8 +140,8 @@ static bool has_turn(const Rank *rank, const Put *put, bool is_target) {
         if ((turns->spares_targets = targets <= turns->granted)) turns->granted -= targets;
         turns->granted = (turns->granted * turns->puts + all_puts - 1) / all_puts; /* its part, by kind */
     }
-    if (put->earlier_puts >= turns->puts || (is_target && turns->spares_targets)) return true;
-    return (put->earlier_puts + turns->puts - turns->first) % turns->puts < turns->granted;
+    if (put->number >= turns->puts || (is_target && turns->spares_targets)) return true;
+    return (put->number + turns->puts - turns->first) % turns->puts < turns->granted;
 }
 
 static Need need_of(const Put *put, int64_t wanted, bool is_target) {
@@ -175,6 +178,7 @@ static double copy(Rank *rank, Put *put, const Permutation *permutation, int64_t
     }
     put->series->is_whole = true;
     int64_t keep = put->chain.ending || (is_target && !hr_may_renew(&rank->room)) ? 0 : entry->wanted;
+    if (is_target && !put->chain.steps_left) keep = entry->wanted && may_copy(rank, put, bytes, allowed) ? entry->wanted : 0;
     /* In the middle of a small ring, it could leave no gap for its target on either side. */
     rank->writer.takes_last = declared->target_after && !is_target && bytes > rank->writer.most_bytes / FEW_PIECES;
     double done =
@@ -204,13 +208,36 @@ static headrace_receipt make_receipt(int64_t rank, const PutEntry *entry, const 
     };
 }
 
+static void tally(Writer *writer, headrace_receipt *receipt) {
+    hr_tally(writer, receipt->step, receipt->offered);
+    receipt->serial = -writer->tallied.serial; /* negated, as no entry's is */
+    receipt->slot = writer->tallied.samples;
+}
+
+/* For a put that is left out of a crowded step. */
+static headrace_receipt only_count(Rank *rank, Put *put) {
+    PutEntry *entry = &put->entry;
+    if (put->is_first) make_room(rank, put);
+    hr_catch_up(&rank->writer, false);
+    entry->incarnation = rank->writer.incarnation;
+    entry->wanted = entry->samples;
+    entry->cut_reason = CUT_RING_FULL;
+    headrace_receipt receipt = make_receipt(rank->settings.rank, entry, &(Permutation){.stride = 1});
+    tally(&rank->writer, &receipt);
+    double own_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
+    hr_charge_counting(&rank->budget, own_s);
+    rank->crowds.counting_s += own_s;
+    return receipt;
+}
+
 static headrace_receipt carry_out(Rank *rank, Put *put) {
     Writer *writer = &rank->writer;
     PutEntry *entry = &put->entry;
     make_room(rank, put);
     if (put->kind->declared.target_after)
         put->chain = hr_take_chain(&rank->chains, (Box){put->kind, entry->box});
-    bool is_target = put->chain.steps_left > 0;
+    bool is_target = put->chain.steps_left > 0 ||
+                     (hr_is_matched_by_id(&put->kind->declared) && hr_is_awaited_whole(&rank->chains, put->kind));
     entry->incarnation = writer->incarnation;
     entry->wanted = entry->samples;
     entry->bytes = put->fields.bytes;
@@ -248,9 +275,7 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
         receipt.slot = hr_publish_put(writer, *entry);
         receipt.serial = writer->serial;
     } else {
-        hr_tally(writer, entry->step, entry->samples);
-        receipt.serial = -writer->tallied.serial; /* negated, as no entry's is */
-        receipt.slot = writer->tallied.samples;
+        tally(writer, &receipt);
     }
     return receipt;
 }
@@ -262,7 +287,7 @@ headrace_status hr_put(Rank *rank, int64_t step, const char *kind, const int64_t
                .entry = {.step = step, .put_at = hr_start(&rank->stopwatch)}};
     headrace_status status = check(rank, &put, kind, fields, field_count);
     if (!status) status = move_to_step(rank, &put);
-    if (!status) *receipt = carry_out(rank, &put);
+    if (!status) *receipt = rank->was_only_counted ? only_count(rank, &put) : carry_out(rank, &put);
     else hr_forget_unused_kind(&rank->kinds);
     free(put.fields.list);
     rank->gathering = (Gathering){0};

@@ -7,6 +7,7 @@
 #include "room.h"
 #include "settings.h"
 #include "stopwatch.h"
+#include "turns.h"
 
 #define NO_STEP (-1)
 
@@ -18,6 +19,8 @@ typedef struct {
     Budget budget, next_budget;
     Room room;
     Chains chains;
+    Crowds crowds;
+    bool was_only_counted; /* the latest put */
     int64_t step, step_bytes;
     int64_t passing_bytes; /* what this step has copied that waits for no target */
     Stopwatch stopwatch; /* a put leaves its last lap for the caller to count */

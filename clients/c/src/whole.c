@@ -46,17 +46,18 @@ headrace_status hr_check_declaration(const headrace_declaration *declared) {
         if (axis < declared->mesh_axes && !(within(tile, 1) && within(halo, 0) && within(ghosts, 0)))
             return hr_fail(HEADRACE_BAD_ARGUMENT,
                            "Give a `tile` of 1 or more along each axis, and nothing negative.");
-        if (halo > ghosts && !declared->periodic[axis] && !declared->edge)
-            return hr_fail(HEADRACE_BAD_ARGUMENT,
-                           "Say what the `halo` has beyond the array: give `ghosts` as wide as it where a "
-                           "neighbour has those cells, `periodic` where the array wraps round, or `edge` as "
-                           "\"repeat\" (HEADRACE_REPEAT in C) at a wall.");
         if (axis < hr_cut_axes(declared) ? !within(declared->origin[axis], -MAX_NUMBER)
                                          : declared->origin[axis] != 0)
             return hr_fail(HEADRACE_BAD_ARGUMENT,
                            "Give `origin` one number for each axis that is cut, which makes %d.",
                            hr_cut_axes(declared));
     }
+    for (int axis = 0; axis < declared->mesh_axes && !declared->edge; axis++)
+        if (declared->halo[axis] > declared->ghosts[axis] && !declared->periodic[axis])
+            return hr_fail(HEADRACE_BAD_ARGUMENT,
+                           "Say what the `halo` has beyond the array: give `ghosts` as wide as it where a "
+                           "neighbour has those cells, `periodic` where the array wraps round, or `edge` as "
+                           "\"repeat\" (HEADRACE_REPEAT in C) at a wall.");
     bool has_axes = !declared->axes || declared->mesh_axes;
     for (int at = 0; declared->axes && at < declared->mesh_axes; at++) {
         has_axes &= -HEADRACE_MAX_AXES <= declared->axes[at] && declared->axes[at] < HEADRACE_MAX_AXES;
@@ -154,7 +155,7 @@ headrace_status hr_count_pieces(Fields *fields, const headrace_declaration *decl
     for (int i = 0; i < fields->scalar_count; i++) TRY(check_name(fields->scalars[i].given.name, declared));
     for (int i = 0; i < fields->count; i++)
         TRY(check_whole(&fields->list[i], fields->list, declared, &cell_bytes));
-    if (declared->match && strcmp(declared->match, HEADRACE_BY_ROW)) {
+    if (hr_is_matched_by_id(declared)) {
         TRY(check_ids(fields, declared->match));
         cell_bytes++; /* for "@matched" */
     }
@@ -257,4 +258,8 @@ double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declar
     entry->kept = keep;
     if (keep < entry->wanted) entry->cut_reason = CUT_RING_FULL;
     return 1;
+}
+
+bool hr_is_matched_by_id(const headrace_declaration *declared) {
+    return declared->match && strcmp(declared->match, HEADRACE_BY_ROW);
 }

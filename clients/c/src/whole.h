@@ -26,3 +26,5 @@ int64_t hr_whole_bytes(const Fields *fields, const headrace_declaration *declare
  * there was time for. */
 double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declaration *declared,
                      const int64_t *origin, PutEntry *entry, int64_t keep, double stop_at);
+
+bool hr_is_matched_by_id(const headrace_declaration *declared);

@@ -22,6 +22,9 @@ _libc = ctypes.PyDLL(None)
 MARGIN = 1.25  # on a need that must be met in full
 PUT_S = 20e-6  # about what a put takes that copies nothing, until that has been measured. It cannot be cut.
 UNTIMED_S = 8e-6  # of each put, before the stopwatch starts and after its last lap
+UNTIMED_COUNTING_S = 2e-6  # likewise, of a put that is only counted
+MOST_HELD = 7 / 8  # of the deadline, for such puts
+MANY_UNEXPECTED = 2048  # puts. Any number more may follow, so half the deadline is held back to count them.
 FEW_PUTS, MEASURED_PUTS = 8, 32
 SMALL_BYTES = 64 << 10  # the copy is next to nothing of such a put's time
 HELD_PUTS = 16
@@ -166,8 +169,12 @@ class TimeBudget:
     guesses were wrong, as after a pause. All are forgotten, since a step could correct only a few.
     """
 
-    def __init__(self, deadline_s: float, number: int = 0, past: BudgetHistory | None = None) -> None:
-        self._deadline_s, self._number, self._past = deadline_s, number, past or BudgetHistory()
+    def __init__(
+        self, deadline_s: float, number: int = 0, past: BudgetHistory | None = None, counting_s: float = 0.0
+    ) -> None:
+        """`counting_s` is held back for the puts that will only be counted: see turns.py."""
+        self._whole_s, self._number, self._past = deadline_s, number, past or BudgetHistory()
+        self._deadline_s = deadline_s - min(counting_s, MOST_HELD * deadline_s)  # it grows as they come
         self.spent_s = self.excused_s = 0.0  # our own time, and the rest of the block: see Stopwatch
         self._needs_s: dict[Series, float] = {}  # what each kind of this step would have taken in full
         self._most_s = deadline_s  # or the largest of those
@@ -188,16 +195,29 @@ class TimeBudget:
         return self._deadline_s - self.spent_s
 
     @property
+    def unheld_share(self) -> float:
+        """Of the deadline, what is not held back for counting."""
+        return self._deadline_s / self._whole_s
+
+    @property
     def puts(self) -> int:
         return len(self._needs_s)
 
     def note_whole(self, series: Series) -> None:
         self._past.whole.add(series)
 
-    def next_step(self, random: Random) -> "TimeBudget":
+    def note_counted(self, elapsed_s: float, excused_s: float) -> float:
+        """Spends the lap of a put that was only counted. Returns its own time, with its untimed part."""
+        self.spent_s += (spent_s := elapsed_s - excused_s)
+        self.excused_s += excused_s
+        if self._deadline_s < self._whole_s:
+            self._deadline_s += spent_s
+        return spent_s + UNTIMED_COUNTING_S
+
+    def next_step(self, random: Random, counting_s: float = 0.0) -> "TimeBudget":
         """It may be called again, if the put that would have begun that step is refused."""
         past, number = self._past, self._number + 1
-        following = TimeBudget(self._deadline_s, number, past)
+        following = TimeBudget(self._whole_s, number, past, counting_s)
         following._small_put_s = self._small_put_s * 3 / 4
         past.due_s.pop(self._number, None)
         if self._starved >= MEASURED_PUTS:
@@ -250,6 +270,8 @@ class TimeBudget:
         if to_come < self._unexpected:
             to_come = self._unexpected
         held_s = self._past.put_s * to_come + UNTIMED_S * len(self._needs_s) + HELD_PUTS * self._small_put_s
+        if self._unexpected > MANY_UNEXPECTED and held_s < self._deadline_s / 2:
+            held_s = self._deadline_s / 2
         return self._deadline_s - self.spent_s - held_s
 
     def allowance_s(self, series: Series) -> float:

@@ -10,6 +10,8 @@ room for any target.
 
 If the ring is too small for all, boxes take turns, or those that began first would keep it for good. A chain
 that has had its turn begins no more windows, and its room goes to one drawn from those that ask.
+
+A row that is matched by id may move to any box. So a chain of such rows needs every put of its later steps.
 """
 
 from collections import defaultdict
@@ -31,6 +33,7 @@ class Chain(NamedTuple):
     length: int  # its steps so far
     series: Series  # as which its last step was put
     ending: bool  # its turn is over, so its steps are copied only as targets
+    by_id_after: int  # its `target_after` if its rows are matched by id, and else 0
 
 
 class Chains:
@@ -49,6 +52,7 @@ class Chains:
         self._rivals = 0  # those that are still expected to ask, going by the last step
         self._refused: set[Box] = set()  # the boxes that were refused in this step
         self._crowded_out: set[Box] = set()  # and in the last
+        self.kinds_awaited_whole: set[str] = set()  # each of their puts in this step is a target
 
     def begin_step(self, step: int, ring_bytes: int) -> None:
         if ring_bytes != self._ring_bytes:
@@ -58,9 +62,16 @@ class Chains:
                 for chain in chains.values():
                     self._count(chain, +1)
         for missed in [due for due in self._by_step if due < step]:
-            for chain in self._by_step.pop(missed).values():
-                self._count(chain, -1)
-        due_now = self._by_step.get(step, {}).values()
+            for box, chain in self._by_step.pop(missed).items():
+                passed = -((missed - step) // chain.by_id_after) if chain.by_id_after else chain.steps_left
+                if passed < chain.steps_left:  # its box has gone, but its rows may be in others
+                    rest = chain._replace(steps_left=chain.steps_left - passed)
+                    self._by_step[missed + passed * chain.by_id_after][box] = rest
+                else:
+                    self._count(chain, -1)
+        by_box = self._by_step.get(step, {})
+        self.kinds_awaited_whole = {kind for (kind, _), chain in by_box.items() if chain.by_id_after}
+        due_now = by_box.values()
         self._step, self._promised = step, self._cost_held
         self._most_arriving = max(self._most_arriving, self._arriving) if self._promised else 0
         self._arriving = sum(self._cost(chain.nbytes) for chain in due_now)
@@ -111,9 +122,10 @@ class Chains:
         self, box: Box, series: Series, cut: Cut, chain: Chain | None, nbytes: int, kept: bool
     ) -> None:
         """A put has been copied. `kept` says whether any of its own samples was, which begins a window."""
-        chain = chain or Chain(cut.later_steps, nbytes, steps_left=1, length=0, series=series, ending=False)
+        after = cut.target_after if cut.id_field else 0
+        chain = chain or Chain(cut.later_steps, nbytes, 1, 0, series, ending=False, by_id_after=after)
         if steps_left := (chain.targets if kept else chain.steps_left - 1):
-            chain = Chain(chain.targets, nbytes, steps_left, chain.length + 1, series, chain.ending)
+            chain = Chain(chain.targets, nbytes, steps_left, chain.length + 1, series, chain.ending, after)
             self._by_step[self._step + cut.target_after][box] = chain
             self._count(chain, +1)
 

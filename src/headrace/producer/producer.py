@@ -1,4 +1,4 @@
-"""The library in a simulation's rank. It starts no thread and uses no network. No put waits for anybody."""
+"""The library in a simulation's rank. It uses no network, and no put waits for anybody."""
 
 import mmap
 import operator
@@ -21,6 +21,7 @@ from headrace.core.memory_budget import mappable_ring_bytes, ring_bytes
 from headrace.core.run import Run
 from headrace.core.samples import MAX_COUNT
 from headrace.producer.budget import Stopwatch, core_waits_s, work_done
+from headrace.producer.errands import ERRAND_S, await_errands, start_errand
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
@@ -40,15 +41,15 @@ from headrace.ring.layout import (
     RelayedEntry,
 )
 from headrace.ring.notes import leave_note
-from headrace.ring.overruns import note_overrun
+from headrace.ring.overruns import LIMIT_US, note_overrun
 from headrace.transport.machine import RAM_BYTES, address_space_left, local_ranks, node_bytes
 from headrace.transport.memory import MADV_POPULATE_WRITE
 
 RANK_VARIABLES = ("HEADRACE_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID")
 SHRINK_S = 0.3  # of the deadline that must be left, to spend a little on giving memory back
 RETRY_S = 0.01
-# A close waits so long for its feeder, even past the deadline, since the note that it would leave otherwise
-# takes as long as the file system likes. But it waits only until the step has taken LAST_ANSWER_S.
+# A close waits so long for its feeder, even past the deadline, since it must leave a note otherwise. But it
+# waits for neither once the step has taken LAST_ANSWER_S.
 ANSWER_S, LAST_ANSWER_S = 0.04, 0.47
 RINGING_PUTS = 32  # of a step; then only one in so many rings. The feeder also looks at each tick.
 
@@ -149,8 +150,10 @@ class Producer:
         _open_producers.add(self)
         # Nothing else would show that a rank ran if it is not declared, and its node is never heard of.
         if not doorbell.ring() or 0 < opened.config.simulation.ranks <= rank:
-            leave_note(opened, node, rank, self._rank.incarnation)
-        share.read_notes()
+            start_errand(partial(leave_note, opened, node, rank, self._rank.incarnation))
+        if is_member and doorbell.is_connected:
+            start_errand(share.read_notes)
+        await_errands()
         self._rank.spend()
 
     @property
@@ -259,12 +262,20 @@ class Producer:
         """
         return self._put_part(step, kind, fields, ())
 
-    @_alone
     def _put_part(
         self, step: int, kind: str | None, fields: dict[str, Any], layout: Sequence[int]
     ) -> Receipt:
         """A bridge puts parts of a larger array. Only parts of one `layout` are paired."""
-        return self._rank.put(step, kind, fields, layout, self._after_put)
+        with self._lock:  # as `_alone`, whose call would add a sixth to a put that is only counted
+            self._check_open()
+            try:
+                self._busy = True
+                receipt = self._rank.put(step, kind, fields, layout, self._after_put)
+            finally:
+                self._busy = False
+            if self._refusal:
+                raise HeadraceError(self._refusal)
+            return receipt
 
     def _after_put(self) -> float:
         if (puts := self._rank.budget.puts + 1) < RINGING_PUTS or not puts % RINGING_PUTS:
@@ -314,14 +325,16 @@ class Producer:
             writer.note_time(CLOSED_NS, time.monotonic())
             self._rank.close(how)
             give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
-            answer_by = began + min(ANSWER_S, LAST_ANSWER_S - self._rank.budget.spent_s)
+            last_wait_at = began + LAST_ANSWER_S - self._rank.budget.spent_s
+            answer_by = min(began + ANSWER_S, last_wait_at)
             has_feeder = self._doorbell.ring(self._stopwatch.may_sleep)
             self._stopwatch.may_sleep()
             # The note comes before the last offer, so that a feeder that starts now gets one or the other.
             if not self._doorbell.is_answered(answer_by) and not writer.refused:
-                self._leave_ending(writer.last_words)
+                start_errand(partial(self._leave_ending, writer.last_words))
                 if has_feeder and self._leave_bytes:
-                    self._leave_bytes(self._doorbell.resident_bytes)
+                    start_errand(partial(self._leave_bytes, self._doorbell.resident_bytes))
+                await_errands(min(ERRAND_S, last_wait_at - time.monotonic()))
             while not self._doorbell.ring(self._stopwatch.may_sleep) and time.monotonic() < give_up_at:
                 self._stopwatch.may_sleep(False)  # so short a nap is never taken for a freeze
                 time.sleep(RETRY_S)
@@ -330,7 +343,10 @@ class Producer:
             # The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it.
             self._disown("This Producer is closed: put before closing it, or open a new one.")
             self._rank.spend()
-            note_overrun(self._directory, self._rank.rank, *self._rank.writer.longest_unexcused)
+            step, unexcused_us = writer.longest_unexcused
+            if unexcused_us > LIMIT_US:
+                start_errand(partial(note_overrun, self._directory, self._rank.rank, step, unexcused_us))
+                await_errands()
 
     def _disown(self, refusal: str) -> None:
         self._refusal = refusal

@@ -10,24 +10,26 @@ import struct
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from random import Random
-from typing import Any, NamedTuple
+from typing import Any
 
-import msgspec
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from headrace.core.columns import Ragged, checksum, parse_schema
+from headrace.core.columns import Ragged, checksum
 from headrace.core.config import MB, Config
 from headrace.core.extents import aligned
 from headrace.core.host import new_id
 from headrace.core.records import Reason
 from headrace.core.samples import MAX_COUNT, Permutation, PutId
-from headrace.producer.budget import Series, Stopwatch, TimeBudget
+from headrace.producer.budget import BRIEF_S, Series, Stopwatch, TimeBudget
 from headrace.producer.chains import Box, Chains
-from headrace.producer.gather import CHUNK_BYTES, LIST_BATCH, SEQUENCES, Fields
-from headrace.producer.outline import Outlines, has_plain_origin
+from headrace.producer.copier import Copier
+from headrace.producer.gather import Fields
+from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds
+from headrace.producer.outline import Outline, Outlines, has_plain_origin
 from headrace.producer.room import FEW_PIECES, Need, Room
+from headrace.producer.turns import TURN_STRIDE, Crowds, Earlier, Turns
 from headrace.producer.whole import Whole, split_origin
 from headrace.ring import layout as ring
 from headrace.ring.declaration import Cut, Declaration
@@ -36,54 +38,13 @@ from headrace.ring.writer import PublishedEntry, RingWriter, WrittenChunk
 
 MIN_CAPACITY_BYTES = 64 * MB
 STEPS_OF_ROOM = 3
-MAX_CHUNK_SAMPLES = 1 << 17  # tiny samples cost time by the piece, not by the byte
-MAX_KIND_BYTES = 255
 # Reclaiming looks at every unsettled put. So after a step's first few puts it is done only for lack of room,
 # and only as often as comes to so many looks a put.
 RECLAIMING_PUTS, LOOKS_A_PUT = 8, 16
-UNDECLARED = Declaration()
-DEFAULT_KIND = "default"
-MAX_PUTS = 4096  # of one kind in a step. The ring has records for fewer.
-TURN_STRIDE = 0.2360679774997898  # of a kind's puts. It never repeats, and most pairs keep both their turns.
+REPORTING_PUTS = 32  # of those that are only counted, one in so many tells the ring the step's time
+RING_FULL = Reason.RING_FULL  # an enum is slow to look in
 PLAIN = (np.ndarray, np.generic, int, float, complex)
 MOST_INSPECTED = 1 << 16  # values of a list
-
-
-# What a put leaves behind is hidden from Python's garbage collector. Thousands of objects would set off a
-# full collection within the step, and that takes as long as the simulation's own lists make it.
-
-
-class Known(Struct, gc=False):
-    """A kind that has been put."""
-
-    schema: bytes
-    name_at: int  # in the ring
-    weight: float
-
-
-class Earlier(Struct, gc=False):
-    """A kind's puts so far in the present step."""
-
-    puts: int = 0
-    samples: int = 0
-    turns: "Turns | None" = None  # if the ring has too few slots for all the puts that are expected
-
-
-class Turns(NamedTuple):
-    """Which of a kind's puts in a step get a slot, when not all can. Otherwise the last boxes would never.
-
-    They are consecutive, and go round the end, so the others are counted in at most two tallies. The place
-    where they begin is random at first, and then moves on by TURN_STRIDE. If it were drawn afresh, a whole
-    region would be lucky or not together, and it would take hundreds of steps to even that out.
-    """
-
-    puts: int
-    first: int
-    granted: int
-    spares_targets: bool  # there are slots for all targets, beside those that are granted
-
-    def include(self, earlier_puts: int) -> bool:
-        return earlier_puts >= self.puts or (earlier_puts - self.first) % self.puts < self.granted
 
 
 class Receipt(Struct, gc=False, eq=False):
@@ -104,7 +65,6 @@ class Receipt(Struct, gc=False, eq=False):
     offered: int
     kept: int
     _owner: "Rank"
-    _put: PutId
     _wanted: int
     _cut: Reason
     _entry: PublishedEntry | None  # None if it got no slot, and is only counted
@@ -128,7 +88,8 @@ class Receipt(Struct, gc=False, eq=False):
         """The indices within this put that were kept, or dropped for that reason, in ascending order."""
         dropped = {self._cut: (self.kept, self._wanted), Reason.KEEP_RATE: (self._wanted, self.offered)}
         lo, hi = (0, self.kept) if reason is None else dropped.get(Reason(reason), (0, 0))
-        return np.sort(self._owner.draw(self._put).indices(lo, hi))
+        put = PutId(self.rank, self.incarnation, self.step, self.kind, self.offered, self.first)
+        return np.sort(self._owner.draw(put).indices(lo, hi))
 
     def __repr__(self) -> str:
         return (
@@ -164,24 +125,18 @@ class Rank:
         self._step_bytes = self._looks_left = 0
         self._passing_bytes = 0  # what this step has copied that waits for no target
         self._room = Room(self.writer, random)
-        self._kinds: dict[str, Known] = {}
-        self._declared: dict[str, Declaration] = {}
+        self._kinds, self._crowds = Kinds(config, rank, self.writer), Crowds(random)
+        self._copier = Copier(self.writer, self._now, self._reclaim)
         self._new_chains = partial(Chains, len(self.writer.data), self.writer.slots_for_puts // 2, random)
         self._chains = self._new_chains()
         self._earlier: dict[str, Earlier] = {}  # by kind
         self._boxes: set[str] = set()  # those of paired kinds that the present step has had
-        self._last_puts: dict[str, int] = {}  # by kind: how many its latest step had
+        self._last_puts: dict[str, int] = {}  # by kind: how many its latest step looked at
         self._turn_points: dict[str, float] = {}  # by kind: where its turns last began, from 0 to 1
         self._outlines = Outlines()
 
     def declare(self, kind: str, declaration: Declaration) -> None:
-        _check_kind(kind)
-        before = self._declared.get(kind, UNDECLARED)
-        if kind in self._kinds and declaration._replace(origin=before.origin) != before:
-            raise ValueError(f"Declare the kind {kind!r} before its first put: now only `origin` may change.")
-        if declaration.cut:
-            self._check_held_out(declaration.cut)
-        self._declared[kind] = declaration
+        self._kinds.declare(kind, declaration)
 
     def put(
         self,
@@ -193,6 +148,8 @@ class Rank:
     ) -> Receipt:
         """`afterwards` does the rest of the call, unless it goes the short way, and returns its `spend`."""
         began = self._stopwatch.start()
+        if self._crowds.counting_s and (receipt := self._count_quickly(step, kind, values, layout)):
+            return receipt
         if self.is_out_of_time(step) and (receipt := self._drop_late(step, kind, values, layout, began)):
             return receipt
         may_sleep = type(step) is not int and not _is_plain(step)
@@ -205,33 +162,31 @@ class Rank:
         if not isinstance(kind, str):
             raise TypeError("Give `kind` as a string, and each array by name: `put(step, density=density)`.")
         # Opening counts towards the first step.
-        budget = self.budget if self.step in (None, step) else self.budget.next_step(self._random)
+        budget = self.budget
+        if self.step not in (None, step):
+            budget = budget.next_step(self._random, self._crowds.expected_s)
         earlier = (self._earlier.get(kind) if step == self.step else None) or Earlier()
-        series = f"{(earlier_puts := earlier.puts)} {kind}"
-        if earlier_puts == MAX_PUTS:
-            raise ValueError(
-                f"Put the kind {kind!r} at most {MAX_PUTS} times in step {step}: join its arrays."
-            )
+        series = f"{(number := earlier.looked_at)} {kind}"
         stop_at = began + budget.allowance_s(series)
-        cutting, origin, _ = self._declared.get(kind, UNDECLARED)
-        if is_unnamed and kind not in self._kinds and kind not in self._declared and values:
-            self._check_unnamed(values)
+        cutting, origin, _ = self._kinds.declared.get(kind, UNDECLARED)
+        if is_unnamed and kind not in self._kinds.known and kind not in self._kinds.declared and values:
+            self._kinds.check_unnamed(values)
         fields = Whole(cutting, origin, values) if cutting else Fields(values, lambda: self._now() >= stop_at)
         if fields.count > MAX_COUNT - earlier.samples:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
-        box = earlier_puts
+        box = earlier.puts
         if isinstance(fields, Whole):
-            box = _box(fields.cut, fields.origin, earlier_puts, layout)
+            box = _box(fields.cut, fields.origin, earlier.puts, layout)
         if step == self.step and f"{box} {kind}" in self._boxes:
             raise ValueError(
                 f"Give each put of the kind {kind!r} in step {step} an `origin` of its own: "
                 "that is how it finds its target."
             )
-        if kind not in self._kinds and isinstance(fields, Whole):
+        if kind not in self._kinds.known and isinstance(fields, Whole):
             fields.check_axes()  # only now, since a guess must not stop a simulation that is under way
         if not fields.schema:
-            self._check_names(kind, values)
-        known = self._learn(kind, fields.schema)
+            self._kinds.check_names(kind, values)
+        known = self._kinds.learn(kind, fields.schema)
 
         # The arguments are good. Nothing above has changed what a later put may do.
         writer = self.writer
@@ -247,35 +202,35 @@ class Rank:
         self._step_bytes = fields.nbytes + (0 if is_first else self._step_bytes)
         self.step, self.budget = step, budget
         if is_first:
+            self._crowds.end_step(self._earlier, budget.unheld_share)
             self._earlier, self._boxes = {}, set()
             self._chains.begin_step(step, writer.most_bytes)
-        put = PutId(self.rank, self.incarnation, step, kind, fields.count, earlier.samples)
-        self._earlier[kind] = earlier
-        earlier.puts, earlier.samples = earlier_puts + 1, put.first + put.count
+        if not earlier.puts:
+            earlier.thinning = self._crowds.draw(kind, step, cutting)
+        is_left_out = self._crowds.leaves_out(earlier)
+        put = self._number(step, kind, earlier, fields.count, cutting, box)
         target_after = cutting.target_after if cutting else 0
-        if target_after:
-            self._boxes.add(f"{box} {kind}")
         # Twice what waits for a target, since the gaps between large pieces are of no use.
         writer.grow(STEPS_OF_ROOM * self._step_bytes + 2 * self._chains.nbytes)
         chain = self._chains.take((kind, box)) if target_after else None
-        is_target = chain is not None
+        is_target = chain is not None or kind in self._chains.kinds_awaited_whole
         self._looks_left = LOOKS_A_PUT + (0 if is_first else self._looks_left)
         if budget.puts < RECLAIMING_PUTS or writer.slots_for_puts < 4:
             self._reclaim()
         if is_first:
-            own = {series} if is_target else set()  # this put has taken its chain already
+            own = {series} if chain else set()  # this put has taken its chain already
             self._room.begin_step(self._chains.due_series | own)
             self._passing_bytes = 0
-        if not earlier_puts:
-            earlier.turns = self._draw_turns(kind, is_target)
-        self._last_puts[kind] = earlier_puts + 1
+        if is_left_out:
+            return self._count(put)
+        self._look_at(kind, earlier, chain is not None)
 
         permutation = self.draw(put)
         share = min(1.0, writer.keep_rate * known.weight)
         wanted = min(put.count, permutation.kept(share))
         allowed = self._allowance(series, _need(fields, wanted, is_target))
         turns = earlier.turns
-        has_turn = turns is None or turns.include(earlier_puts) or (is_target and turns.spares_targets)
+        has_turn = turns is None or turns.include(number) or (is_target and turns.spares_targets)
         if not writer.catch_up(self.incarnation, has_turn):
             writer.tally(step, put.count)
             if isinstance(fields, Whole) and target_after and wanted and not is_target:
@@ -290,7 +245,7 @@ class Rank:
         if writer.stopped:
             wanted, cut = put.count, Reason.RUN_ENDED
         elif isinstance(fields, Fields):
-            cut = self._copy(fields, permutation, allowed, stop_at, chunks)
+            cut = self._copier.copy_samples(fields, permutation, allowed, stop_at, chunks)
             if cut == Reason.DEADLINE:
                 done = (chunks[-1].hi if chunks else 0) / allowed
         elif not (wanted or (is_target and put.count)):
@@ -300,11 +255,13 @@ class Rank:
         else:
             budget.note_whole(series)
             ending = chain is not None and (chain.ending or not self._room.may_renew())
+            if is_target and chain is None:
+                ending = not (wanted and self._may_copy((kind, box), fields, allowed > 0))
             # In the middle of a small ring, it could leave no gap for its target on either side.
             is_last = (
                 bool(target_after) and not is_target and FEW_PIECES * fields.room_bytes > writer.most_bytes
             )
-            cut, done = self._copy_whole(fields, 0 if ending else wanted, stop_at, chunks, is_last)
+            cut, done = self._copier.copy_whole(fields, 0 if ending else wanted, stop_at, chunks, is_last)
             if ending and chunks:
                 cut = Reason.RING_FULL  # of its own samples: it is another chain's or kind's turn
         kept = chunks[-1].hi if chunks else 0
@@ -345,40 +302,32 @@ class Rank:
         if type(kind) is not str:
             return None
         writer, budget, earlier = self.writer, self.budget, self._earlier.get(kind) or Earlier()
-        series = f"{(earlier_puts := earlier.puts)} {kind}"
-        if earlier_puts == MAX_PUTS or not budget.is_late(series):
+        series = f"{(number := earlier.looked_at)} {kind}"
+        if not budget.is_late(series):
             return None
-        cutting, origin, _ = self._declared.get(kind, UNDECLARED)
-        if (cutting or is_unnamed) and kind not in self._kinds:
+        cutting = self._kinds.declared.get(kind, UNDECLARED).cut
+        if (cutting or is_unnamed) and kind not in self._kinds.known:
             return None
-        box = earlier_puts
-        if cutting:
-            if not has_plain_origin(values):
-                return None
-            origin, values = split_origin(cutting, origin, values)
-            box = _box(cutting, origin, earlier_puts, layout)
-            if f"{box} {kind}" in self._boxes:
-                return None
-        outline = self._outlines.of(cutting, values)
-        if outline is None or outline.samples > MAX_COUNT - earlier.samples:
+        if (found := self._outline(kind, earlier, values, layout)) is None:
             return None
-        samples, nbytes, schema = outline
-        known = self._learn(kind, schema)
+        (samples, nbytes, schema), _, box = found
+        known = self._kinds.learn(kind, schema)
 
         writer.begin()
-        put = PutId(self.rank, self.incarnation, step, kind, samples, earlier.samples)
-        if not earlier_puts:
-            earlier.turns = self._draw_turns(kind)
-        self._earlier[kind], self._last_puts[kind] = earlier, earlier_puts + 1
-        earlier.puts, earlier.samples = earlier_puts + 1, put.first + samples
+        if not earlier.puts:
+            earlier.thinning = self._crowds.draw(kind, step, cutting)
+        is_left_out = self._crowds.leaves_out(earlier)
+        put = self._number(step, kind, earlier, samples, cutting, box)
+        if is_left_out:
+            return self._count(put)
+        self._look_at(kind, earlier)
         self._room.pass_over(series)
         if cutting:
             budget.note_whole(series)
             if cutting.target_after:
-                self._boxes.add(f"{box} {kind}")
                 self._chains.take((kind, box))
         entry, wanted, cut = None, samples, Reason.RING_FULL
-        if writer.catch_up(self.incarnation, earlier.turns is None or earlier.turns.include(earlier_puts)):
+        if writer.catch_up(self.incarnation, earlier.turns is None or earlier.turns.include(number)):
             share = min(1.0, writer.keep_rate * known.weight)
             cut = Reason.RUN_ENDED if writer.stopped else Reason.DEADLINE
             if share < 1 and cut is Reason.DEADLINE:
@@ -395,12 +344,91 @@ class Rank:
         writer.end()
         return receipt
 
+    def _count_quickly(
+        self, step: int, kind: Any, values: Mapping[str, Any], layout: Sequence[int]
+    ) -> Receipt | None:
+        """The shortest way, for a put that a crowded step leaves out. None if it must go a longer one."""
+        kind = DEFAULT_KIND if kind is None else kind
+        if type(step) is not int or step != self.step or type(kind) is not str:
+            return None
+        if (earlier := self._earlier.get(kind)) is None or not self._crowds.leaves_out(earlier):
+            return None
+        if (found := self._outline(kind, earlier, values, layout)) is None:
+            return None
+        (samples, _, schema), cutting, box = found
+        if schema != self._kinds.known[kind].schema:
+            return None
+        # As `_number` and `_count`, written out: each call saved is a part in twenty of this put's time.
+        (writer := self.writer).begin()
+        serial, tallied = writer.tally(step, samples)
+        writer.end()
+        first = earlier.samples
+        earlier.puts, earlier.samples = earlier.puts + 1, first + samples
+        if cutting and cutting.target_after:
+            self._boxes.add(f"{box} {kind}")
+        elapsed_s, excused_s = self._stopwatch.lap()
+        self._crowds.counting_s += self.budget.note_counted(elapsed_s, excused_s)
+        if elapsed_s > BRIEF_S or not earlier.puts % REPORTING_PUTS:
+            self.spend()
+        return Receipt(
+            self.rank, self.incarnation, step, kind, first, samples, 0, self, samples, RING_FULL, None, serial,
+            tallied,
+        )  # fmt: skip
+
+    def _outline(
+        self, kind: str, earlier: Earlier, values: Mapping[str, Any], layout: Sequence[int]
+    ) -> tuple[Outline, Cut | None, int] | None:
+        """With the kind's cut and the put's box. None unless the put is of plain arrays, and seems right."""
+        cutting, origin, _ = self._kinds.declared.get(kind, UNDECLARED)
+        box = earlier.puts
+        if cutting:
+            if not has_plain_origin(values):
+                return None
+            origin, values = split_origin(cutting, origin, values)
+            box = _box(cutting, origin, earlier.puts, layout)
+            if cutting.target_after and f"{box} {kind}" in self._boxes:
+                return None
+        outline = self._outlines.of(cutting, values)
+        return (
+            None
+            if outline is None or outline.samples > MAX_COUNT - earlier.samples
+            else (outline, cutting, box)
+        )
+
+    def _number(
+        self, step: int, kind: str, earlier: Earlier, samples: int, cut: Cut | None, box: int
+    ) -> PutId:
+        """Adds a put whose arguments are good to its step."""
+        put = PutId(self.rank, self.incarnation, step, kind, samples, earlier.samples)
+        self._earlier[kind] = earlier
+        earlier.puts, earlier.samples = earlier.puts + 1, earlier.samples + samples
+        if cut and cut.target_after:
+            self._boxes.add(f"{box} {kind}")
+        return put
+
+    def _look_at(self, kind: str, earlier: Earlier, has_taken_chain: bool = False) -> None:
+        if not earlier.looked_at:
+            earlier.turns = self._draw_turns(kind, has_taken_chain)
+        self._crowds.look_at(earlier)
+        self._last_puts[kind] = earlier.looked_at
+
+    def _count(self, put: PutId) -> Receipt:
+        """Ends a put that is left out of a crowded step."""
+        writer = self.writer
+        if not self._crowds.counting_s:  # it may be the first of a new incarnation
+            writer.catch_up(self.incarnation, wants_slot=False)
+        writer.tally(put.step, put.count)
+        writer.end()
+        self._crowds.counting_s += self.budget.note_counted(*self._stopwatch.lap())
+        self.spend()
+        return self._receipt(put, 0, put.count, Reason.RING_FULL)
+
     def _receipt(
         self, put: PutId, kept: int, wanted: int, cut: Reason, entry: PublishedEntry | None = None
     ) -> Receipt:
         serial, samples = self.writer.tallied if entry is None else (0, 0)
         return Receipt(
-            put.rank, put.incarnation, put.step, put.kind, put.first, put.count, kept, self, put, wanted, cut,
+            put.rank, put.incarnation, put.step, put.kind, put.first, put.count, kept, self, wanted, cut,
             entry, serial, samples,
         )  # fmt: skip
 
@@ -414,46 +442,6 @@ class Rank:
 
     def close(self, how: Ending) -> None:
         self.writer.close(how)
-
-    def _check_held_out(self, cut: Cut) -> None:
-        """A window is dropped if only some of its steps are held out, so enough must fit in a stretch."""
-        training, least = self._config.training, 2 * cut.later_steps * cut.target_after
-        if training.held_out_share and training.held_out_steps < least:
-            raise ValueError(
-                f"Start a new run with training.held_out_steps at {least} or more, which is twice the steps "
-                "that a pair or window spans: it is held out only if all its steps are."
-            )
-
-    def _check_names(self, kind: str, values: Mapping[str, Any]) -> None:
-        """For a put whose dtypes are not known: its lists are empty, or there was no time to read them."""
-        if kind in self._kinds and (schema := self._kinds[kind].schema):
-            names = [field.name for field in parse_schema(schema)]
-            if names != sorted(values):
-                raise ValueError(f"Keep the fields of the kind {kind!r} as {names}, or use another kind.")
-
-    def _check_unnamed(self, values: Mapping[str, Any]) -> None:
-        """For the first put of all that names no kind. It may have been meant for one that is declared."""
-        for kind, declared in self._declared.items():
-            schema = self._kinds[kind].schema if kind in self._kinds else b""
-            if declared != UNDECLARED and _may_be_meant(declared.cut, schema, values):
-                raise ValueError(
-                    f"Name this put's kind: `kind={kind!r}`, which was declared, "
-                    f"or `kind={DEFAULT_KIND!r}` if that is not meant."
-                )
-
-    def _learn(self, kind: str, schema: bytes) -> Known:
-        known = self._kinds.get(kind)
-        if known is None or (schema and not known.schema):
-            _check_kind(kind)
-            weight = self._config.drops.weight(self.rank, kind)
-            name_at = self.writer.add_name(kind, self._declared.get(kind, UNDECLARED).schema(schema))
-            known = self._kinds[kind] = Known(schema, name_at, weight)
-        elif schema and schema != known.schema:
-            raise ValueError(
-                f"Keep the fields, dtypes and shapes of the kind {kind!r} as {known.schema.decode()}, "
-                f"or put {schema.decode()} under another kind."
-            )
-        return known
 
     def _reclaim(self) -> None:
         writer, budget = self.writer, self.budget
@@ -486,55 +474,6 @@ class Rank:
             self._reclaim()
         return self._room.allowance(series, need)
 
-    def _copy(
-        self,
-        fields: Fields,
-        permutation: Permutation,
-        wanted: int,
-        stop_at: float,
-        chunks: list[WrittenChunk],
-    ) -> Reason:
-        """Append to `chunks` until all that is wanted is copied. Returns why not, if it is not."""
-        extents, data = self.writer.extents, self.writer.data
-        most = LIST_BATCH if fields.any_list else MAX_CHUNK_SAMPLES
-        per_chunk = min(most, 1 + CHUNK_BYTES * fields.count // max(1, fields.nbytes))
-        lo, chunk_s, now = 0, 0.0, self._now()
-        while lo < wanted:
-            if now + chunk_s >= stop_at:
-                return Reason.DEADLINE
-            indices = permutation.indices(lo, min(wanted, lo + per_chunk))
-            rows, nbytes = fields.fit(indices, min(CHUNK_BYTES, extents.largest_free))
-            offset = self._take(nbytes, chunks)
-            if offset is None:
-                return Reason.RING_FULL
-            count = len(rows[0])
-            chunks.append(WrittenChunk(lo, lo + count, offset, nbytes))
-            out = data[offset : offset + nbytes]
-            if not fields.copy(indices[:count], rows, out, lambda: self._now() >= stop_at):
-                chunks.pop()
-                extents.give_back(offset, nbytes)
-                return Reason.DEADLINE
-            lo += count
-            before, now = now, self._now()
-            # A larger sample watches the clock by itself.
-            chunk_s = now - before if nbytes <= CHUNK_BYTES else 0.0
-        return Reason.RING_FULL
-
-    def _copy_whole(
-        self, whole: Whole, wanted: int, stop_at: float, chunks: list[WrittenChunk], is_last: bool
-    ) -> tuple[Reason, float]:
-        """Append one chunk, or none. Returns why not, and the share of the copy that there was time for."""
-        nbytes = whole.room_bytes
-        offset = self._take(nbytes, chunks, is_last)
-        if offset is None:
-            return Reason.RING_FULL, 1.0
-        chunks.append(WrittenChunk(0, wanted, offset, nbytes))
-        done = whole.copy(self.writer.data[offset : offset + nbytes], lambda: self._now() >= stop_at)
-        if done < 1:
-            chunks.pop()
-            self.writer.extents.give_back(offset, nbytes)
-        return Reason.DEADLINE, done
-
     def _may_copy(self, box: Box, whole: Whole, allowed: bool) -> bool:
         """For a put that is nobody's target. The next step must fit now, and all of its chain in the end."""
         writer, nbytes = self.writer, whole.room_bytes
@@ -546,16 +485,6 @@ class Rank:
         held = writer.extents.in_use - self._passing_bytes
         fits_now = allowed and held + 2 * nbytes <= writer.most_bytes and writer.slots_for_puts >= 4
         return self._chains.admit(box, whole.cut, nbytes, fits_now)
-
-    def _take(self, nbytes: int, chunks: list[WrittenChunk], is_last: bool = False) -> int | None:
-        """Room for one more chunk, if there are also slots for it and its put."""
-        writer = self.writer
-        take = writer.extents.take_last if is_last else writer.extents.take
-        offset = take(nbytes) if len(chunks) + 2 <= writer.slots_for_puts else None
-        if offset is None:
-            self._reclaim()
-            offset = take(nbytes) if len(chunks) + 2 <= writer.slots_for_puts else None
-        return offset
 
     def draw(self, put: PutId) -> Permutation:
         return Permutation(self._config.run.seed, put)
@@ -591,31 +520,12 @@ def _box(cut: Cut, origin: tuple[int, ...], earlier_puts: int, layout: Sequence[
     return earlier_puts
 
 
-def _may_be_meant(cut: Cut | None, schema: bytes, values: Mapping[str, Any]) -> bool:
-    """Whether the values are fields of a declared kind or, before its first put, could be."""
-    if schema:
-        return values.keys() <= {"origin", *(field[0] for field in msgspec.json.decode(schema))}
-    if cut is None:
-        return True
-    arrays = [value for name, value in values.items() if name != "origin"]
-    if any(isinstance(array, (Ragged, *SEQUENCES)) for array in arrays):
-        return False
-    return not any(0 < getattr(array, "ndim", 0) < cut.axes for array in arrays)
-
-
 def _need(fields: Fields | Whole, wanted: int, is_target: bool) -> Need:
     if isinstance(fields, Fields):
         return Need(wanted, aligned(fields.nbytes * wanted // fields.count)) if wanted else Need(0, 0)
     if not (wanted or (is_target and fields.count)):
         return Need(0, 0)
     return Need(1, fields.room_bytes, fields.cut.target_after > 0)
-
-
-def _check_kind(kind: Any) -> None:
-    if not isinstance(kind, str):
-        raise TypeError(f"Give `kind` as a string, not as {type(kind).__name__}.")
-    if not 0 < len(kind.encode()) <= MAX_KIND_BYTES:
-        raise ValueError(f"Give `kind` a name of 1 to {MAX_KIND_BYTES} bytes.")
 
 
 def checked_step(step: Any) -> int:

@@ -35,9 +35,8 @@ class RingShare:
         self._share_bytes = self._share_of(self._told_ranks)
 
     def read_notes(self) -> None:
-        """Only as the rank opens, when it reads the run directory anyway. No put may wait for that."""
-        if self._run.config.simulation.ranks_per_member and self._doorbell.is_connected:
-            self._left_bytes = bytes_left_behind(self._run, self._node)
+        """An errand for an ensemble's rank, as it opens beside a feeder."""
+        self._left_bytes = bytes_left_behind(self._run, self._node)
 
     def most_bytes(self, writer: RingWriter) -> int:
         """For the step that begins. It may read /proc."""

@@ -6,27 +6,18 @@ was still blocked, and the audit would then pass a run that broke P1. A rank tha
 
 import os
 import re
-from contextlib import suppress
 from pathlib import Path
 
 from headrace.core.records import Stalled
+from headrace.ring.notes import MOST_BYTES, append_line
 
 LIMIT_US = 500_000
-MOST_BYTES = 1 << 20
 _PATH = "logs/overruns"
 _LINE = re.compile(rb"^(\d{1,10}) (\d{1,19}) (\d{1,19})$", re.MULTILINE)
 
 
 def note_overrun(directory: Path, rank: int, step: int, unexcused_us: int) -> None:
-    """No failure here may stop a simulation."""
-    if unexcused_us <= LIMIT_US:
-        return
-    path, flags = directory / _PATH, os.O_WRONLY | os.O_APPEND | os.O_CREAT | os.O_NONBLOCK
-    with suppress(OSError):
-        path.parent.mkdir(0o700, exist_ok=True)
-        with open(os.open(path, flags, 0o600), "ab", buffering=0) as file:
-            if os.fstat(file.fileno()).st_size < MOST_BYTES:
-                file.write(b"\n%d %d %d\n" % (rank, max(0, step), unexcused_us))
+    append_line(directory / _PATH, b"%d %d %d" % (rank, max(0, step), unexcused_us))
 
 
 def read_overruns(directory: Path) -> list[Stalled]:

@@ -180,14 +180,13 @@ class RingWriter:
             self._publish_tally()
         return True
 
-    def tally(self, step: int, samples: int) -> None:
-        """Count a put for which there is no slot. It is in the header so that it outlives the rank."""
+    def tally(self, step: int, samples: int) -> tuple[int, int]:
+        """Count a put that gets no slot. It is in the header so that it outlives the rank. Returns `tallied`."""
         header = self._header
+        # The usual case, of which a step may have thousands.
         if not self._unopened and (before := header[ring.TALLY_SAMPLES]) and step == header[ring.TALLY_LAST]:
-            header[ring.TALLY_SAMPLES] = (
-                before + samples
-            )  # the usual case, of which a step may have thousands
-            return
+            header[ring.TALLY_SAMPLES] = before + samples
+            return self._serial + 1, before + samples
         incarnation, first, last, before = self._unopened[-1] if self._unopened else self._load_tally()
         first, last = (min(first, step), max(last, step)) if before else (step, step)
         tally = TallyEntry(incarnation, first, last, before + samples)
@@ -196,6 +195,7 @@ class RingWriter:
             self._show_unopened()  # I19: the rank may end before there is a slot for it
         else:
             self._store_tally(tally)
+        return self.tallied
 
     def publish_put(self, put: PutEntry, chunks: Sequence[WrittenChunk]) -> PublishedEntry:
         """`put` names no chunk yet."""

@@ -1,0 +1,98 @@
+#include "errands.h"
+
+#include <fcntl.h>
+#include <limits.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#define AT_EXIT_S 10.0
+enum { MOST_NOTES_BYTES = 1 << 20, NAP_NS = 100000 };
+
+struct Errand {
+    atomic_int owners; /* its thread, and whoever started it */
+    _Atomic int64_t sum;
+    char folder[PATH_MAX], path[PATH_MAX];
+    char line[]; /* to append; empty for a sum */
+};
+
+static atomic_int unfinished;
+
+static void append(const Errand *errand) {
+    struct stat facts;
+    mkdir(errand->folder, 0700);
+    int file = open(errand->path, O_WRONLY | O_APPEND | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0600);
+    if (file < 0) return;
+    if (!fstat(file, &facts) && facts.st_size < MOST_NOTES_BYTES) {
+        ssize_t written = write(file, errand->line, strlen(errand->line));
+        (void)written;
+    }
+    close(file);
+}
+
+static int64_t sum_of(const char *path) {
+    int file = open(path, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+    if (file < 0) return 0;
+    FILE *notes = fdopen(file, "r");
+    if (!notes) return close(file), 0;
+    char line[32], stop;
+    int64_t sum = 0, bytes;
+    while (sum < INT64_MAX / 2 && fgets(line, sizeof line, notes))
+        if (sscanf(line, "%15ld %c", &bytes, &stop) == 2 && stop == '.' && bytes > 0) sum += bytes;
+    fclose(notes);
+    return sum;
+}
+
+static void *carry_out(void *argument) {
+    Errand *errand = argument;
+    if (*errand->line) append(errand);
+    else errand->sum = sum_of(errand->path);
+    hr_release_errand(errand);
+    unfinished--;
+    return NULL;
+}
+
+static Errand *start(const char *directory, const char *name, const char *line) {
+    Errand *errand = calloc(1, sizeof *errand + strlen(line) + 1);
+    if (!errand || snprintf(errand->path, PATH_MAX, "%s/logs/%s", directory, name) >= PATH_MAX)
+        return free(errand), NULL;
+    snprintf(errand->folder, PATH_MAX, "%s/logs", directory);
+    strcpy(errand->line, line);
+    errand->owners = 2;
+    unfinished++;
+    pthread_t thread;
+    sigset_t all, before;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before); /* the simulation's signals are for its own threads */
+    int error = pthread_create(&thread, NULL, carry_out, errand);
+    pthread_sigmask(SIG_SETMASK, &before, NULL);
+    if (error) carry_out(errand);
+    else pthread_detach(thread);
+    return errand;
+}
+
+void hr_start_appending(const char *directory, const char *name, const char *line) {
+    hr_release_errand(start(directory, name, line));
+}
+
+Errand *hr_start_summing(const char *directory, const char *name) { return start(directory, name, ""); }
+
+int64_t hr_errand_sum(const Errand *errand) { return errand ? errand->sum : 0; }
+
+void hr_release_errand(Errand *errand) {
+    if (errand && !--errand->owners) free(errand);
+}
+
+void hr_await_errands(double most_s) {
+    for (double give_up_at = now_s() + most_s; unfinished && now_s() < give_up_at;)
+        nanosleep(&(struct timespec){.tv_nsec = NAP_NS}, NULL);
+}
+
+__attribute__((destructor)) void hr_await_errands_at_exit(void) { hr_await_errands(AT_EXIT_S); }
+
+void hr_forget_errands(void) { unfinished = 0; }

@@ -1,0 +1,37 @@
+"""Reads and writes a rank's notes in the run directory, each on a thread of its own.
+
+A shared file system may take any time over one line, and a call to it cannot be given up. So the rank waits
+only briefly for its errands. A process that exits waits longer, since its threads would end with it.
+
+clients/c/src/errands.c does the same.
+"""
+
+import atexit
+import threading
+import time
+import weakref
+from collections.abc import Callable
+
+ERRAND_S, AT_EXIT_S = 0.04, 10.0
+
+_threads: list["weakref.ref[threading.Thread]"] = []
+
+
+def start_errand(work: Callable[[], object]) -> None:
+    thread = threading.Thread(target=work, name="headrace-note", daemon=True)
+    try:
+        thread.start()
+    except RuntimeError:  # no thread can be started at exit, or beyond the system's limit
+        work()
+    else:
+        _threads.append(weakref.ref(thread, _threads.remove))
+
+
+def await_errands(most_s: float = ERRAND_S) -> None:
+    give_up_at = time.monotonic() + most_s
+    for reference in _threads.copy():
+        if thread := reference():
+            thread.join(max(0.0, give_up_at - time.monotonic()))
+
+
+atexit.register(await_errands, AT_EXIT_S)

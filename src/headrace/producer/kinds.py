@@ -1,0 +1,103 @@
+"""What a rank remembers of its kinds: how each was declared, and the fields that it must keep."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from headrace.core.columns import Ragged, parse_schema
+from headrace.core.config import Config
+from headrace.producer.gather import SEQUENCES
+from headrace.ring.declaration import Cut, Declaration
+from headrace.ring.writer import RingWriter
+
+MAX_KINDS = 256  # so that each can have its part of the ring's slots in every step
+MAX_KIND_BYTES = 255
+UNDECLARED = Declaration()
+DEFAULT_KIND = "default"
+
+
+class Known(Struct, gc=False):
+    """A kind that has been put."""
+
+    schema: bytes
+    name_at: int  # in the ring
+    weight: float
+
+
+class Kinds:
+    def __init__(self, config: Config, rank: int, writer: RingWriter) -> None:
+        self._config, self._rank, self._writer = config, rank, writer
+        self.known: dict[str, Known] = {}
+        self.declared: dict[str, Declaration] = {}
+
+    def declare(self, kind: str, declaration: Declaration) -> None:
+        self._check_kind(kind)
+        before = self.declared.get(kind, UNDECLARED)
+        if kind in self.known and declaration._replace(origin=before.origin) != before:
+            raise ValueError(f"Declare the kind {kind!r} before its first put: now only `origin` may change.")
+        if declaration.cut:
+            self._check_held_out(declaration.cut)
+        self.declared[kind] = declaration
+
+    def _check_held_out(self, cut: Cut) -> None:
+        """A window is dropped if only some of its steps are held out, so enough must fit in a stretch."""
+        training, least = self._config.training, 2 * cut.later_steps * cut.target_after
+        if training.held_out_share and training.held_out_steps < least:
+            raise ValueError(
+                f"Start a new run with training.held_out_steps at {least} or more, which is twice the steps "
+                "that a pair or window spans: it is held out only if all its steps are."
+            )
+
+    def check_names(self, kind: str, values: Mapping[str, Any]) -> None:
+        """For a put whose dtypes are not known: its lists are empty, or there was no time to read them."""
+        if kind in self.known and (schema := self.known[kind].schema):
+            names = [field.name for field in parse_schema(schema)]
+            if names != sorted(values):
+                raise ValueError(f"Keep the fields of the kind {kind!r} as {names}, or use another kind.")
+
+    def check_unnamed(self, values: Mapping[str, Any]) -> None:
+        """For the first put of all that names no kind. It may have been meant for one that is declared."""
+        for kind, declared in self.declared.items():
+            schema = self.known[kind].schema if kind in self.known else b""
+            if declared != UNDECLARED and _may_be_meant(declared.cut, schema, values):
+                raise ValueError(
+                    f"Name this put's kind: `kind={kind!r}`, which was declared, "
+                    f"or `kind={DEFAULT_KIND!r}` if that is not meant."
+                )
+
+    def learn(self, kind: str, schema: bytes) -> Known:
+        known = self.known.get(kind)
+        if known is None or (schema and not known.schema):
+            self._check_kind(kind)
+            weight = self._config.drops.weight(self._rank, kind)
+            name_at = self._writer.add_name(kind, self.declared.get(kind, UNDECLARED).schema(schema))
+            known = self.known[kind] = Known(schema, name_at, weight)
+        elif schema and schema != known.schema:
+            raise ValueError(
+                f"Keep the fields, dtypes and shapes of the kind {kind!r} as {known.schema.decode()}, "
+                f"or put {schema.decode()} under another kind."
+            )
+        return known
+
+    def _check_kind(self, kind: Any) -> None:
+        if not isinstance(kind, str):
+            raise TypeError(f"Give `kind` as a string, not as {type(kind).__name__}.")
+        if not 0 < len(kind.encode()) <= MAX_KIND_BYTES:
+            raise ValueError(f"Give `kind` a name of 1 to {MAX_KIND_BYTES} bytes.")
+        is_new = kind not in self.known and kind not in self.declared
+        if is_new and len(self.known.keys() | self.declared.keys()) == MAX_KINDS:
+            raise ValueError(f"Use at most {MAX_KINDS} kinds: one kind may be put for any number of boxes.")
+
+
+def _may_be_meant(cut: Cut | None, schema: bytes, values: Mapping[str, Any]) -> bool:
+    """Whether the values are fields of a declared kind or, before its first put, could be."""
+    if schema:
+        return values.keys() <= {"origin", *(field[0] for field in msgspec.json.decode(schema))}
+    if cut is None:
+        return True
+    arrays = [value for name, value in values.items() if name != "origin"]
+    if any(isinstance(array, (Ragged, *SEQUENCES)) for array in arrays):
+        return False
+    return not any(0 < getattr(array, "ndim", 0) < cut.axes for array in arrays)
