@@ -100,24 +100,36 @@ void settle(std::vector<Block> &array, const Pairs &pairs, bool has_ghosts, Bloc
     array = std::move(left);
 }
 
+Pairs pairs_to_settle(const std::string &name, const std::vector<Block> &array, bool has_ghosts) {
+    if (array.size() < 2 || array[0].shape.empty()) return {};
+    Pairs pairs = overlapping(name, array);
+    auto is_only_ghosts = [&](auto pair) {
+        const Block &one = array[pair.first], &other = array[pair.second];
+        return has_ghosts && !contains(one, other) && !contains(other, one);
+    };
+    pairs.erase(std::remove_if(pairs.begin(), pairs.end(), is_only_ghosts), pairs.end());
+    return pairs;
+}
+
+void check_axes(const std::string &name, const std::vector<Block> &array) {
+    for (const Block &block : array)
+        if (block.count.size() != array[0].count.size())
+            throw Mistake("Keep the number of axes of " + quoted(name) + ".");
+}
+
 } // namespace
+
+bool has_overlaps(const Written &variable, bool has_ghosts) {
+    check_axes(variable.name, variable.blocks);
+    return !pairs_to_settle(variable.name, variable.blocks, has_ghosts).empty();
+}
 
 void settle_overlaps(Arrays &arrays, bool has_ghosts, Blocks &blocks) {
     std::vector<Block> searched; // most arrays lie as the one before does, and need no search of their own
     Pairs pairs;
     for (auto &[name, array] : arrays) {
-        for (const Block &block : array)
-            if (block.count.size() != array[0].count.size())
-                throw Mistake("Keep the number of axes of " + quoted(name) + ".");
-        if (array.size() < 2 || array[0].shape.empty()) continue;
-        if (!lie_alike(array, searched)) {
-            pairs = overlapping(name, searched = array);
-            auto is_only_ghosts = [&](auto pair) {
-                const Block &one = searched[pair.first], &other = searched[pair.second];
-                return has_ghosts && !contains(one, other) && !contains(other, one);
-            };
-            pairs.erase(std::remove_if(pairs.begin(), pairs.end(), is_only_ghosts), pairs.end());
-        }
+        check_axes(name, array);
+        if (!lie_alike(array, searched)) pairs = pairs_to_settle(name, searched = array, has_ghosts);
         if (!pairs.empty()) settle(array, pairs, has_ghosts, blocks);
     }
 }

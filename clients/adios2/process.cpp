@@ -37,6 +37,19 @@ std::vector<headrace_field> fields_of(const Box &box) {
     return fields;
 }
 
+// What is put for a box that has a stand-in: enough fields to count its samples, and the bytes of all.
+struct Outline {
+    std::vector<headrace_field> fields;
+    int64_t bytes = 0;
+
+    Outline(const Box &stand_in, const Kind &kind) {
+        for (const headrace_field &field : fields_of(stand_in))
+            if (field.ndim && (fields.empty() || field.name == kind.match)) fields.push_back(field);
+        for (const auto &[name, block] : stand_in.fields) // a scalar is in each row, unless the kind is cut
+            bytes += block.bytes() * (!block.count.empty() ? 1 : stand_in.origin.empty() ? fields[0].shape[0] : 0);
+    }
+};
+
 int64_t longest_span(const Settings &settings) {
     int64_t span = 0;
     for (const Kind &kind : settings.kinds)
@@ -151,12 +164,15 @@ void Process::put(const Frame &frame, int64_t step) {
     for (size_t at = 0; at < boxes.size(); at++) {
         const Kind &kind = frame.settings.kinds[at];
         kinds_in_latest_step.insert(kind.name);
+        std::map<const Box *, Outline> outlines;
         for (const Box &box : boxes[at]) {
-            std::vector<headrace_field> fields = fields_of(box.stand_in ? *box.stand_in : box);
+            const Outline *outline =
+                box.stand_in ? &outlines.try_emplace(box.stand_in, *box.stand_in, kind).first->second : nullptr;
+            std::vector<headrace_field> fields = outline ? outline->fields : fields_of(box);
             bool is_late = box.stand_in || std::any_of(box.fields.begin(), box.fields.end(),
                                                        [](auto &field) { return field.second.is_late; });
             lap();
-            hr_note_gathering(out, {spent_s, excused_s, is_late, box.identity});
+            hr_note_gathering(out, {spent_s, excused_s, is_late, box.identity, outline ? outline->bytes : 0});
             for_kind(kind, step, [&] {
                 check(headrace_put_at(out, step, kind.name.c_str(),
                                       box.origin.empty() ? nullptr : box.origin.data(),

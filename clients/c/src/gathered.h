@@ -8,6 +8,7 @@ typedef struct {
     bool is_late; /* the arrays were not gathered in time: none is read, and the samples are dropped as
                      `deadline` */
     int64_t box;  /* unless 0, what the put shares with its target, where its origin cannot tell */
+    int64_t bytes; /* unless 0, those of a late put, which then gives only some of its fields */
 } Gathering;
 
 /* It holds for the next put. */

@@ -70,6 +70,7 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     if (put->entry.samples > MAX_COUNT - put->entry.first)
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Put at most %d samples of a kind in a step.", MAX_COUNT);
     if (!kind->schema && put->entry.samples) TRY(hr_check_axes(&put->fields, declared));
+    if (rank->gathering.bytes) put->fields.bytes = rank->gathering.bytes;
     TRY(find_box(put, rank->gathering.box));
     if (!rank->gathering.is_late || !kind->schema) TRY(hr_learn_schema(kind, &put->fields, &rank->writer));
     TRY(hr_add_series(&rank->kinds, kind, put->number));
@@ -147,7 +148,8 @@ static bool has_turn(const Rank *rank, const Put *put, bool is_target) {
 static Need need_of(const Put *put, int64_t wanted, bool is_target) {
     const headrace_declaration *declared = &put->kind->declared;
     if (!wanted && !(is_target && put->entry.samples)) return (Need){0};
-    if (hr_cut_axes(declared)) return (Need){1, hr_whole_bytes(&put->fields, declared), declared->target_after > 0};
+    if (hr_cut_axes(declared))
+        return (Need){1, MAX(put->fields.bytes, hr_whole_bytes(&put->fields, declared)), declared->target_after > 0};
     int64_t bytes = (int64_t)((__int128)put->fields.bytes * wanted / put->entry.samples);
     return (Need){wanted, hr_aligned(bytes), false};
 }

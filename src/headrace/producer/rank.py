@@ -371,8 +371,8 @@ class Rank:
         if elapsed_s > BRIEF_S or not earlier.puts % REPORTING_PUTS:
             self.spend()
         return Receipt(
-            self.rank, self.incarnation, step, kind, first, samples, 0, self, samples, RING_FULL, None, serial,
-            tallied,
+            self.rank, self.incarnation, step, kind, first, samples, 0, self, samples, RING_FULL, None,
+            serial, tallied,
         )  # fmt: skip
 
     def _outline(

@@ -181,7 +181,7 @@ class RingWriter:
         return True
 
     def tally(self, step: int, samples: int) -> tuple[int, int]:
-        """Count a put that gets no slot. It is in the header so that it outlives the rank. Returns `tallied`."""
+        """Count a put that gets no slot, in the header so that it outlives the rank. Returns `tallied`."""
         header = self._header
         # The usual case, of which a step may have thousands.
         if not self._unopened and (before := header[ring.TALLY_SAMPLES]) and step == header[ring.TALLY_LAST]:
