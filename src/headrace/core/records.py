@@ -250,7 +250,6 @@ class Correction(Struct, array_like=True):
     once_filed: Batches = ()
 
 
-LeaderTime = tuple[Natural, Reading]  # a term, and seconds since it began
 RankNews = Literal["running", "finished", "failed", "failed_when_told"]  # the last: told of a stop
 
 
@@ -261,8 +260,10 @@ class Sighting(Struct, array_like=True, gc=False):
     incarnation: int
     began_ns: int  # names the start, which may go through several incarnations
     news: RankNews
-    at: Reading | None = None  # by its node's clock, when it was last known to be alive
-    after: LeaderTime | None = None  # which was no earlier than this
+    number: Natural = 0  # its HEADRACE_START, or 0 if it had none
+    clock: int | None = None  # names a node's monotonic clock. None if the node has booted since.
+    alive_at: Reading = 0.0  # by that clock, when it was last known to be alive
+    alive_after: Natural = 0  # a segment that was in the ledger by then
     continues: bool = False  # its opening was in an earlier event batch, perhaps another feeder's
 
 
@@ -293,8 +294,6 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     sightings: tuple[Sighting, ...] = ()
     latest: tuple[tuple[Int31, int], ...] = ()  # ranks, each with its latest incarnation, or 0 for as before
     unordered_ranks: tuple[Int31, ...] = ()  # of those: another start, with better news, may be the later
-    settled_at: LeaderTime | None = None
-    doubled_ranks: tuple[Int31, ...] = ()  # one start was heard of while another had no ending on record
 
     @property
     def memory_bytes(self) -> int:
@@ -361,8 +360,8 @@ class TrainOn(Struct, frozen=True, array_like=True):
 class Decision(Struct, frozen=True, array_like=True):
     """What a version is: an update to the version before, or else a checkpoint's state.
 
-    Version 0 is the state of the first checkpoint, so it restores itself. So does a version that gives
-    another model to a run that has never trained.
+    Version 0 is the state of the first checkpoint, so it restores itself. So does any later version that is
+    a script's own weights: see protocol/replica/first_weights.py.
     """
 
     version: int
@@ -380,11 +379,17 @@ class Decision(Struct, frozen=True, array_like=True):
     offered: int = 0  # the samples that were known to have been offered
     fingerprint: int = 0  # of the trainers that made it: see ModelSpec
     hyperparameters: str = ""  # theirs, as JSON, if the version before has another fingerprint or none
+    replaces: bool = False  # it is first weights, which the user has put in place of trained ones
+
+    @property
+    def is_first_weights(self) -> bool:
+        """It is a script's own weights, and is made by their commit."""
+        return self.restores == self.version
 
     @property
     def is_untrained(self) -> bool:
-        """It is a model's first weights, and no update has ever been decided before it."""
-        return self.restores == self.version
+        """No update has ever been decided before it."""
+        return self.is_first_weights and not self.replaces
 
 
 class Receipts(Record):
@@ -413,6 +418,15 @@ class FileRef(Struct, frozen=True, array_like=True):
         return f"{self.number:010d}-{self.digest:016x}"
 
 
+class FirstWeights(Struct, frozen=True, array_like=True):
+    """The weights with which a script began its loop."""
+
+    digest: int = 0  # of the model alone
+    job: int = 0  # the checksum of its `HEADRACE_JOB`, or 0 if it was started by hand
+    replacement: int = 0  # its `replace_weights`. In a commit, the highest that the run has had.
+    resumes: int = 0  # in a commit: how often the run had been opened again when it took them
+
+
 class Commit(Record):
     """A checkpoint. It follows its version in the ledger, and counts once its segment does."""
 
@@ -424,6 +438,7 @@ class Commit(Record):
     # protocol/log/late_votes.py.
     overrules: bool = False
     untrained: bool | None = None  # it holds a model's first weights. Older runs do not say.
+    first_weights: FirstWeights | None = None  # those that it was trained from. Older runs do not say.
 
 
 class PhaseChange(Record):
@@ -496,6 +511,7 @@ class CommitPointer(Struct, frozen=True):
     attendance: bytes = b""  # while the run is closed: see protocol/log/log_state.py
     others: int = 0  # the checksum of etcd's other keys: see protocol/log/swap.py
     run: int = 0  # its id, if it has one
+    last_start: int = 0  # the highest HEADRACE_START since the run was last opened
     is_agreed: bool = False  # two replicas or more voted for `state`, which is not committed yet
 
     def is_of(self, run_id: int) -> bool:
