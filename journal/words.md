@@ -138,3 +138,4 @@ The older files of this journal use names that the code no longer has. This tabl
 | flat files in `protocol/`, `stager/`, `trainer/`; `keeper/admission.py`, `horizon.py`, `balance.py` | the same names, in folders by subject: see [the tree](tree.md) |
 | `ledger/client.py`, `close_detector.py`, `exits.py`; `ledger/keepers.py` | the same under `client/`; `transport/keepers.py` |
 | `producer/declaration.py`; `storage/checked_store.py` | `ring/declaration.py`; `storage/etcd/checked_store.py` |
+| parts of `producer/rank.py`; `as_raw` in `producer/gather.py` | `producer/kinds.py`, `copier.py`, `turns.py`; `core/columns.py` |

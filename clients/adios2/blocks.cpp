@@ -110,6 +110,7 @@ void Blocks::add(Written &variable, Block block, bool is_deferred) {
     if (!latest[number].lies_as(block)) latest[number] = block;
     if (is_copied) copy_in_turn(block);
     if (blocks.empty()) blocks.reserve(latest.size());
+    if (!variable.leader) variable.starts.insert(variable.starts.end(), block.start.begin(), block.start.end());
     blocks.push_back(std::move(block));
 }
 
@@ -120,6 +121,8 @@ void Blocks::follow(Written &variable, const Block &block) {
     } else if (variable.leader || variable.blocks.empty()) {
         variable.blocks = variable.all_blocks();
         variable.leader = nullptr;
+        for (const Block &own : variable.blocks)
+            variable.starts.insert(variable.starts.end(), own.start.begin(), own.start.end());
         latest_leader = &variable;
     }
 }

@@ -85,6 +85,7 @@ struct Written {
     std::string name;
     std::vector<Block> blocks; // without the empty ones
     int64_t puts = 0;          // with them
+    Numbers starts;            // of a leader's blocks, end to end, so that followers miss no cache
     const Written *leader = nullptr;
     size_t followed = 0; // of the leader's blocks
 

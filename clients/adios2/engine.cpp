@@ -29,12 +29,19 @@ Axes axes_of(const adios2::Dims &dims, bool is_column_major, const Axes &like) {
     return is_column_major ? Numbers(dims.rbegin(), dims.rend()) : Numbers(dims.begin(), dims.end());
 }
 
-// Whether `describe` would give a block that lies as this one. It may say no in rare cases that do.
-bool lies_as(const internals::Selection &put, const Block &block, bool is_column_major) {
-    if (block.joined_axis >= 0 || !are_equal(put.count, is_column_major, block.count)) return false;
-    if (put.shape_id == adios2::ShapeID::LocalArray) return block.shape.empty();
-    return put.shape_id == adios2::ShapeID::GlobalArray && are_equal(put.shape, is_column_major, block.shape) &&
-           are_equal(put.start, is_column_major, block.start);
+// Whether `describe` would give a block that lies as the leader's next. It may say no in rare cases that do.
+bool follows(const internals::Selection &put, const Written &variable, bool is_column_major) {
+    const Block *next = variable.next_of_leader();
+    if (!next || next->joined_axis >= 0 || !are_equal(put.count, is_column_major, next->count)) return false;
+    if (put.shape_id == adios2::ShapeID::LocalArray) return next->shape.empty();
+    const Numbers &starts = variable.leader->starts;
+    size_t axes = put.count.size();
+    if (put.start.size() != axes || starts.size() != axes * variable.leader->blocks.size()) return false;
+    for (size_t axis = 0; axis < axes; axis++)
+        if (static_cast<int64_t>(put.start[is_column_major ? axes - 1 - axis : axis]) !=
+            starts[variable.followed * axes + axis])
+            return false;
+    return put.shape_id == adios2::ShapeID::GlobalArray && are_equal(put.shape, is_column_major, next->shape);
 }
 
 class Engine final : public adios2::plugin::PluginEngineInterface {
@@ -312,8 +319,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         double began = now_s();
         auto found = known.find(put.name);
         Written *written = found == known.end() ? nullptr : found->second;
-        const Block *next = written ? written->next_of_leader() : nullptr;
-        if (!next || !lies_as(put, *next, internals::is_column_major(m_IO))) return false;
+        if (!written || !follows(put, *written, internals::is_column_major(m_IO))) return false;
         if (!blocks.pass_over(*written, is_deferred)) return false;
         double elapsed_s = now_s() - began, own_s = std::min(elapsed_s, MOST_PASSING_S);
         for (double *sum : {&spent_s, &process.spent_s, &passing_s}) *sum += own_s;

@@ -41,3 +41,5 @@ That took 5 µs, where the short way took 12 on the same busy machine. The step 
 
 **Why no fix is possible.** For its first 3,000 puts, that step is the same as one that ends there, which is a light load and must lose nothing. So about 300 ms are gone before anything can be known,
 and each further call costs something in Python, however little it does. To refuse puts beyond some count would raise into a simulation for its load.
+
+**Narrowed to a limit.** Puts beyond the ring's records are only counted, and later steps thin their boxes: see [crowded steps and slow notes](../crowded-steps.md).

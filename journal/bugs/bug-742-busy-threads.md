@@ -15,3 +15,5 @@ With no busy thread that is about 2 ms. Beside two, first steps now take 320 to 
 **What is left.** Python gives no bound on a wait for the interpreter. With enough busy threads, or one that keeps it in a long call, even puts that did nothing would take over 500 ms.
 
 **Test.** `test_puts_that_wait_for_the_interpreter_leave_time_for_the_late_ones_to_wait_too` in `tests/producer/test_late.py`.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/simulation.md#limits), and its script is gone.

@@ -12,3 +12,5 @@ where filling it took 44, since the old pages must be given back. The program's 
 A first value of 0 could come from fresh pages, and any value from a handler of page faults. Both only move the filling into the program's own writes, where it costs a fault for each page and no deadline sees it.
 
 **Cost.** None. **Test.** Only the known issue's.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/simulation.md#limits), and its script is gone.

@@ -10,3 +10,5 @@
 or corrupts the simulation's own descriptor. To bound only the second copy would move the size at which a step is late, and leave the bug.
 
 **Cost.** None. **Test.** Only the known issue's.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/simulation.md#limits), and its script is gone.

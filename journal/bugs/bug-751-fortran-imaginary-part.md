@@ -10,3 +10,5 @@
 That would trade an error at compile time for wrong or refused values of every `particles%x`.
 
 **Cost.** None. **Test.** Only the known issue's.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/simulation.md#limits), and its script is gone.

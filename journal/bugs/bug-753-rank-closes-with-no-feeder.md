@@ -39,3 +39,5 @@ The tests are `test_a_hung_run_directory_stops_no_feeder` and `test_a_rank_whose
 
 `tests/known/admitted/ending_is_lost_with_a_slow_note.py` shows the lost ending. If the feeder held its answer back until the note was written, the rank would write the note after 40 ms, and so wait
 for that file system in every close. That would make [bug 761](bug-761-close-waits-for-the-disk.md) the rule.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/simulation.md#limits), and its script is gone.

@@ -22,3 +22,5 @@ For the same reason a close waits up to 40 ms for its feeder, though `headrace.h
 That is part of this bug, and the promise stands as it is.
 
 **Test.** `tests/known/samples/close_beside_a_paused_feeder_waits_for_the_disk.py`, which is expected to fail.
+
+**Ended.** Notes are written on a thread, for which the rank waits 40 ms at most: see [crowded steps and slow notes](../crowded-steps.md).

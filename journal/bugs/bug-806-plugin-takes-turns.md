@@ -26,3 +26,5 @@ would drop samples in every run whose first step is slow only for its fresh page
 **Tried by a second tester.** On a loaded machine the bug's script still failed: the turns began only with the sixth heavy step. The first ones touch fresh pages, so little seemed to fit,
 the light steps seemed to need over half of the time, and each ended the turn. A step of at most half a heavy one's size is now also light if its own speed says so.
 `test_the_turns_begin_no_later_for_heavy_steps_that_are_slow_at_first` shows it.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/simulation.md#limits), and its script is gone.

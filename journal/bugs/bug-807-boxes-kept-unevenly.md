@@ -42,3 +42,5 @@ and `test_turns_for_slots_come_round_evenly_in_c` in `tests/producer/test_ring.p
 
 **What is left of it.** On a very busy machine the script then gave 0.25 for the first ninths and 0.18 for the last, which is within its bound. A step that turns out much slower than the one before
 runs out of time before its last boxes, since its plan was made from that earlier step.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/simulation.md#limits), and its script is gone.

@@ -23,3 +23,5 @@ A holder with a time limit would narrow the gap and not close it. None was built
 **Cost.** Entering a `LocalRun` that has no simulation takes as long as its feeders need to start.
 
 **Test.** `test_a_rank_that_closes_as_soon_as_a_run_has_begun_loses_nothing` in `tests/system/test_in_process.py`.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/simulation.md#limits), and its script is gone.

@@ -19,3 +19,5 @@ kinds without targets have of room in that step. That run now delivers 55% and 5
 The plan now counts it. The test has five times the steps, and narrower limits that tell the two apart.
 
 **Still open.** `tests/known/admitted/large_whole_kind_never_finds_a_gap.py` shows what is left: 0.85 of a small kind is kept, and none of a whole one. Saving room up over steps has not been tried.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/simulation.md#limits), and its script is gone.

@@ -12,3 +12,5 @@ reuse the list as soon as the put returns. Dropping both is the one choice that 
 
 **One more way was considered:** to refuse at once any list that is too long to read in a whole deadline, since its length is known. That would not close the gap.
 A short list is left unread too, if the step's earlier puts have spent its time, and to refuse that one would be to raise for overload.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/simulation.md#limits), and its script is gone.

@@ -9,3 +9,5 @@
 **Fix.** None was tried. Rounding at random is not enough, as each kind that is passed over needs a slot for its tally.
 
 **Test.** `tests/known/admitted/first_kinds_take_the_rings_slots.py`, which is expected to fail.
+
+**Ended.** A rank has at most 256 kinds: see [crowded steps and slow notes](../crowded-steps.md).

@@ -79,7 +79,8 @@ def test_a_variable_may_have_more_blocks_than_the_ring_has_records(rig):
 def test_overlapping_blocks_are_right_or_dropped_when_time_is_short(rig):
     """Each block's last cell is the next one's first, whose value holds."""
     write(rig, steps=12, variables=3, blocks=12, stride=3, work_s=0.006)
-    assert (samples := rig.samples("k"))
+    samples = rig.samples("k")
+    assert samples
     for sample in samples:
         block = sample.position[0] // 3
         cells = [1000 * sample.step + at for at in (block, block, block, min(11, block + 1))]

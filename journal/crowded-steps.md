@@ -1,0 +1,1 @@
+# Crowded steps, and slow notes
