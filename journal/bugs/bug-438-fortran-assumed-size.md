@@ -1,4 +1,4 @@
-# Bug 438: in Fortran, an assumed-size array is put as an empty one (open)
+# Bug 438: in Fortran, an assumed-size array is put as an empty one
 
 **How it showed.** A subroutine put its dummy `a(n, *)`. Every put succeeded, no tile arrived, and the ledger had no drop.
 

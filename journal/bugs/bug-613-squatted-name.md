@@ -18,3 +18,5 @@ A name in a file was considered, but a put would then have to read a file system
 With three keepers the run goes on without that one, and `headrace move` gives it other ports.
 
 **Test.** `tests/hostile/test_taken_names.py`.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/guarantees.md#strangers), and its script is gone.

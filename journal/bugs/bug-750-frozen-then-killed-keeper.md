@@ -16,3 +16,5 @@ What the next keeper demands of the note is unchanged. Believing any note that n
 **What is left, and why.** If both are frozen, no process of ours sees what is written to the log. What etcd appended then cannot be told from a backup of that time which was copied back in place: the note is the same, and the files are newer than it in both.
 A file that etcd never writes would betray a copy of the whole directory, but not one of the log alone. That would trade a wait, which `status` explains and which loses nothing, for the loss of bug 102.
 `tests/known/admitted/keeper_frozen_with_its_doorman_needs_go_on.py` shows it.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/commands.md#headrace-go-on), and its script is gone.

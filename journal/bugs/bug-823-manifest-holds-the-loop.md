@@ -20,3 +20,5 @@ So after a week, or sooner on a busy core, it could have called a whole copy inc
 
 **Still open.** `tests/known/admitted/compactors_work_grows_with_the_run.py` shows what is left: a generation writes 0.1 MB after an hour, and 2.3 MB, in 28 ms, after a day.
 A manifest in pages would end that. It changes the archive's format, and has not been tried.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/guarantees.md#further-promises), and its script is gone.

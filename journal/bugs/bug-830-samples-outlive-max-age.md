@@ -16,3 +16,5 @@ It drops what is too old before it serves a batch, too. The quickest message's o
 **What is left.** A delay that a link always has is not counted, so a sample can be served that much past `max_age_s`: a fraction of a millisecond in a cluster.
 No exchange of messages can measure it. Make one direction slower and the other as much quicker, and move one clock by the same amount: every reading at both ends stays as it was.
 To count the whole round trip would only turn the error round, and drop younger samples as `too_old`. `tests/known/admitted/slow_link_is_left_out_of_the_age.py` shows it.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/guarantees.md#samples-and-their-records), and its script is gone.

@@ -1,4 +1,4 @@
-# Bug 839: a stager beside a CUDA trainer keeps its peak of memory (K30; open)
+# Bug 839: a stager beside a CUDA trainer keeps its peak of memory (K30)
 
 **How it showed.** After a trainer's pause, such a stager stays up to `update_log_mb` above its usual level until it restarts. Beside CPU trainers that memory goes back.
 
@@ -9,3 +9,5 @@
 **Fix.** None. Trainers would have to unpin each tract at the stager's request, and a mistake in that gives wrong gradients. It was not tried, as no GPU was at hand to test it.
 
 **Test.** `tests/known/admitted/pinned_stager_keeps_its_peak.py`, which is expected to fail.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/guarantees.md#further-promises), and its script is gone.

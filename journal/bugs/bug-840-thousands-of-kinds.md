@@ -1,4 +1,4 @@
-# Bug 840: of thousands of kinds in a step, the last get no slot (K28; open)
+# Bug 840: of thousands of kinds in a step, the last get no slot (K28)
 
 **How it showed.** A ring's table holds 3,968 puts. With more kinds than that in a step, the first are always kept, and the last always dropped as `ring_full`.
 
