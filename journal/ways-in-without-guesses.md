@@ -30,7 +30,7 @@ A field outlived its array, and the module wrapped `free` to see that. An argume
 | A section of a component's pointer, in another procedure | The wrong address, and a span larger than its element | Refused |
 | `transpose(cells%x)` | The transpose of the records | Refused |
 | `transpose(psi%re)` | Just as `transpose(psi)` | Both are refused |
-| `"text"` | An integer of one byte | Single bytes are refused |
+| `"text"` | An integer of one byte, and one hidden length too many, so `errmsg` gets that of `kind` | Single bytes are refused; the sentence is lost to `errmsg` |
 | `psi%im` | The compiler crashes | `aimag` |
 | `a(n, *)`, `a(2:*)`, `a(-2:*)` | Its own lower bounds, and a last upper bound of -1 | Refused |
 | `a(0:*)`, `a(0:n, 0:*)` | Bounds `0:-1`, just as an empty `particles%x` | Refused for a kind with a `tile`; **otherwise put as empty** |

@@ -21,12 +21,12 @@ program mistakes
     call put_assumed_sizes(phi, phi, phi, phi)
     call out%put(0, "phi", phi, "fields", stat=stat, errmsg=message)
     call expect("`kind=`")
-    call out%put(0, "phi", phi, "note", "text", stat=stat, errmsg=message)
-    call expect("Give an array of real")
-    call out%put(0, "phi", phi, "note", words(1), stat=stat, errmsg=message)
-    call expect("Give an array of real")
-    call out%put(0, "words", words, stat=stat, errmsg=message)
-    call expect("Give an array of real")
+    call out%put(0, "phi", phi, "note", "text", stat=stat)
+    if (stat /= HEADRACE_BAD_ARGUMENT) error stop "a text was taken"
+    call out%put(0, "phi", phi, "note", words(1), stat=stat)
+    if (stat /= HEADRACE_BAD_ARGUMENT) error stop "a text was taken"
+    call out%put(0, "words", words, stat=stat)
+    if (stat /= HEADRACE_BAD_ARGUMENT) error stop "a text was taken"
     call out%put(0, "dust", dust, stat=stat, errmsg=message)
     call expect("Give an array of real")
     call out%put(0, "any", anything, stat=stat, errmsg=message)

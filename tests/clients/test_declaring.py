@@ -38,10 +38,12 @@ def test_attributes_are_accepted_only_if_the_feeder_can_read_them(world):
     good = json.dumps(
         {"n": {"unit": "µm😀\n", "si": -1.5e-19}, "axes": [0, 10, True, None, {}], "big": 1e300}
     )
-    out, path = world.producer_and_ring()
-    reader, accepted = RingReader(np.memmap(path)), 0
-    reader.next()
+    accepted = 0
     for seed in range(3000):
+        if not seed % 250:  # a rank has only so many kinds
+            out, path = world.producer_and_ring()
+            reader = RingReader(np.memmap(path))
+            reader.next()
         random, text = Random(seed), bytearray(good.encode())
         for _ in range(random.randint(1, 2) if seed else 0):
             at = random.randrange(len(text))

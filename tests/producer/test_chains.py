@@ -22,7 +22,7 @@ def test_steps_that_the_keep_rate_sheds_are_still_copied_as_targets(world):
     world.keeper.assignment.keep_rate = 0.05
     world.feeder()
     out = world.producer()
-    world.until(lambda: out.put(0, x=np.ones(100), kind=f"probe {np.random.rand()}").dropped)
+    world.until(lambda: "keep_rate" in out.put(0, "probe", x=np.ones(100)).dropped)
     out.declare("state", **how, target_after=2, targets=4)
     receipts = [out.put(step, kind="state", **state) for step, state in enumerate(states)]
     kept = [receipt for receipt in receipts[:-8] if receipt.kept]
@@ -103,3 +103,23 @@ def test_every_box_of_a_step_is_copied_for_rows_that_may_have_moved_into_it(worl
             boxes = [np.arange(4) + 1000 * step + 100 * box for box in range(2)]
             assert not any(out.put(step, "k", id=ids).kept for ids in boxes)
             assert [memory.find(ids.tobytes()) > 0 for ids in boxes] == [step < 3] * 2
+
+
+def test_under_a_low_keep_rate_a_kept_particle_is_found_in_whichever_box_it_moves_to(world):
+    random, steps, puts = np.random.default_rng(), [], []
+    world.keeper.assignment.keep_rate = 0.1
+    world.feeder()
+    out = world.producer()
+    world.until(lambda: "keep_rate" in out.put(0, "probe", x=np.ones(100)).dropped)
+    out.declare("ions", bunch=8, match="id", target_after=2)
+    for step in range(80):
+        steps.append({"id": random.permutation(40), "x": random.random(40)})
+        for rows in np.array_split(np.arange(40), random.integers(1, 7)):
+            box = {name: values[rows] for name, values in steps[-1].items()}
+            puts.append((box, out.put(step, "ions", **box)))
+    kept = [(box, receipt) for box, receipt in puts if receipt.kept and receipt.step < 77]
+    assert 0 < len(kept) < len(puts) / 2
+    world.until(lambda: all(world.fates(receipt)["staged"] for _, receipt in kept))
+    for box, receipt in kept:
+        pairs = as_delivered(reference.matched(box, steps[receipt.step + 2], "id", bunch=8), ragged=True)
+        assert world.delivered(receipt) == {index: pairs[index] for index in receipt.indices().tolist()}

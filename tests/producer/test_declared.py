@@ -93,6 +93,7 @@ def test_particles_are_found_again_by_their_ids(world, bunch):
     out = world.producer()
     out.declare("ions", bunch=bunch, target_after=1, match="id")
     receipts = [out.put(step, kind="ions", **particles) for step, particles in enumerate(steps)]
+    out.close()  # until then, the last step may get more boxes
     world.until(lambda: receipts[0].staged and receipts[1].staged)
     for step in range(2):
         pairs = reference.matched(steps[step], steps[step + 1], "id", bunch=bunch)

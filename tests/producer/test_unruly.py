@@ -62,7 +62,7 @@ def sent_by(drain):
 
 
 def test_a_put_that_is_interrupted_anywhere_harms_no_other():
-    for calls in range(330):
+    for calls in count():
         rank, buffer = make_rank(MB, slots=16)
         drain, rows, offered = Drain(buffer), [], Counter()
         for step in range(30):
@@ -84,7 +84,9 @@ def test_a_put_that_is_interrupted_anywhere_harms_no_other():
         assert len(steps) == len(set(steps)) and set(range(12, 30)) <= set(steps), calls
         assert 3 * len({8, *steps}) + tallied == 90 and (8 in steps or not offered[8]), calls
         assert RankClosed(0, rank.incarnation, "finished") in rows and not rank.writer.extents.in_use, calls
-    assert offered[8]  # so every place has been tried
+        if offered[8]:  # so every place has been tried
+            break
+    assert calls > 100
 
 
 def test_threads_may_share_a_producer(world):

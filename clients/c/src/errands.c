@@ -11,8 +11,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "memory.h"
+
 #define AT_EXIT_S 10.0
 enum { MOST_NOTES_BYTES = 1 << 20, NAP_NS = 100000 };
+enum { LEAST_ADDRESS_BYTES = 1 << 30 }; /* as in producer/errands.py */
 
 struct Errand {
     atomic_int owners; /* its thread, and whoever started it */
@@ -69,10 +72,11 @@ static Errand *start(const char *directory, const char *name, const char *line) 
     sigset_t all, before;
     sigfillset(&all);
     pthread_sigmask(SIG_SETMASK, &all, &before); /* the simulation's signals are for its own threads */
-    int error = pthread_create(&thread, NULL, carry_out, errand);
+    bool has_thread =
+        hr_address_space_left() >= LEAST_ADDRESS_BYTES && !pthread_create(&thread, NULL, carry_out, errand);
     pthread_sigmask(SIG_SETMASK, &before, NULL);
-    if (error) carry_out(errand);
-    else pthread_detach(thread);
+    if (has_thread) pthread_detach(thread);
+    else carry_out(errand);
     return errand;
 }
 

@@ -52,16 +52,19 @@ static int64_t machine_bytes(int64_t bytes) {
     return bytes;
 }
 
-/* As mappable_ring_bytes in core/memory_budget.py. */
-static int64_t within_address_space(int64_t bytes, const Settings *settings) {
+int64_t hr_address_space_left(void) {
     struct rlimit limit;
     long long pages = 0;
-    if (getrlimit(RLIMIT_AS, &limit) || limit.rlim_cur > INT64_MAX) return bytes;
+    if (getrlimit(RLIMIT_AS, &limit) || limit.rlim_cur > INT64_MAX) return INT64_MAX;
     FILE *file = fopen("/proc/self/statm", "re");
     if (file && fscanf(file, "%lld", &pages) != 1) pages = 0;
     if (file) fclose(file);
-    int64_t left = (int64_t)limit.rlim_cur - pages * sysconf(_SC_PAGESIZE);
-    return MIN(bytes, MAX(MB, left / (settings->has_ring_mb ? 2 : 8)));
+    return (int64_t)limit.rlim_cur - pages * sysconf(_SC_PAGESIZE);
+}
+
+/* As mappable_ring_bytes in core/memory_budget.py. */
+static int64_t within_address_space(int64_t bytes, const Settings *settings) {
+    return MIN(bytes, MAX(MB, hr_address_space_left() / (settings->has_ring_mb ? 2 : 8)));
 }
 
 static int64_t share_of(const Share *share, int64_t ranks) {

@@ -21,3 +21,6 @@ void hr_read_notes(Share *share, const Settings *settings);
 
 /* For the step that begins, as in producer/share.py. */
 int64_t hr_most_bytes(Share *share, const Settings *settings, const Writer *writer);
+
+/* What this process may still map under `ulimit -v`. INT64_MAX if there is no such limit. */
+int64_t hr_address_space_left(void);

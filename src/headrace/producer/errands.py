@@ -12,12 +12,19 @@ import time
 import weakref
 from collections.abc import Callable
 
+from headrace.transport.machine import address_space_left
+
 ERRAND_S, AT_EXIT_S = 0.04, 10.0
+# glibc reserves 72 MB of address space for a thread. With less than this left, the simulation needs it more.
+LEAST_ADDRESS_BYTES = 1 << 30
 
 _threads: list["weakref.ref[threading.Thread]"] = []
 
 
 def start_errand(work: Callable[[], object]) -> None:
+    if (left := address_space_left()) is not None and left < LEAST_ADDRESS_BYTES:
+        work()
+        return
     thread = threading.Thread(target=work, name="headrace-note", daemon=True)
     try:
         thread.start()

@@ -29,7 +29,7 @@ from headrace.producer.gather import Fields
 from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds
 from headrace.producer.outline import Outline, Outlines, has_plain_origin
 from headrace.producer.room import FEW_PIECES, Need, Room
-from headrace.producer.turns import TURN_STRIDE, Crowds, Earlier, Turns
+from headrace.producer.turns import Crowds, Earlier, Turns
 from headrace.producer.whole import Whole, split_origin
 from headrace.ring import layout as ring
 from headrace.ring.declaration import Cut, Declaration
@@ -132,7 +132,6 @@ class Rank:
         self._earlier: dict[str, Earlier] = {}  # by kind
         self._boxes: set[str] = set()  # those of paired kinds that the present step has had
         self._last_puts: dict[str, int] = {}  # by kind: how many its latest step looked at
-        self._turn_points: dict[str, float] = {}  # by kind: where its turns last began, from 0 to 1
         self._outlines = Outlines()
 
     def declare(self, kind: str, declaration: Declaration) -> None:
@@ -462,12 +461,8 @@ class Rank:
             self._reclaim()
         if 2 * all_puts <= (slots := self.writer.slots_for_puts):
             return None
-        granted, targets = (slots - 2) // 2, self._chains.due + has_taken_chain
-        spares_targets = targets <= granted
-        granted = -(-(granted - targets * spares_targets) * puts // all_puts)
-        point = self._turn_points.get(kind) or self._random.random()
-        self._turn_points[kind] = point = (point + TURN_STRIDE) % 1
-        return Turns(puts, int(point * puts), granted, spares_targets)
+        targets = self._chains.due + has_taken_chain
+        return self._crowds.draw_turns(kind, puts, all_puts, (slots - 2) // 2, targets)
 
     def _allowance(self, series: Series, need: Need) -> int:
         if self._room.is_tight(need.nbytes):

@@ -66,6 +66,7 @@ class Crowds:
     def __init__(self, random: Random) -> None:
         self._random = random
         self._thinnings: dict[str, Thinning] = {}  # of the kinds whose latest step was crowded
+        self._turn_points: dict[str, float] = {}  # by kind: where its turns last began, from 0 to 1
         self._looked_at = 0  # in this step
         self.counting_s = 0.0  # that this step has spent on the puts that it only counted
         self._last_counting_s = 0.0
@@ -100,6 +101,14 @@ class Crowds:
             thinning.point, thinning.moved_in = (thinning.point + TURN_STRIDE) % 1, step
         thinning.first = int(thinning.point * thinning.puts)
         return thinning
+
+    def draw_turns(self, kind: str, puts: int, all_puts: int, places: int, targets: int) -> Turns:
+        """The ring has `places` for `all_puts`, of which so many are the kind's, and so many are targets."""
+        spares_targets = targets <= places
+        granted = -(-(places - targets * spares_targets) * puts // all_puts)
+        point = self._turn_points.get(kind) or self._random.random()
+        self._turn_points[kind] = point = (point + TURN_STRIDE) % 1
+        return Turns(puts, int(point * puts), granted, spares_targets)
 
     def leaves_out(self, earlier: Earlier) -> bool:
         """Whether the kind's next put is only counted."""
