@@ -1,1 +1,31 @@
 # Crowded steps, and slow notes
+
+Four bugs broke the 500 ms, or fairness, in ordinary use: very many puts (705), very many blocks through the plugin (706), thousands of kinds (840), and a slow file system (761).
+
+## Very many puts
+
+A put that copied nothing was still planned for and recorded, at about 15 µs in Python, so 15,000 passed the bound. And the 4,097th put of a kind raised.
+
+| Option | Outcome |
+|---|---|
+| Raise beyond some number of puts | A refining mesh would meet that in mid-run. The limit of 4,096 is gone for that reason. |
+| Only count whatever comes after the deadline | [Tried before](bugs/bug-705-many-puts.md): 5 µs a put, but the first boxes are always those that are kept. |
+| Thin boxes one by one, at random | Each gap between kept boxes needs a tally, and so a slot. |
+| **Look at one run of each kind's boxes, and count the rest** | Chosen. It takes two tallies a kind. The run moves by a fixed stride, which evens out faster than fresh draws. |
+
+Paired kinds keep their run for a turn, or no box would meet its target. Kinds that are matched by id are not thinned, since their target is the whole step.
+The time for counting is held back from the next step's deadline. A first step cannot know, so after 2,048 unexpected puts it holds back half.
+**Cost:** a first step of a few thousand small puts stops copying sooner. Each put must still be checked, so some number of them will always pass the bound.
+
+Turns among kinds would need a tally for each that is passed over. So a rank has at most 256 kinds, which a program meets in its first step.
+
+## The plugin
+
+A late block was described and kept, for each of hundreds of variables. A variable now follows an earlier one for as long as it is put in the same blocks, and its late blocks are only counted.
+
+## Notes
+
+A write to a shared file system cannot be given up, and [every other place for the note](bugs/bug-761-close-waits-for-the-disk.md) broke a promise. "Starts no thread" was our own, so that one went.
+
+**A wrong guess:** that a brief thread costs nothing. glibc reserves 8 MB for its stack and 64 MB for its heap, and keeps both. With 400 MB left under `ulimit -v`, the simulation
+could no longer allocate 300. `M_ARENA_MAX` would cure that, but slows the simulation's own threads. So with under 1 GB left, the rank writes the note itself.

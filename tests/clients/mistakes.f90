@@ -49,7 +49,7 @@ program mistakes
     call out%put(0, "phi", phi, kind="mesh", origin=[0.0, 1.0], stat=stat, errmsg=message)
     call expect("Give `origin`")
 
-    call out%put(0, "phi", phi, receipt=receipt)
+    call out%put(0, "phi", phi, kind="default", receipt=receipt)
     do while (.not. out%staged(receipt))
     end do
     do step = 1, 3
