@@ -14,7 +14,6 @@ from operator import attrgetter
 from typing import Annotated, Literal, TypeVar
 
 from msgspec import Meta, Struct
-from msgspec.structs import replace
 
 from headrace.core.bounds import Name, Process
 
@@ -105,11 +104,15 @@ class ModelSpec(Struct, frozen=True, array_like=True):
     hyperparameters: Annotated[str, Meta(max_length=LONGEST_DESCRIPTION)] = ""  # as JSON, for the record
 
     def could_succeed(self, other: "ModelSpec", any_structure: bool = False) -> bool:
-        """Whether it is the same model with another fingerprint, so could train on from `other`'s state."""
-        structure = other.structure if any_structure else self.structure
-        return self.fingerprint != other.fingerprint and other == replace(
-            self, fingerprint=other.fingerprint, hyperparameters=other.hyperparameters, structure=structure
+        """Whether it is the same model with another fingerprint, so could train on from `other`'s state.
+
+        Its vector has another length if it averages other buffers.
+        """
+        is_alike = (self.dtype, self.pairs) == (other.dtype, other.pairs)
+        is_same_model = self.structure == other.structure or (
+            any_structure and self.elements == other.elements
         )
+        return self.fingerprint != other.fingerprint and is_alike and is_same_model
 
     @property
     def nbytes(self) -> int:

@@ -27,7 +27,8 @@ from headrace.core.records import FirstWeights, Phase, TrainerEvent
 from headrace.protocol.effects import Stream, Wake, Withdraw
 from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.replica import session_events as ev
-from headrace.protocol.replica.session import TrainerSession, lacking_update, wanting_snapshot
+from headrace.protocol.replica.node import lacking_update, wanting_snapshot
+from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.round.partial_sums import Woken
 from headrace.protocol.round.submissions import (
     FactsChanged,
@@ -60,7 +61,6 @@ class Trainers(Receiver):
         to_allreduce: Callable[[Stream | Withdraw], None],
         report: Callable[[], None],
         on_saved: Callable[[ev.ShareSaved], None],
-        keep_base: Callable[[TrainerSession], None],
         on_update_sent: Callable[[], None],
         on_trace: Callable[[Trace], None],
         count_alive: Callable[[], int],
@@ -68,7 +68,7 @@ class Trainers(Receiver):
         """`report` sends a status at once. `count_alive` counts this node's trainers, attached or not."""
         self._view, self._log = view, log
         self._buffer, self._eval_buffer, self._gate = shuffler.buffer, shuffler.eval_buffer, shuffler.gate
-        self._to_allreduce, self._report, self._keep_base = to_allreduce, report, keep_base
+        self._to_allreduce, self._report = to_allreduce, report
         self._on_saved, self._on_update_sent, self._on_trace = on_saved, on_update_sent, on_trace
         self.sessions: dict[Link, TrainerSession] = {}
         self._links: dict[TrainerSession, Link] = {}
@@ -96,7 +96,7 @@ class Trainers(Receiver):
             self._unattached = earlier + [(run.version, now)] * (count - len(earlier))
             self._count_at = now + COUNT_EVERY_S if count else math.inf
         silent = (
-            Absent(each.name, each.sent, now - each.heard_at, each.has_begun_save)
+            Absent(each.name, each.replica.sent, now - each.heard_at, each.has_begun_save)
             for each in self.sessions.values()
             if not (each.is_active(run, now) or each.dismissed or each.is_candidate(run))
         )
@@ -108,7 +108,9 @@ class Trainers(Receiver):
     def has_served_model(self) -> bool:
         """Whether a trainer with the run's model has held a version here. If so, no other may come."""
         model = self._view.layout.model
-        self._has_served_model |= any(s.model == model and s.furthest >= 0 for s in self.sessions.values())
+        self._has_served_model |= any(
+            s.model == model and s.replica.furthest >= 0 for s in self.sessions.values()
+        )
         return self._has_served_model
 
     def offer(self, active: list[TrainerSession]) -> tuple[ModelSpec | None, FirstWeights | None]:
@@ -130,7 +132,7 @@ class Trainers(Receiver):
 
     def lacks(self) -> int:
         run = self._view.facts
-        if all(session.sent >= run.version for session in self.sessions.values()):
+        if not any(session.next_update(run) for session in self.sessions.values()):
             return 0  # the usual answer, which every assignment and status asks for
         return lacking_update(self.active(), run)
 
@@ -156,7 +158,7 @@ class Trainers(Receiver):
             self._count_at = 0.0
             self._last_gradients.append((session.trainer, session.last_gradient))
             self._eval_buffer.note_death(session)
-            self.step(session, ev.LinkLost(self._marks.take_back(session.mark)))
+            self.step(session, ev.LinkLost(self._marks.take_back(session.supply.mark)))
 
     def _attach(self, link: Link, attach: Attach) -> None:
         view = self._view
@@ -224,8 +226,6 @@ class Trainers(Receiver):
         for session in self.sessions.values():
             while (version := session.next_update(view.facts)) and version in entries:
                 decision, vector, token = entries[version]
-                if version == view.version and view.assignment and view.assignment.keeps_base:
-                    self._keep_base(session)
                 self.step(session, ev.UpdateAtHand(decision, vector, view.memory.locate(vector), token))
                 self._on_update_sent()
 

@@ -14,7 +14,7 @@ import random
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent import futures
 from numbers import Integral, Real
 from typing import Any, NoReturn
@@ -32,15 +32,15 @@ from headrace.core.messages import (
     Abandon,
     BatchRef,
     Begin,
-    Checked,
     Committed,
     Dismiss,
     Gradient,
     Keep,
-    Load,
+    LeaveAnswer,
     MeanArrived,
     Message,
     Present,
+    Repeat,
     Save,
     Slot,
     Trace,
@@ -62,8 +62,8 @@ from headrace.trainer.loop.metrics import measures_of
 from headrace.trainer.loop.modes import outside_modes
 from headrace.trainer.loop.own_weights import OwnWeights
 from headrace.trainer.loop.tracing import with_spans
-from headrace.trainer.optimizer.optimizing import has_step_hooks
 from headrace.trainer.state.replica import TorchReplica
+from headrace.trainer.state.step_hooks import StepHook, StepHooks
 from headrace.transport.blocking import Connection
 from headrace.transport.logs import offer_logging
 from headrace.transport.machine import machine_bytes
@@ -90,8 +90,7 @@ class Trainer:
     begins.
 
     The constructor takes a few trial steps, with the optimizer's hooks suspended, and undoes them. It refuses
-    an optimizer that is not reproducible, and any `state_dict` that only pickling could save. A step hook
-    that changes anything is called twice for the first update, and refused if the results differ.
+    an optimizer that is not reproducible, and any `state_dict` that only pickling could save.
 
     Args:
         model: A `torch.nn.Module`, already on its device, and not wrapped in DDP.
@@ -99,6 +98,12 @@ class Trainer:
         scheduler: A learning-rate scheduler, which is stepped with each version.
         clip_norm: Clip the mean gradient to this norm.
         ema_decay: Keep a moving average of the weights, with this decay: see `ema_state_dict`.
+        averaged_buffers: The names of your own buffers that are statistics of the batches, as in
+            `model.named_buffers()`; `*` matches anything. Those of PyTorch's layers and of `RunningNorm` are
+            always averaged. Any other buffer is like a weight: only `step` may change it.
+        before_step: Called with the optimizer just before each of its steps, when `.grad` is the mean.
+        after_step: Likewise, just after. These two may change the gradients, the model and the optimizer,
+            and must change nothing else, since an update may be computed twice.
         scaler: A `torch.amp.GradScaler`, which `step` then owns too. A gradient that overflows is missed.
         step_ahead: Step the optimizer during the backward pass, on a hidden copy. It is faster for a large
             model on a CPU, and takes more memory. Only PyTorch's own optimizers gain from it.
@@ -138,6 +143,9 @@ class Trainer:
         # is one more copy of the weights to hold and save: set it if you would in plain PyTorch. See
         # journal/habits.md.
         ema_decay: float | None = None,
+        averaged_buffers: Iterable[str] = (),
+        before_step: StepHook | None = None,
+        after_step: StepHook | None = None,
         scaler: Any = None,
         # A version took 654 ms in place of 669 with 25 M parameters, and 2,396 in place of 2,552 with 100 M.
         # It is off because it lost with 1 M (94 against 81), and takes 6.2 copies of the model in place of
@@ -166,8 +174,9 @@ class Trainer:
             wire_dtype,
             step_ahead,
             ema_decay,
-            checks_hooks=True,
-            restart_schedule=restart_schedule,
+            restart_schedule,
+            averaged_buffers,
+            StepHooks(before_step, after_step),
         )
         self._device = replica.device
         self._scaling = None if scaler is None else Scaling(scaler, optimizer)
@@ -184,8 +193,8 @@ class Trainer:
             with_spans(replica, self._recorder),
             time.monotonic,
             lambda ref, memory: Batch(ref, memory, config, placement()),
-            on_version and self._giving_way()(on_version),
-            evaluator and Evaluator(evaluator.every, self._giving_way()(evaluator.score)),
+            on_version and functools.partial(self._call_on_version, on_version),
+            evaluator and Evaluator(evaluator.every, functools.partial(self._score, evaluator)),
             self._poll,
         )
         self._own_weights = OwnWeights(model, optimizer, self._device.digest, replace_weights)
@@ -207,7 +216,8 @@ class Trainer:
     @property
     def version(self) -> int:
         """The version that the model holds; -1 before there is one."""
-        return self._driver.version
+        update = self._replica.update_under_way  # one that is repeated has gone back to the version before
+        return update.version - 1 if update else self._driver.version
 
     @property
     def committed(self) -> int:
@@ -233,7 +243,7 @@ class Trainer:
 
     def ema_state_dict(self) -> dict[str, Any]:
         """A copy of the model's `state_dict`, with the moving average of each trained weight in its place."""
-        return self._replica.averaged()
+        return self._replica.state.averaged()
 
     def batches(self, size: int, max_bytes: int | None = None) -> Iterator[Batch]:
         """Batches of at most `size` samples and `max_bytes` bytes, until the stream has been used up.
@@ -271,20 +281,18 @@ class Trainer:
         self._recorder.enter("step")
         if could_count := driver.could_count(batch):
             self._replica.require_gradient()
-            self._replica.check_extra_state()
+            self._replica.state.extras.refuse_change()
+            batch._require_mask()
         if self._device.busy():
             self._fetch_ahead()
         value = float(loss.detach() if hasattr(loss, "detach") else loss)
-        measures = measures_of(metrics, len(batch), self._replica.new_records())
+        measures = measures_of(metrics, len(batch), self._replica.state.buffers.new_records())
         with self._starting_over_if_interrupted():
-            is_redone = not self._closed and self._replica.end_batch(is_stepped=True) and could_count
             self._passed_over = self._outstanding[: self._outstanding.index(batch)]
             self._outstanding.remove(batch)
-            if self._scaling and (is_redone or not could_count):
+            if self._scaling and not could_count:
                 self._scaling.forget()
-            if is_redone or (
-                self._scaling and could_count and not self._scaling.unscale(value, driver.number_of(batch))
-            ):
+            if self._scaling and could_count and not self._scaling.unscale(value, driver.number_of(batch)):
                 driver.forgo(batch)
             else:
                 driver.submit(batch, value, measures)
@@ -298,8 +306,6 @@ class Trainer:
                     self._leave()
                 else:
                     self._receive(LOOK_UP_S)
-            if outcome.status != "missed":
-                self._replica.drop_set_buffers(outcome.applied)
             self._resume()
             if outcome.version and self.version < outcome.version:
                 self._do_without_update(outcome.version)
@@ -314,9 +320,7 @@ class Trainer:
         batch = self._resolve(batch, "skip(batch)")
         with self._starting_over_if_interrupted():
             if not (self._closed or self._replica.is_mid_gradient()):
-                self._replica.check_nothing_fitted()
-            if not self._closed:
-                self._replica.end_batch(is_stepped=False)
+                self._replica.refuse_unshared_change()
             self._put_down(batch, "skipped")
             self._resume()
 
@@ -353,7 +357,7 @@ class Trainer:
         if self._loop_thread is threading.current_thread():
             self._loop_thread = None  # so the model is free
         while not self._in_use.acquire(timeout=self._run.config.training.leave_timeout_s):
-            if not self._driver.machine.is_leaving:
+            if not self._driver.machine.departure.is_under_way:
                 why = "end the `on_version`, `evaluate` or step hook that another thread is stuck in."
                 raise ending.uncommitted(self.version, self.committed, why)
 
@@ -373,7 +377,7 @@ class Trainer:
         if self._has_left:
             return
         try:
-            if self._driver.machine.is_leaving or not self._driver.dismissed:
+            if self._driver.machine.departure.is_under_way or not self._driver.dismissed:
                 # A signal handler may have called `close` in a pass, which goes on when that returns.
                 with self._sparing_graphs(bool(self._handed_out()) and not self._is_model_in_use()):
                     self._await_commit()
@@ -382,7 +386,8 @@ class Trainer:
                 self._driver.leave()
                 if self.committed < self.version:
                     self._driver.on_message(ending.news_on_disk(self._run), NOTHING)
-                self._check_saved("")
+                machine = self._driver.machine
+                ending.check_saved(self._run, machine.departure, "", machine.has_version)
         except HeadraceError as error:
             self._failure = error
         finally:
@@ -407,55 +412,32 @@ class Trainer:
         for batch in held:
             driver.abandon(batch, "crashed" if ending.is_crashing() else "unused")
         driver.leave()
-        takeover = contextlib.ExitStack()
-        try:
-            while not (machine.may_leave or self._has_left or why):
-                loop = self._loop_thread
-                if not self._is_model_in_use():
-                    driver.hands_off = False
-                elif loop and driver.hands_off and wait.is_half_over and self._is_next_a_move():
-                    # That thread may never be back, and this may be the last replica.
-                    takeover.enter_context(self._replica.taken_from(loop))
-                    driver.hands_off = False
-                if self._connection:
-                    self._receive_while_leaving()
-                elif not self._dial():
-                    driver.on_message(ending.news_on_disk(self._run), NOTHING)
-                    with self._giving_way():
-                        time.sleep(RECONNECT_S)
-                if machine.lacks_only_the_check and wait.gives_up_check(self._connection is not None):
+        refusal: HeadraceError | None = None
+        while not (machine.may_leave or self._has_left or why):
+            driver.hands_off &= self._is_model_in_use()
+            try:
+                self._receive_while_leaving()
+            except HeadraceError as error:
+                if refusal or machine.dismissed or not machine.has_version:
+                    why = str(error)
                     break
-                why = wait.why_give_up(machine.leaves_at, has_stager=self._connection is not None)
-        except HeadraceError as error:
-            why = str(error)
-        finally:
-            takeover.close()
-        self._check_saved(why)
-
-    def _check_saved(self, why: str) -> None:
-        """Raises unless what it leaves with is in the run's saved history. `why` its wait was cut short."""
-        machine = self._driver.machine
-        if machine.is_checkpoint_intact is False:
-            raise ending.not_saved_again(self.committed, why)
-        if machine.is_overruled:
-            raise ending.overruled(machine.leaves_at)
-        if not machine.has_left_nothing_unsaved:
-            changed = "change the model, the optimizer and the scheduler only in `step`, or after `close`."
-            why = why or (ending.UNDONE if machine.has_version else changed)
-            raise ending.uncommitted(machine.leaves_at, machine.saved_through, why)
-        if (kept := machine.undone_since) is not None:
-            raise ending.uncommitted(machine.version, kept, ending.UNDONE)
-        if machine.is_outvoted:
-            raise ending.overruled(machine.version)
-        if machine.is_in_doubt:
-            ending.check_survival(self._run, machine.leaves_at, machine.state_left)
+                refusal = error  # the replica has gone back to its copy, which can still be saved
+                self._disconnect()
+            if machine.lacks_only_the_answer and wait.gives_up_check(self._connection is not None):
+                break
+            why = wait.why_give_up(machine.departure.version, has_stager=self._connection is not None)
+        if why and self._is_next_a_move():
+            why = "another thread is using the model: have it step or skip its batch, or stop."
+        ending.check_saved(self._run, machine.departure, why, machine.has_version)
+        if refusal:
+            raise refusal
 
     def _is_model_in_use(self) -> bool:
         loop = self._loop_thread
         return loop is not None and loop is not threading.current_thread() and loop.is_alive()
 
     def _is_next_a_move(self) -> bool:
-        return bool(self._deferred) and isinstance(self._deferred[0][0], Update | Load)
+        return bool(self._deferred) and self._driver.machine.would_move(self._deferred[0][0])
 
     def _receive_while_leaving(self) -> None:
         """While another thread may be in a backward pass, nothing may move the replica (I3).
@@ -463,7 +445,12 @@ class Trainer:
         The first message that would is kept until that thread is back, and so is all that follows it. The
         commit may come from another trainer meanwhile.
         """
-        if not self._driver.hands_off:
+        if self._connection is None:
+            if not self._dial():
+                self._driver.on_message(ending.news_on_disk(self._run), NOTHING)
+                with self._giving_way():
+                    time.sleep(RECONNECT_S)
+        elif not self._driver.hands_off:
             self._receive(LOOK_UP_S)
         elif self._deferred and not self._is_next_a_move():
             self._receive(0.0)
@@ -473,7 +460,7 @@ class Trainer:
             if self._connection and (received := self._read(LOOK_UP_S)):
                 self._deferred.append(received)
             for message, payload in self._deferred:
-                if isinstance(message, Committed | Checked):
+                if isinstance(message, Committed | LeaveAnswer):
                     self._driver.on_message(message, payload)
 
     def _check_process(self) -> None:
@@ -489,9 +476,21 @@ class Trainer:
     def _handed_out(self) -> list[Batch]:
         return [batch for batch in self._outstanding if batch not in self._prefetched]
 
-    def _watch_passes(self) -> None:
-        """As the loop's own code goes on."""
-        self._replica.passes.switch(bool(self._handed_out()) and not self._closed)
+    def _is_mid_gradient(self) -> bool:
+        return bool(self._handed_out()) and self._replica.is_mid_gradient()
+
+    def _call_on_version(self, on_version: Callable[[int, str], None], version: int, how: str) -> None:
+        is_mid_gradient = self._is_mid_gradient()
+        with self._giving_way():
+            on_version(version, how)
+        if not (is_mid_gradient or self._closed):  # another update may follow at once
+            self._replica.refuse_unshared_change()
+
+    def _score(self, evaluator: Evaluator[Batch], batch: Batch) -> float:
+        with self._giving_way():
+            loss = evaluator.score(batch)
+        batch._require_mask()
+        return loss
 
     def _resolve(self, batch: Batch | None, call: str) -> Batch:
         """The outstanding batch that a call of `step` or `skip` means."""
@@ -527,6 +526,16 @@ class Trainer:
                 self._start()
 
     @outside_modes
+    def _join(self) -> None:
+        """For a framework whose hooks must know the version before the first batch."""
+        self._enter_loop()
+        with self._starting_over_if_interrupted():
+            for _ in self._whenever_read_up():
+                if self.version >= 0:
+                    break
+            self._driver.user_code_ran()
+
+    @outside_modes
     def _start(self) -> None:
         self._replica.start()
         weights = self._own_weights.begin_loop()
@@ -535,11 +544,11 @@ class Trainer:
         self._driver.weights, self._driver.joins = weights, self._own_weights.joins
 
     @outside_modes
-    def _keep_set_buffers(self) -> None:
+    def _refuse_unshared_change(self) -> None:
         """For a framework that is between two batches, although it holds the next."""
         with self._starting_over_if_interrupted():
             if self.version >= 0 and not self._closed:
-                self._replica.keep_set_buffers()
+                self._replica.refuse_unshared_change()
 
     def _take(self, size: int, max_bytes: int, until: Callable[[], bool] | None = None) -> Batch | None:
         """The next batch. None at the end of the stream, or if `until` comes true first."""
@@ -566,23 +575,16 @@ class Trainer:
         driver = self._driver
         if self._closed or driver.dismissed:
             return None
-        if self.version >= 0 and not self._handed_out():
-            self._replica.keep_set_buffers()
+        is_mid_gradient = self._is_mid_gradient()
+        if self.version >= 0 and not is_mid_gradient:
+            self._replica.refuse_unshared_change()
         self._recorder.enter("waiting for a batch")
         driver.want(size, max_bytes)
         if self._outstanding:
             # An update would spoil a gradient that is under way, so read nothing unless we have to.
             if (batch := driver.begin()) is not None or (until and until()):
                 return batch
-            if self._handed_out():
-                self._replica.reserve_set_buffers()
-            driver.suspend(bool(self._handed_out()) and self._replica.is_mid_gradient())
-        if self._handed_out() and not driver.machine.is_suspended:
-            # A batch that has not been begun counts despite any update meanwhile, so it needs its changes.
-            show_again = self._replica.note_set_buffers()
-            batch = self._await_batch(size, max_bytes, until)
-            show_again()
-            return batch
+            driver.suspend(is_mid_gradient)
         with self._sparing_graphs(driver.machine.is_suspended):
             return self._await_batch(size, max_bytes, until)
 
@@ -687,12 +689,10 @@ class Trainer:
         try:
             with self._working():
                 self._loop_thread, self._driver.hands_off = threading.current_thread(), False
-                self._replica.passes.switch(False)  # `evaluate` or `on_version` may call or save the model
                 yield
                 if self._closed:
                     self._leave()
         finally:
-            self._watch_passes()
             self._in_use.release()
 
     @contextlib.contextmanager
@@ -720,8 +720,8 @@ class Trainer:
 
     @outside_modes
     def _return_outstanding(self) -> None:
-        if self.version >= 0 and not self._driver.dismissed:
-            self._replica.before_new_loop(holds_batches=bool(self._handed_out()))
+        if self.version >= 0 and not (self._driver.dismissed or self._is_mid_gradient()):
+            self._replica.refuse_unshared_change()
         self._prefetched.clear()
         while self._outstanding:
             self._put_down(self._outstanding[0], "unused")
@@ -737,10 +737,6 @@ class Trainer:
     def _put_back(self, batches: list[Batch]) -> None:
         """For a `Loader` or a framework: these outstanding batches return to the buffer, unused."""
         with self._starting_over_if_interrupted():
-            if self._handed_out():
-                self._replica.reserve_set_buffers()
-            else:
-                self._replica.keep_set_buffers()
             for batch in batches:
                 self._prefetched.pop(batch, None)
                 if batch in self._outstanding:
@@ -765,7 +761,7 @@ class Trainer:
         if received:
             if self._recorder.on or isinstance(received[0], Tracing):
                 self._trace(received[0])
-            if self._prefetched and isinstance(received[0], Update) and has_step_hooks(self._optimizer):
+            if self._prefetched and isinstance(received[0], Update | Repeat) and self._replica.has_step_hooks:
                 # A transform would share the generator that is seeded alike for every replica's hooks.
                 futures.wait(self._prefetched.values())
             if isinstance(received[0], Dismiss):
