@@ -29,7 +29,13 @@ RULES: dict[str, dict[str, Any]] = {
         "attributes": UNITS,
     },
     "parts": {"bunch": BUNCH, "match": "id"},
-    "ghosted": {"tile": (TILE, TILE), "halo": (2, 3), "ghosts": (0, 1), "periodic": (False, True)},
+    "ghosted": {
+        "tile": (TILE, TILE),
+        "halo": (2, 3),
+        "ghosts": (0, 1),
+        "periodic": (False, True),
+        "edge": "repeat",
+    },
 }
 
 

@@ -12,7 +12,7 @@ import numpy as np
 
 import headrace
 
-ABI, FINISHED = 4, 1
+ABI, FINISHED = 5, 1
 REASONS = ("deadline", "ring_full", "run_ended", "keep_rate")
 Axes = c_int64 * 8
 
@@ -72,6 +72,7 @@ class Declaration(ctypes.Structure):
         ("match", c_char_p),
         ("axes", POINTER(c_int64)),
         ("targets", c_int64),
+        ("edge", c_int64),
     )
 
 
@@ -122,6 +123,7 @@ class Producer:
         **rules: Any,
     ) -> None:
         declaration = Declaration(
+            edge=rules.pop("edge", None) == "repeat",
             mesh_axes=len(rules.get("tile", ())),
             attributes=attributes and json.dumps(attributes).encode(),
             axes=Axes(*axes) if axes else None,

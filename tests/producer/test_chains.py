@@ -1,8 +1,12 @@
 """Windows through a real ring and a real feeder, from both libraries."""
 
+import mmap
+import struct
+
 import numpy as np
 import pytest
 
+from headrace.ring import layout as ring
 from tests.meshes import reference
 from tests.producer.rig import each_client
 from tests.producer.test_declared import as_delivered
@@ -13,12 +17,12 @@ KB = 1 << 10
 
 
 def test_steps_that_the_keep_rate_sheds_are_still_copied_as_targets(world):
-    how, steps = {"tile": (8, 8), "halo": 1}, 200
+    how, steps = {"tile": (8, 8), "halo": 1, "edge": "repeat"}, 200
     states = [{"phi": np.random.rand(16, 8)} for _ in range(steps)]
     world.keeper.assignment.keep_rate = 0.05
     world.feeder()
     out = world.producer()
-    world.until(lambda: out.put(0, x=np.ones(100), kind=f"probe {np.random.rand()}").dropped)
+    world.until(lambda: "keep_rate" in out.put(0, "probe", x=np.ones(100)).dropped)
     out.declare("state", **how, target_after=2, targets=4)
     receipts = [out.put(step, kind="state", **state) for step, state in enumerate(states)]
     kept = [receipt for receipt in receipts[:-8] if receipt.kept]
@@ -53,10 +57,12 @@ def test_a_window_that_makes_no_sense_is_refused(make_world):
         ({"tile": (2,), "target_after": 1, "targets": -1}, "`targets`"),
         ({"bunch": 2, "target_after": 1, "targets": 2}, "Say how rows are paired"),
         ({"tile": (2,), "target_after": 10, "targets": 4}, "held_out_steps at 80 or more"),
+        ({"tile": (2,), "target_after": 40}, "held_out_steps at 80 or more"),
+        ({"match": "id", "target_after": 40}, "held_out_steps at 80 or more"),
     ]:
         with pytest.raises(ValueError, match=words):
             out.declare("k", **how)
-    out.declare("pairs", tile=(2,), target_after=100)
+    out.declare("pairs", tile=(2,), target_after=39)
     out.declare("k", bunch=1 << 26, target_after=13, targets=3, match="@row")
     with pytest.raises(ValueError, match="fewer `targets`"):
         out.put(0, "k", x=np.ones(4))
@@ -84,3 +90,36 @@ def test_a_window_never_spans_two_members_though_one_takes_up_the_steps_of_anoth
     for step, receipt in enumerate(receipts):
         whole = as_delivered(reference.window(states[step : step + 3], tile=(2,))) if step % 4 < 2 else {}
         assert world.delivered(receipt) == whole
+
+
+def test_every_box_of_a_step_is_copied_for_rows_that_may_have_moved_into_it(world):
+    """The keep rate sheds the later steps, which have a box more than the first."""
+    out, path = world.producer_and_ring()
+    out.declare("k", bunch=4, match="id", target_after=1, targets=2)
+    assert out.put(0, "k", id=np.arange(4)).kept
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), ring.Geometry().data_at + 64 * KB) as memory:
+        struct.pack_into("d", memory, 8 * ring.KEEP_RATE, 0.0)
+        for step in (1, 2, 3):
+            boxes = [np.arange(4) + 1000 * step + 100 * box for box in range(2)]
+            assert not any(out.put(step, "k", id=ids).kept for ids in boxes)
+            assert [memory.find(ids.tobytes()) > 0 for ids in boxes] == [step < 3] * 2
+
+
+def test_under_a_low_keep_rate_a_kept_particle_is_found_in_whichever_box_it_moves_to(world):
+    random, steps, puts = np.random.default_rng(), [], []
+    world.keeper.assignment.keep_rate = 0.1
+    world.feeder()
+    out = world.producer()
+    world.until(lambda: "keep_rate" in out.put(0, "probe", x=np.ones(100)).dropped)
+    out.declare("ions", bunch=8, match="id", target_after=2)
+    for step in range(80):
+        steps.append({"id": random.permutation(40), "x": random.random(40)})
+        for rows in np.array_split(np.arange(40), random.integers(1, 7)):
+            box = {name: values[rows] for name, values in steps[-1].items()}
+            puts.append((box, out.put(step, "ions", **box)))
+    kept = [(box, receipt) for box, receipt in puts if receipt.kept and receipt.step < 77]
+    assert 0 < len(kept) < len(puts) / 2
+    world.until(lambda: all(world.fates(receipt)["staged"] for _, receipt in kept))
+    for box, receipt in kept:
+        pairs = as_delivered(reference.matched(box, steps[receipt.step + 2], "id", bunch=8), ragged=True)
+        assert world.delivered(receipt) == {index: pairs[index] for index in receipt.indices().tolist()}
