@@ -62,7 +62,7 @@ def measure(array: Any, how: dict[str, Any], memory: Any, steps: int) -> dict[st
         cut_bytes, first = 0, len(blocks_s)
         while backlog.load:
             block_s, outgoing = cpu_s(backlog.cut, 0.5, 4)
-            outgoing.put.answered(outgoing, 2, 1, taken=True)
+            outgoing.put.answered(outgoing, 2, taken=True)
             blocks_s.append(block_s)
             cut_bytes += outgoing.nbytes
         rates.append(cut_bytes / sum(blocks_s[first:]) / 1e9)

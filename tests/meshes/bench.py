@@ -54,7 +54,7 @@ class Bench:
             blocks -= 1
             if outgoing := self.backlog.cut(0.5, 4):
                 self._receive(outgoing)
-                outgoing.put.answered(outgoing, 99, 1, taken=True)
+                outgoing.put.answered(outgoing, 99, taken=True)
         if durable:
             for batch in self.event_buffer.batches_to_send(0):
                 self.rows += unpack_rows(batch.rows)

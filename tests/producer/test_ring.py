@@ -42,7 +42,7 @@ class Drain:
             pass
         while self.backlog.load:
             if outgoing := self.backlog.cut(0.5, 4):
-                outgoing.put.answered(outgoing, 5, 1, taken=True)
+                outgoing.put.answered(outgoing, 5, taken=True)
         rows = [row for batch in self.event_buffer.batches_to_send(0) for row in unpack_rows(batch.rows)]
         self.event_buffer.confirm(self.event_buffer.open_batch, 0)
         self.source.confirm()

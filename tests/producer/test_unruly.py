@@ -57,7 +57,7 @@ def sent_by(drain):
             span = outgoing.span
             values = 10 * span.put.step + Permutation(0, span.put).indices(span.lo, span.hi)
             assert outgoing.parts[0].view("i8").tolist() == values.tolist()
-            outgoing.put.answered(outgoing, 5, 1, taken=True)
+            outgoing.put.answered(outgoing, 5, taken=True)
     return drain()
 
 

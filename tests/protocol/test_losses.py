@@ -5,12 +5,12 @@ from itertools import permutations
 from unittest.mock import patch
 
 import pytest
+from headrace.protocol.log.losses import MOST_WAYS_IN_A_VERSION, with_unfiled_ways
 
 from headrace.core.messages import Block, Stored, Taken
 from headrace.core.records import Correction, EventBatch, Handoff, Joined, Lost, PartialSum, PassedOn
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.log_state import FORGET_AFTER_SEGMENTS, LogState
-from headrace.protocol.log.losses import MOST_WAYS_IN_A_VERSION, with_unfiled_ways
 from headrace.ring.reader import RingReader
 from tests.protocol.script import story
 

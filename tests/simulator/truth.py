@@ -14,7 +14,7 @@ import numpy as np
 from headrace.core.columns import Bytes
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
-from headrace.core.records import CommitPointer, Phase, Started, Version
+from headrace.core.records import CommitPointer, DecidedVersion, Phase, Started, Version
 from headrace.core.samples import PutId, Span
 from headrace.producer.rank import Receipt
 from headrace.protocol.log.commit_log import VERSION_PREFIX
@@ -168,7 +168,7 @@ class Truth:
         pointer = msgspec.msgpack.decode(puts[POINTER_KEY], type=CommitPointer)
         for key, value in puts.items():
             if key.startswith(VERSION_PREFIX):
-                version = msgspec.msgpack.decode(value, type=Version)
+                version = msgspec.msgpack.decode(value, type=DecidedVersion).version
                 if self.decided.setdefault(version.decision.version, version) is not version:
                     raise Broken("P3", f"version {version.decision.version} was decided twice")
         if _summary(pointer) != _summary(self.pointer):

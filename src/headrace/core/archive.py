@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from headrace.core.migrations import FORMAT
 from headrace.core.records import ArchiveRef, Commit, FileRef
 
 PART_SEGMENTS = 512  # a run that writes little is compacted after this many segments, whatever their size
@@ -40,6 +41,7 @@ class Manifest(Struct, frozen=True):
     commit: Commit | None  # the last that they hold
     summary: FileRef  # what a reader has to know of them to go on with the next: see ledger/fold.py
     parts: list[ArchivePart]  # oldest first
+    format: int = FORMAT
 
     def files(self) -> list[FileRef]:
         return [self.summary, *(file for part in self.parts for file in part.files())]

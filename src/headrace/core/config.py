@@ -16,6 +16,7 @@ Size = Annotated[float, Meta(ge=0, le=1e9)]  # in MB; 0 leaves it to memory_budg
 LEAST_MEMORY_MB = 128
 Weight = Annotated[float, Meta(ge=1e-9, le=1e9)]
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
+HeldOutDraw = Literal["digits", "member", "rank"]
 
 
 class Section(Struct, frozen=True, forbid_unknown_fields=True):
@@ -121,6 +122,7 @@ class TrainingSettings(Section, frozen=True):
     held_out_share: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
     held_out_steps: Annotated[int, Meta(ge=1, le=1 << 62)] = 1  # consecutive ones that are held out together
     held_out_members: tuple[Count, ...] = ()
+    held_out_draw: HeldOutDraw = "digits"  # another only for a run of an earlier release: see migrations.py
     evaluate_every: Annotated[int, Meta(ge=1, lt=1 << 31)] = 20  # versions
     leave_timeout_s: Positive = 300.0  # that `Trainer.close` waits for a commit, beyond the save's own time
     max_replays: Annotated[float, Meta(ge=0, le=1e9)] = (

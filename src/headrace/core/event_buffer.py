@@ -4,21 +4,17 @@ A batch is kept, and sent again now and then, until the leader says that it is d
 so that the bound is on the memory that it really takes: as objects, its figures take many times as much.
 """
 
-from collections import Counter, defaultdict, deque
+from collections import Counter, deque
 
 from msgspec import msgpack
 
 from headrace.core.records import (
     NOT_BLOCKED,
-    Batches,
-    Correction,
     Doubted,
     Dropped,
     Evaluated,
     EventBatch,
-    Handoff,
     Held,
-    PassedOn,
     Put,
     RankClosed,
     RankOpened,
@@ -27,6 +23,7 @@ from headrace.core.records import (
     Row,
     Sighting,
     SignedOff,
+    Superseded,
     TrainerEvent,
     pack_rows,
 )
@@ -38,9 +35,7 @@ MOST_OPEN_ROWS = 4096  # while there is no way to the leader
 MOST_BYTES_AT_ONCE = 1 << 20  # after an outage, the batches that have waited are sent a few at a time
 MAX_BLOCKED_MS = 1e12  # a damaged ring must not make an event batch that the keeper refuses
 FIRST_RESEND_S, LAST_RESEND_S = 2.0, 8.0
-_SUMMARIZED = (RankOpened, RankClosed, Evaluated, Relayed, TrainerEvent)
-# Ways by which samples have come, in one event batch. The leader must do no work for each block.
-MOST_PASSED_ON = 32
+_SUMMARIZED = (RankOpened, RankClosed, Evaluated, Relayed, TrainerEvent, Superseded)
 
 _decode = msgpack.Decoder(EventBatch).decode
 
@@ -58,9 +53,6 @@ class EventBuffer:
         self._unexcused = NOT_BLOCKED  # the longest of their blocks
         self._unasked: set[int] = set()
         self._sightings: dict[tuple[int, int], Sighting] = {}  # by start
-        self._handoffs: dict[tuple[int, int, int, int], Handoff] = {}
-        self._passed_on: Counter[Batches] = Counter()
-        self._corrections: defaultdict[tuple[int, Batches], Counter[str]] = defaultdict(Counter)
         self._waiting: deque[tuple[int, bytes]] = deque()  # with their numbers
         self._waiting_bytes = 0
         self._sent = 0
@@ -94,25 +86,11 @@ class EventBuffer:
         self._passing.pop(row.span, None)
         self._rows.append(row)
 
-    def note_sent(self, receiver: int, link: int, samples: int, taken: bool) -> None:
+    def note_sent(self, samples: int, taken: bool) -> None:
         """Call it beside the Held or Doubted row."""
-        handoff = self._handoff(self.writer, receiver, link)
-        handoff.sent += samples
-        handoff.doubted += 0 if taken else samples
         self.counts["holding"] -= samples
-
-    def note_received(self, sender: int, link: int, samples: int, offered_in: int) -> None:
-        self._handoff(sender, self.writer, link, offered_in).received += samples
-        self.counts["holding"] += samples
-
-    def note_passed_on(self, counted_in: Batches, samples: int) -> None:
-        """Call it beside `note_received`. See PassedOn."""
-        if counted_in in self._passed_on or (counted_in and len(self._passed_on) < MOST_PASSED_ON):
-            self._passed_on[counted_in] += samples
-
-    def correct(self, feeder: int, counts: dict[str, int], once_filed: Batches = ()) -> None:
-        """See Correction."""
-        self._corrections[feeder, once_filed].update(counts)
+        if not taken:
+            self.counts["doubted"] += samples
 
     def note_put(
         self, rank: int, step: int, offered: int, kept: int, blocked_ms: float, unexcused_ms: float
@@ -141,7 +119,7 @@ class EventBuffer:
         """Closes the open batch. Returns the next batches: the first again, if none is being confirmed."""
         if not self._waiting:
             self._progress_at = now
-        has_news = self._rows or ((self._handoffs or self._sightings) and not self.signed_off)
+        has_news = self._rows or ((self._passing or self._sightings) and not self.signed_off)
         new = self._close_batch() if has_news else None
         if now - self._progress_at > self._resend_after_s:
             self._resend_after_s = min(2 * self._resend_after_s, LAST_RESEND_S)
@@ -170,10 +148,6 @@ class EventBuffer:
             self._waiting_bytes -= len(encoded) + BATCH_OVERHEAD_BYTES
             self.durable, self._progress_at, self._resend_after_s = number, now, FIRST_RESEND_S
 
-    def _handoff(self, sender: int, receiver: int, link: int, offered_in: int = 0) -> Handoff:
-        new = Handoff(sender, receiver, link, offered_in=offered_in)
-        return self._handoffs.setdefault((sender, receiver, link, offered_in), new)
-
     def _close_batch(self) -> EventBatch:
         self._rows[:0] = [Held(span, hop, self.writer) for span, hop in self._passing.items()]
         self._passing.clear()
@@ -183,6 +157,7 @@ class EventBuffer:
         scores = []
         relayed = []
         trainers = {}
+        superseded = set()
         for row in self._rows:
             if not isinstance(row, _SUMMARIZED):
                 continue
@@ -199,6 +174,8 @@ class EventBuffer:
                 relayed.append((row.rank, row.stream, row.number, row.step is not None))
             elif isinstance(row, TrainerEvent):
                 trainers[row.trainer] = row.name
+            elif isinstance(row, Superseded):
+                superseded.add(row.process)
         batch = EventBatch(
             self.writer,
             self.open_batch,
@@ -212,13 +189,8 @@ class EventBuffer:
             puts=tuple(self._puts.values()),
             failed_ranks=tuple(sorted(failed)),
             trainers=tuple(trainers.items()),
-            handoffs=tuple(self._handoffs.values()),
-            corrections=tuple(
-                Correction(feeder, dict(counts), filed)
-                for (feeder, filed), counts in self._corrections.items()
-            ),
+            superseded=tuple(sorted(superseded)),
             unexcused=self._unexcused if self._puts else None,
-            passed_on=tuple(PassedOn(*each) for each in self._passed_on.items()),
             failed_unasked=tuple(sorted(failed & self._unasked)),
             sightings=tuple(self._sightings.values()),
         )
@@ -229,8 +201,5 @@ class EventBuffer:
         self._unexcused = NOT_BLOCKED
         self._unasked.clear()
         self._sightings.clear()
-        self._handoffs.clear()
-        self._passed_on.clear()
-        self._corrections.clear()
         self.open_batch += 1
         return batch

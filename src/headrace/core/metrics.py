@@ -19,6 +19,7 @@ import msgspec
 from msgspec import Meta, Struct, field
 from pyroaring import BitMap
 
+from headrace.core import migrations
 from headrace.core.bounds import Amount, Int31, Name, Seconds
 from headrace.core.measures import keep_latest
 from headrace.core.records import (
@@ -338,10 +339,11 @@ class MetricsHistory(Struct):
     held_out: Curve = field(default_factory=Curve)
     pace: UpdateRate = field(default_factory=UpdateRate)
     restores: list[int] = field(default_factory=list)
-    current: CurrentState = field(default_factory=CurrentState, name="scene")  # its name on disk
+    current: CurrentState = field(default_factory=CurrentState)
     since_opened: SinceOpened = field(default_factory=SinceOpened)
     user_metrics: dict[str, Curve] = field(default_factory=dict)
     periods: Periods = field(default_factory=Periods)
+    format: int = migrations.FORMAT
 
     def enter(self, entry: Entry) -> None:
         if isinstance(entry, PhaseChange) and entry.phase is Phase.RUNNING:
@@ -376,7 +378,7 @@ class MetricsHistory(Struct):
 
     @staticmethod
     def unpack(packed: bytes) -> "MetricsHistory":
-        return msgspec.msgpack.decode(packed, type=MetricsHistory)
+        return migrations.decode(packed, MetricsHistory)
 
     @staticmethod
     def recall(entries: Sequence[Entry]) -> "MetricsHistory":

@@ -9,14 +9,16 @@ import json
 import re
 import zlib
 from enum import StrEnum
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Struct
 
+from headrace.core import migrations
 from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.measures import Maxima, Measures
+from headrace.core.migrations import FORMAT
 from headrace.core.samples import MAX_COUNT, PutId, Span
 
 
@@ -142,14 +144,6 @@ class Ended(Record):
     how: Literal["finished", "aborted"]
 
 
-class Outlived(Record):
-    """Only older runs have this row, and nothing rests on it."""
-
-    rank: int
-    incarnation: int
-    segment: Natural
-
-
 class Unrecorded(Record):
     """Steps dropped whole while even the ring's table of records was full: a closed range, with a count."""
 
@@ -210,44 +204,13 @@ class SignedOff(Record):
 
 Row = (
     Offered | Held | Doubted | Dropped | RankOpened | RankClosed | Unrecorded | Superseded | Followed
-    | Started | Ended | Outlived | HeldOut | Evaluated | Stalled | Relayed | TrainerEvent | SignedOff
+    | Started | Ended | HeldOut | Evaluated | Stalled | Relayed | TrainerEvent | SignedOff
 )  # fmt: skip
 
 
 Put = tuple[Int31, int, Tally, Tally, Amount]  # rank, step, samples offered and kept, milliseconds blocked
 Blocked = tuple[Amount, int, Int31]  # how long a rank was blocked: milliseconds, step, rank
 NOT_BLOCKED: Blocked = (0.0, 0, 0)
-
-
-Batches = tuple[tuple[int, Natural], ...]  # event batches, each by its writer and number
-
-
-class Handoff(Struct, array_like=True, gc=False):
-    """How many samples have crossed one link, as one of its ends has seen it since its last event batch."""
-
-    sender: int
-    receiver: int
-    link: Natural  # the sender numbers them
-    sent: Tally = 0  # and no longer held: answered, or in doubt
-    doubted: Tally = 0  # of those
-    received: Tally = 0
-    offered_in: Natural = 0  # as in Block, for those received
-
-
-class PassedOn(Struct, array_like=True, gc=False):
-    """Samples that a stager has had from another, or that were used, while no count of them may be filed."""
-
-    counted_in: Batches  # as in Block
-    samples: Tally
-
-
-class Correction(Struct, array_like=True):
-    """Counts to add in the name of a dead feeder, whose heir has taken over some of its puts."""
-
-    feeder: int
-    counts: dict[Name, Tally]
-    # Feeders and their event batches. If there are any, the counts apply once, as soon as one is filed.
-    once_filed: Batches = ()
 
 
 LeaderTime = tuple[Natural, Reading]  # a term, and seconds since it began
@@ -266,13 +229,14 @@ class Sighting(Struct, array_like=True, gc=False):
     continues: bool = False  # its opening was in an earlier event batch, perhaps another feeder's
 
 
-class EventBatch(Record, tag="Page"):  # the tag is its name on disk
+class EventBatch(Record):
     writer: int
     number: int  # from 1
     rows: bytes  # see pack_rows
     # What a keeper needs without opening the rows. The counts add up to the live figures: "offered",
     # "offered_bytes", "staged", "held_out", "dropped/REASON", "dropped_bytes/REASON", and "holding", the
-    # change in how many unused samples the writer has. "unread_starts" are those that no feeder read.
+    # change in how many unused samples the writer has. "unread_starts" are those that no feeder read, and
+    # "doubted" the samples that were on a link when it broke.
     counts: dict[Name, Tally]
     opened_ranks: list[Int31]
     finished_ranks: list[Int31]
@@ -280,14 +244,11 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     scores: tuple[Evaluated, ...] = ()
     relayed: tuple[tuple[Int31, Tally, Tally, bool], ...] = ()  # rank, stream, number, whether it is a step
     puts: tuple[Put, ...] = ()  # for the metrics history
-    unused: Natural = 0  # keeps the places of the rest as older runs have them
     failed_ranks: tuple[Int31, ...] = ()  # died or aborted, and did not open again in this event batch
     trainers: tuple[tuple[int, Name], ...] = ()  # the id and name of each that a row tells of
-    handoffs: tuple[Handoff, ...] = ()
-    corrections: tuple[Correction, ...] = ()
+    superseded: tuple[int, ...] = ()  # the dead feeders whose rings the writer has taken over
     # The longest of the puts' blocks, less freezes and waits for a core. Older runs do not say.
     unexcused: Blocked | None = None
-    passed_on: tuple[PassedOn, ...] = ()
     failed_unasked: tuple[Int31, ...] = ()  # those of `failed_ranks` that had not been told of a stop
     # The leader puts the rest in the place of these, and corrects the four lists of ranks by them.
     sightings: tuple[Sighting, ...] = ()
@@ -299,7 +260,7 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     @property
     def memory_bytes(self) -> int:
         """Roughly what it takes as objects. Its figures may take far more than its packed rows."""
-        figures = self.puts, self.handoffs, self.corrections, self.passed_on, self.sightings, self.relayed
+        figures = self.puts, self.sightings, self.relayed
         return len(self.rows) + 1024 + 200 * sum(map(len, figures))
 
     @property
@@ -344,8 +305,6 @@ class PartialSum(Struct, array_like=True):
     fresh_bytes: int
     receipt: bytes  # see pack_spans; empty in a Version if it was filed ahead, in Receipts
     measures: Measures | None = None  # None in a Version, whose decision has them pooled
-    # The ways of those fresh samples of which no count may be filed yet. Their use may be all that is.
-    passed_on: tuple[PassedOn, ...] = ()
 
 
 class TrainOn(Struct, frozen=True, array_like=True):
@@ -400,6 +359,13 @@ class Version(Record):
     is_base_agreed: bool = False  # two replicas or more voted for its `base_state`
 
 
+class DecidedVersion(Struct):
+    """A version as etcd holds it, until a segment does."""
+
+    version: Version
+    format: int = FORMAT
+
+
 class FileRef(Struct, frozen=True, array_like=True):
     """An immutable file, which lies at keeper-N/KIND/NAME in the run directory."""
 
@@ -431,7 +397,7 @@ class PhaseChange(Record):
     time: float
 
 
-class SavedMetrics(Record, tag="Remembered"):  # the tag is its name on disk
+class SavedMetrics(Record):
     """For watchers, and no evidence of anything: see metrics.py."""
 
     metrics_history: bytes
@@ -446,6 +412,7 @@ class Segment(Struct, array_like=True):
     previous: FileRef | None
     time: float
     entries: list[Entry]
+    format: int = FORMAT
 
 
 class _SegmentStart(Struct, array_like=True):
@@ -460,7 +427,7 @@ def previous_segment(data: bytes | memoryview) -> FileRef | None:
 
 SEGMENT_START_BYTES = 64  # enough for `previous_in_start`
 _NATURAL = rb"(?:[\x00-\x7f]|\xcc.|\xcd.{2}|\xce.{4}|\xcf.{8})"  # in msgpack
-_START = re.compile(rb"\x94%s(\x94\xa7segment%s{3})" % (_NATURAL, _NATURAL), re.DOTALL)
+_START = re.compile(rb"[\x94\x95]%s(\x94\xa7segment%s{3})" % (_NATURAL, _NATURAL), re.DOTALL)
 
 
 def previous_in_start(start: bytes) -> FileRef | None:
@@ -497,6 +464,8 @@ class CommitPointer(Struct, frozen=True):
     others: int = 0  # the checksum of etcd's other keys: see protocol/log/swap.py
     run: int = 0  # its id, if it has one
     is_agreed: bool = False  # two replicas or more voted for `state`, which is not committed yet
+    closes: int = 0  # how often the run has closed, so the number of its latest close
+    format: int = FORMAT
 
     def is_of(self, run_id: int) -> bool:
         """False for one from a file that was copied from another run, whose checksum is sound."""
@@ -522,11 +491,8 @@ class CommitPointer(Struct, frozen=True):
     def from_json(content: bytes) -> "CommitPointer":
         """Raises ValueError if it is not one, or is damaged."""
         try:
-            fields = json.loads(content)
-            # Runs from before there were checksums had neither of these keys. No one flipped bit hides both.
-            if isinstance(fields, dict) and fields.keys() & {"checksum", "others"}:
-                unseal_json(content)
-            return msgspec.convert(fields, CommitPointer)
+            fields = json.loads(unseal_json(migrations.sealed_pointer(content)))
+            return migrations.convert(fields, CommitPointer)
         except (msgspec.ValidationError, RecursionError) as error:
             raise ValueError(str(error)) from None
 
@@ -536,7 +502,7 @@ MAX_BATCH_BYTES = 1 << 30  # unpacked
 T = TypeVar("T")
 
 _encode = msgspec.msgpack.Encoder().encode
-_rows = msgspec.msgpack.Decoder(list[Row])
+_rows: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(list[Row | migrations.Outlived])
 _spans = msgspec.msgpack.Decoder(list[Span])
 
 

@@ -11,16 +11,16 @@ import socket
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import msgspec
 
+from headrace.core import migrations
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import make_private
-from headrace.core.samples import DRAW
 
 MIN_SECRET_BYTES = 16
 
@@ -36,6 +36,16 @@ class Run:
     @staticmethod
     def open(directory: str | os.PathLike[str] | None = None) -> "Run":
         """With no directory, the one that HEADRACE_RUN names."""
+        run = Run.for_rank(directory)
+        training = run.config.training
+        if training.held_out_share and (notes := _notes(run)):
+            draw = migrations.own_draw(run.config, {note.held_out_by for note in notes})
+            training = msgspec.structs.replace(training, held_out_draw=draw)
+        return replace(run, config=msgspec.structs.replace(run.config, training=training))
+
+    @staticmethod
+    def for_rank(directory: str | os.PathLike[str] | None = None) -> "Run":
+        """As `open`, with no look at the keepers' notes: a rank need not know which steps are held out."""
         directory = directory or os.environ.get("HEADRACE_RUN")
         if not directory:
             raise HeadraceError(
@@ -69,6 +79,7 @@ class Run:
         """
         run, training = self.config.run, self.config.training
         held_out = f"{float(training.held_out_share)}/{training.held_out_steps}"
+        held_out += "" if training.held_out_draw == "digits" else f"/{training.held_out_draw}"
         return self.key(f"link/{run.seed}/{held_out}/{run.tls}/{_ensemble(self.config)}")
 
     def local_address(self, role: str, node: str | None = None) -> str:
@@ -159,41 +170,23 @@ class FixedSettings(msgspec.Struct, forbid_unknown_fields=True):
     held_out_share: float
     held_out_steps: int = 1
     ensemble: str = ""  # see _ensemble
-    held_out_by: str = "rank"  # the draw: at first a lattice for each "rank", then four for each "member"
+    held_out_by: str = "digits"  # the draw
 
 
-def check_settled(run: Run, only_to_read: bool = False) -> None:
+def check_settled(run: Run) -> None:
     """Against every keeper's note that is in sight."""
-    for index in range(len(run.config.run.keepers)):
-        if (first := _read(run, index)) and first.ensemble != _ensemble(run.config):
+    for first in _notes(run):
+        if first.ensemble != _ensemble(run.config):
             raise HeadraceError(
                 f"This run began with {first.ensemble or 'no ranks_per_member'}: "
                 f"put that back in {run.directory / 'run.toml'}, or start a new run."
             )
-        if first and msgspec.structs.replace(first, held_out_by=DRAW) != _of(run):
+        if msgspec.structs.replace(first, held_out_by=run.config.training.held_out_draw) != _of(run):
             raise HeadraceError(
                 f"This run began with seed = {first.seed} and held_out_share = {first.held_out_share}, "
                 f"with held_out_steps = {first.held_out_steps}: "
                 f"put those back in {run.directory / 'run.toml'}, or start a new run."
             )
-    if not only_to_read and draw_of(run) != DRAW:
-        raise HeadraceError(
-            "This run began with an older Headrace, which held out other steps: "
-            "go on with that version, or export its weights and start a new run."
-        )
-
-
-def draw_of(run: Run) -> str:
-    """`DRAW`, unless it is an older run, whose held-out steps are not those that would be drawn now."""
-    simulation, training = run.config.simulation, run.config.training
-    if not training.held_out_share:
-        return DRAW
-    notes = (_read(run, index) for index in range(len(run.config.run.keepers)))
-    draws = {note.held_out_by for note in notes if note}
-    has_stretches = training.held_out_steps > 1
-    if "rank" in draws and not (has_stretches and 1 in (simulation.ranks, simulation.ranks_per_member)):
-        return "rank"
-    return "member" if "member" in draws and not has_stretches else DRAW
 
 
 def settle(run: Run, index: int) -> None:
@@ -210,7 +203,11 @@ def settle(run: Run, index: int) -> None:
 def _of(run: Run) -> FixedSettings:
     training = run.config.training
     return FixedSettings(
-        run.config.run.seed, training.held_out_share, training.held_out_steps, _ensemble(run.config), DRAW
+        run.config.run.seed,
+        training.held_out_share,
+        training.held_out_steps,
+        _ensemble(run.config),
+        training.held_out_draw,
     )
 
 
@@ -220,16 +217,17 @@ def _ensemble(config: Config) -> str:
     return f"ranks_per_member = {size} and held_out_members = {held_out}" if size else ""
 
 
+def _notes(run: Run) -> list[FixedSettings]:
+    return [note for index in range(len(run.config.run.keepers)) if (note := _read(run, index))]
+
+
 def _read(run: Run, index: int) -> FixedSettings | None:
     """None if it is missing or damaged, or its keeper has had no part in the run. That writes it again."""
     directory = run.keeper_directory(index)
     try:
         if not ((directory / "head.json").exists() or any(directory.glob("segment/*"))):
             return None
-        content = (directory / SETTLED_FILE).read_bytes()
-        # An older run's note has no checksum. In a damaged one, the checksum stays as an unknown field.
-        with contextlib.suppress(ValueError):
-            content = unseal_json(content)
+        content = unseal_json(migrations.sealed_settings((directory / SETTLED_FILE).read_bytes()))
         return msgspec.json.decode(content, type=FixedSettings)
     except (OSError, ValueError, msgspec.MsgspecError):
         return None

@@ -23,6 +23,7 @@ import xxhash
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from headrace.core import migrations
 from headrace.core.config import Config
 
 MAX_COUNT = (1 << 31) - 1  # keeps stride * priority within 64 bits
@@ -38,7 +39,7 @@ BY_STRETCH = 0x9E3779B97F4A7C15  # every stretch has puts, and for that the gold
 # held out. A later step therefore turns by a sum over its decimal digits, in thousandths. A row has one turn
 # in each tenth, so round intervals stay even, and in no order, so no interval resonates. These were searched
 # for: journal/held-out.md.
-DRAW, DIGITS_FROM = "digits", 1000
+DIGITS_FROM = 1000
 BY_DIGIT = (
     (735, 463, 935, 588, 692, 92, 238, 883, 398, 124),
     (855, 87, 374, 137, 256, 940, 658, 407, 527, 759),
@@ -49,9 +50,6 @@ BY_DIGIT = (
     (150, 778, 422, 333, 967, 589, 298, 29, 879, 620),
     (607, 734, 156, 316, 592, 893, 87, 210, 449, 971),
 )
-# Older runs dealt those steps among four lattices.
-DEAL = 0x8C49C0E027BB73E3
-BY_DEALT_STEP = (BY_STEP, 0xA503F6EC6F6746A9, 0x9BC2D8F1D82672EF, 0x246859DA53EFFAD3)
 
 
 class SampleId(NamedTuple):
@@ -135,11 +133,10 @@ class Holdout:
     the share as its chance, and the chosen ones lie evenly over both. journal/held-out.md has the numbers.
     """
 
-    def __init__(self, config: Config, draw: str = DRAW) -> None:
-        """Another `draw` is for reading an older run: see `FixedSettings`."""
+    def __init__(self, config: Config) -> None:
         self._start = xxhash.xxh3_64_intdigest(b"held out", config.run.seed)
         self._below = int(config.training.held_out_share * TURN)
-        self._stretch, self._draw = config.training.held_out_steps, draw
+        self._stretch, self._draw = config.training.held_out_steps, config.training.held_out_draw
         self._members, self._member_of = set(config.training.held_out_members), config.simulation.member_of
         self._has_neighbours = config.simulation.ranks_per_member != 1
         self._by_stretch = BY_STEP if self._stretch == 1 else BY_STRETCH
@@ -195,14 +192,15 @@ class Holdout:
         member = self._member_of(put.rank)
         if member in self._members:
             return True
-        row = put.rank if self._draw == "rank" else member
-        return (self._start + row * BY_MEMBER + self._turns(step)) % TURN < self._below
+        row, turns = member, self._turns(step)
+        if self._draw != "digits":
+            row, turn = migrations.former_lattice(self._draw, put.rank, member, step, self._by_stretch)
+            turns = step // self._stretch * turn
+        return (self._start + row * BY_MEMBER + turns) % TURN < self._below
 
     def _turns(self, step: int) -> int:
-        if self._stretch > 1 or step < DIGITS_FROM or self._draw == "rank":
+        if self._stretch > 1 or step < DIGITS_FROM:
             return step // self._stretch * self._by_stretch
-        if self._draw == "member":
-            return step * BY_DEALT_STEP[step * DEAL % TURN * len(BY_DEALT_STEP) // TURN]
         digits = enumerate(map(int, reversed(f"{step:08}")))
         thousandths = sum(BY_DIGIT[place % len(BY_DIGIT)][digit] for place, digit in digits)
         return thousandths * TURN // 1000 + step * BY_STEP % TURN // 1000  # the second is for small shares

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from headrace.core.bounds import LEAST_CHANCE
 from headrace.core.columns import Bytes, Columns
 from headrace.core.event_buffer import EventBuffer
-from headrace.core.records import Batches, Doubted, Held, Reason
+from headrace.core.records import Doubted, Held, Reason
 from headrace.core.samples import PutId, Span
 from headrace.feeder.cutter import Cutter
 from headrace.ring.layout import ChunkEntry, PutEntry
@@ -64,20 +64,14 @@ class HeldPut:
         schema: bytes,
         entry: PutEntry,
         chunks: list[HeldChunk],
-        counted_in: Batches,
         on_gone: Callable[[bool], None],
     ) -> None:
-        """`on_gone(all_taken)` is called once the last priority's row has been written.
-
-        `counted_in` has the event batches that count the put, ours first. It is empty if one is durable.
-        """
+        """`on_gone(all_taken)` is called once the last priority's row has been written."""
         self._event_buffer, self.reader, self.put, self._on_gone = event_buffer, reader, put, on_gone
         self.schema, self.put_at = schema, entry.put_at
         # If the deadline or the ring cut the copy short, that decided each sample's chance.
         chance = entry.keep_share if entry.kept == entry.wanted else entry.kept / max(1, put.count)
         self.chance = min(1.0, max(LEAST_CHANCE, chance))
-        self.offered_in = counted_in[0][1] if len(counted_in) == 1 else 0  # these two as in Block
-        self.counted_in = counted_in if len(counted_in) > 1 else ()
         self._chunks = deque(chunks)
         self.kept = self.unsent = self._held = sum(chunk.entry.hi - chunk.sent for chunk in chunks)
         self.kept_bytes = self.unsent_bytes = sum(chunk.unsent_bytes for chunk in chunks)
@@ -135,13 +129,13 @@ class HeldPut:
         while self._chunks:
             self._drop_chunk(reason)
 
-    def answered(self, outgoing: OutgoingBlock, stager: int, link: int, taken: bool) -> None:
+    def answered(self, outgoing: OutgoingBlock, stager: int, taken: bool) -> None:
         if taken:
             self._event_buffer.write(Held(outgoing.span, 1, stager))
             self._event_buffer.counts["staged"] += len(outgoing.span)
         else:
             self._event_buffer.write(Doubted(outgoing.span, 1, stager))
-        self._event_buffer.note_sent(stager, link, len(outgoing.span), taken)
+        self._event_buffer.note_sent(len(outgoing.span), taken)
         outgoing.chunk.unanswered -= 1
         self._let_go(outgoing.chunk, outgoing.span, taken)
 

@@ -39,7 +39,6 @@ GOLDEN_RATIO = 0.6180339887498949
 class _Lane:
     link: Link
     stager: int
-    number: int  # among this feeder's links
     heard_at: float  # or when we began to wait
     up: bool = False
     up_at: float = 0.0
@@ -70,7 +69,7 @@ class Sender(Receiver):
         self._group_of: dict[int, int] = {}
         self._demand_weights: list[float] = []
         self._suspected: set[int] = set()
-        self._trainers = self._feeders = self._dials = 0
+        self._trainers = self._feeders = 0
         self._turns: dict[int, list[Member]] = {}  # by group: the members that have yet to have theirs
         self._points: dict[int, float] = {}  # by group, or for direct blocks by stager: see backlog.py
         self._failures: dict[int, tuple[int, float]] = {}  # by stager: how many in a row, and when to retry
@@ -140,7 +139,7 @@ class Sender(Receiver):
             outgoing = lane.unanswered.popleft()
             lane.taken += 1
             lane.unanswered_bytes -= outgoing.nbytes
-            outgoing.put.answered(outgoing, lane.stager, lane.number, taken=True)
+            outgoing.put.answered(outgoing, lane.stager, taken=True)
             self._failures.pop(lane.stager, None)
         lane.heard_at, lane.credit = now, message.credit
         if lane.retired or (message.crowded and now - lane.up_at > CROWDED_TURN_S):
@@ -218,8 +217,6 @@ class Sender(Receiver):
             age_s,
             direct,
             outgoing.put.chance,
-            outgoing.put.offered_in,
-            outgoing.put.counted_in,
             sent_at=self._host.now(),
         )
         lane.link.send(block, *outgoing.parts)
@@ -243,9 +240,8 @@ class Sender(Receiver):
 
     def _dial(self, member: Member) -> None:
         link = self._host.dial(member.intake, self, bulk=True)
-        self._dials += 1
-        link.send(Hello(self._feeder, member.id, "samples", self._dials, self._host.now()))
-        self._lanes[link] = _Lane(link, member.id, self._dials, self._clock())
+        link.send(Hello(self._feeder, member.id, "samples", self._host.now()))
+        self._lanes[link] = _Lane(link, member.id, self._clock())
 
     def _active(self) -> int:
         return sum(not lane.aside for lane in self._lanes.values())
@@ -322,4 +318,4 @@ class Sender(Receiver):
         lane.link.close()
         del self._lanes[lane.link]
         for outgoing in lane.unanswered:
-            outgoing.put.answered(outgoing, lane.stager, lane.number, taken=False)
+            outgoing.put.answered(outgoing, lane.stager, taken=False)

@@ -15,7 +15,6 @@ from headrace.core.config import Config
 from headrace.core.event_buffer import EventBuffer
 from headrace.core.leader_clock import LeaderClock
 from headrace.core.records import (
-    Batches,
     Doubted,
     Dropped,
     Held,
@@ -280,15 +279,10 @@ class RingSource:
         self.demand.note(
             put.incarnation, put.step, entry.put_at, entry.nbytes, (kind, self._drops.weight(put.rank, kind))
         )
-        counted_in = self._write_offer(place, entry, put, [chunk for _, chunk in chunks])
+        self._write_offer(place, entry, put, [chunk for _, chunk in chunks])
 
         unsent = self._claim(put, chunks, whole=recipe is not None)
-        here = sum(chunk.entry.hi - chunk.sent for chunk in unsent)
-        all_here = here == entry.kept
-        # What has been sent is in the dead feeder's books, and the rest in ours.
-        unbooked = 0 if reader.is_recorded(place) or not chunks else chunks[-1][1].hi
-        if self._predecessor and unbooked != here:
-            event_buffer.correct(self._predecessor, {"holding": unbooked - here})
+        all_here = sum(chunk.entry.hi - chunk.sent for chunk in unsent) == entry.kept
 
         def on_gone(all_taken: bool) -> None:
             self._held_puts -= 1
@@ -296,9 +290,9 @@ class RingSource:
 
         self._held_puts += 1
         if recipe:
-            self._take_whole(place, entry, put, recipe, unsent, counted_in, on_gone)
+            self._take_whole(place, entry, put, recipe, unsent, on_gone)
         elif unsent:
-            held = HeldPut(event_buffer, reader, put, schema, entry, unsent, counted_in, on_gone)
+            held = HeldPut(event_buffer, reader, put, schema, entry, unsent, on_gone)
             if self._holdout.leaks(put):
                 held.drop_unsent(Reason.HELD_OUT_OVERLAP)
             else:
@@ -306,11 +300,8 @@ class RingSource:
         else:
             on_gone(True)
 
-    def _write_offer(self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry]) -> Batches:
-        """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts.
-
-        Returns the event batches that count the put, as HeldPut takes them.
-        """
+    def _write_offer(self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry]) -> None:
+        """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts."""
         reader, event_buffer = self.reader, self._event_buffer
         intact = chunks[-1].hi if chunks else 0
         event_buffer.write(Offered(put, entry.nbytes, entry.keep_share, entry.blocked_ms, entry.excused_ms))
@@ -326,17 +317,10 @@ class RingSource:
                 event_buffer.write(Dropped(Span(put, lo, hi), reason))
                 counts[f"dropped/{reason}"] = hi - lo
                 counts[f"dropped_bytes/{reason}"] = dropped_bytes * (hi - lo) // (put.count - intact)
-        counted_in: Batches = ()
-        if not reader.is_recorded(place):
+        if reader.claim_count(place):
             event_buffer.counts.update(counts)
             event_buffer.note_put(put.rank, put.step, put.count, intact, entry.blocked_ms, unexcused_ms)
-            if earlier := reader.counted_in(place):  # only the leader knows whether one was filed
-                undone = {key: -n for key, n in (counts | {"holding": intact}).items()}
-                event_buffer.correct(earlier[0][0], undone, earlier)
-            counted_in = (event_buffer.writer, event_buffer.open_batch), *earlier
-            reader.mark_counted_in(place, *counted_in[0])
         self._once_durable.append((event_buffer.open_batch, partial(reader.mark_recorded, place)))
-        return counted_in
 
     def _take_whole(
         self,
@@ -345,7 +329,6 @@ class RingSource:
         put: PutId,
         recipe: Recipe,
         unsent: list[HeldChunk],
-        counted_in: Batches,
         on_gone: Callable[[bool], None],
     ) -> None:
         reader = self.reader
@@ -362,9 +345,7 @@ class RingSource:
 
         copy = WholeCopy(put, entry.box, recipe, data, entry.put_at, on_unused)
         if unsent:
-            held = HeldPut(
-                self._event_buffer, reader, put, recipe.schema, entry, unsent, counted_in, copy.finish
-            )
+            held = HeldPut(self._event_buffer, reader, put, recipe.schema, entry, unsent, copy.finish)
             self._windows.add(copy, held)
         else:
             self._windows.add(copy, None)

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from headrace.core import migrations
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver, new_id
 from headrace.core.messages import Trace, Unavailable, WantTrace
@@ -151,7 +152,7 @@ class MetricsCollector:
             if data is None or self._commit_log.stopped:
                 return self._load(None, segments)
             try:
-                segment = msgspec.msgpack.decode(data.data, type=Segment)
+                segment = migrations.decode(data.data, Segment)
             except msgspec.DecodeError:  # of another release; a chart is no reason to stop a keeper
                 return self._load(None, segments)
             found = any(isinstance(entry, SavedMetrics) for entry in segment.entries)

@@ -11,8 +11,9 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple, TypeVar
 
-from msgspec import MsgspecError, Struct, msgpack
+from msgspec import MsgspecError, Struct
 
+from headrace.core import migrations
 from headrace.core.archive import Manifest
 from headrace.core.columns import Bytes
 from headrace.core.host import Host
@@ -69,9 +70,9 @@ class OldVersions:
     def _follow(self, segment: FileRef | None) -> None:
         archive = self._pointer.archive
         if segment and not (archive and segment.number <= archive.through):
-            self._read(segment, partial(msgpack.decode, type=Segment), self._on_segment)
+            self._read(segment, partial(migrations.decode, kind=Segment), self._on_segment)
         elif archive:
-            self._read(archive.manifest, partial(msgpack.decode, type=Manifest), self._on_manifest)
+            self._read(archive.manifest, partial(migrations.decode, kind=Manifest), self._on_manifest)
         else:
             self._try_later()
 
@@ -137,4 +138,4 @@ def _versions(entries: list[Entry]) -> dict[int, _Record]:
 
 
 def _archived_versions(data: bytes) -> dict[int, _Record]:
-    return _versions(msgpack.decode(inflate(data), type=_Timeline).timeline)
+    return _versions(migrations.decode(inflate(data), _Timeline).timeline)

@@ -51,7 +51,7 @@ def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> 
     with locked(run.keeper_lock(index), "stop the keeper that has it"):
         check_not_moved(run, index)
         check_identity(run, index)
-        check_settled(run)  # first, or an older run that is refused would be marked as of this format
+        check_settled(run)
         with suppress(OSError):
             unused_mark(run, index).unlink()
         record_identity(run, index)  # a keeper whose disk is full must still start

@@ -53,6 +53,7 @@ NOTES = {
     "held_out_share": "The share of the steps that is never trained on, and kept for evaluation.",
     "held_out_steps": "Steps are held out in stretches of this many. Windows need ten times their span.",
     "held_out_members": "Such as [3, 7]: members of an ensemble that are held out whole.",
+    "held_out_draw": "Only for a run that an earlier release began, whose keepers then log what to set.",
     "evaluate_every": "Versions between two evaluations on held-out samples.",
     "leave_timeout_s": "How long a trainer that leaves waits for its commit, before it raises.",
     "max_replays": "Replays stand in for missing fresh samples, up to this many for each fresh one.",

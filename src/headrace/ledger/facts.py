@@ -24,6 +24,7 @@ from typing import TYPE_CHECKING, TypeVar
 import msgspec
 import numpy as np
 
+from headrace.core import migrations
 from headrace.core.archive import Archive, ArchivePart
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
@@ -306,7 +307,7 @@ class Facts:
             path = self._written.get(file)
             data = self._archive.read(file) if self._archive and not path else self._path(file).read_bytes()
         try:
-            return msgspec.msgpack.decode(inflate(data), type=kind)
+            return migrations.decode(inflate(data), kind)
         except (ValueError, msgspec.MsgspecError) as error:
             raise HeadraceError(
                 f"Archive file {file.name} of the ledger makes no sense ({error}): "

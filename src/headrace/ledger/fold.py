@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from headrace.core import records
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
+from headrace.core.migrations import FORMAT
 from headrace.core.records import Commit, Lost, Phase, PhaseChange, Version
 from headrace.core.samples import PutId
 from headrace.ledger.decoding import ClaimsBuilder, Decoded, Packed
@@ -42,8 +43,6 @@ class CountedPuts(NamedTuple):
 
 class Incarnation(Struct, array_like=True, gc=False):
     began_by: int = 0  # the segment that first named it
-    unused: int = 0  # these two keep the places of the rest as older archives have them
-    also_unused: int = 0
     feeders: set[int] = field(default_factory=set)
     last_step: int | None = None
     closed: str | None = None  # how
@@ -91,14 +90,14 @@ class Summary(Struct):
     versions: list[VersionRun] = field(default_factory=list)
     commit: Commit | None = None
     incarnations: dict[tuple[int, int], Incarnation] = field(default_factory=dict)  # in the ledger's order
-    event_batches: dict[int, BatchNumbers] = field(default_factory=dict, name="pages")  # by writer
+    event_batches: dict[int, BatchNumbers] = field(default_factory=dict)  # by writer
     names: dict[int, str] = field(default_factory=dict)
     lost: set[int] = field(default_factory=set)
     superseded: set[int] = field(default_factory=set)
     signed_off: set[int] = field(default_factory=set)
     left_at_close: set[int] = field(default_factory=set)  # had joined when the run closed, and not since
     # Every feeder that is known to have run, with the segment that first named it.
-    feeders: dict[int, int] = field(default_factory=dict, name="complete_to")
+    feeders: dict[int, int] = field(default_factory=dict)
     # The segment by which a feeder was lost or followed, or the run closed. It says nothing of samples: only
     # `lost` writes those off.
     gone_at: dict[int, int] = field(default_factory=dict)
@@ -110,6 +109,7 @@ class Summary(Struct):
     latest_incarnations: dict[int, int] = field(default_factory=dict)  # by rank: see EventBatch.latest
     # By rank: the last segment with a start of it whose incarnation is unknown, as when its ring is refused.
     unread_at: dict[int, int] = field(default_factory=dict)
+    format: int = FORMAT
 
     def latest_lives(self) -> dict[int, Incarnation]:
         """By rank. Older runs have only the ledger's order to go by."""
@@ -149,6 +149,7 @@ class Events(Struct):
     # batch number.
     checksums: dict[int, dict[int, int]] = field(default_factory=dict)
     repeats: list[tuple[int, int, int]] = field(default_factory=list)  # of event batches in earlier Events
+    format: int = FORMAT
 
 
 class ChangedBatch(NamedTuple):
@@ -294,8 +295,7 @@ class Fold:
                 self.events.trainer_events += contribution.loads
             self._check_receipt(decision.version, partial, next(decoded))
         partials = [
-            replace(partial, receipt=b"", passed_on=()) if partial.receipt or partial.passed_on else partial
-            for partial in entry.partials
+            replace(partial, receipt=b"") if partial.receipt else partial for partial in entry.partials
         ]
         self.events.timeline.append(replace(entry, partials=partials))
 

@@ -16,7 +16,7 @@ from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
 from headrace.core.records import Phase, Reason
 from headrace.core.run import Run
-from headrace.core.samples import DRAW, Holdout, Permutation, PutId, SampleId
+from headrace.core.samples import Holdout, Permutation, PutId, SampleId
 from headrace.ledger.audit import Violation, audit, longest_block_ms
 from headrace.ledger.facts import EVERY, Facts
 from headrace.ledger.fates import ANY_RANK, Fate, Fates, JudgedSpans, OpenRange
@@ -102,7 +102,6 @@ class Ledger:
         self.is_ensemble = config.simulation.ranks_per_member > 0
         self.committed = self.summary.committed
         self.caveats: list[str] = []
-        self._draw = DRAW
         self._overruns: list[records.Stalled] = []
         self._checkpoint = b""
         self._fates = Fates(facts, self.crashed)
@@ -144,7 +143,6 @@ class Ledger:
         )
         asker = weakref.proxy(ledger)  # a cycle would keep its database and scratch files after their use
         ledger.caveats, ledger._overruns = source.caveats(), source.overruns()
-        ledger._draw = source.draw
         return ledger
 
     def lots(self, at: tuple[int, int] | None = None, *, member: int | None = None) -> list[KnownLot]:
@@ -372,7 +370,7 @@ class Ledger:
 
     @cached_property
     def _survey(self) -> Survey:
-        return Survey(self.judged(), Holdout(self._config, self._draw))
+        return Survey(self.judged(), Holdout(self._config))
 
     @cached_property
     def _whole(self) -> JudgedSpans:

@@ -13,6 +13,7 @@ from typing import TypeVar
 
 import msgspec
 
+from headrace.core import migrations
 from headrace.core.archive import Archive, Manifest
 from headrace.core.columns import checksum
 from headrace.core.config import MB
@@ -31,7 +32,7 @@ from headrace.core.records import (
     previous_in_start,
     previous_segment,
 )
-from headrace.core.run import Run, check_settled, draw_of, is_held
+from headrace.core.run import Run, check_settled, is_held
 from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
 from headrace.ring.overruns import read_overruns
@@ -123,14 +124,10 @@ class Source:
         self._disks = list(everyone)
         self._connections: dict[int, Connection] = {}
 
-    @property
-    def draw(self) -> str:
-        return draw_of(self._run)
-
     @staticmethod
     def with_records(run: Run, at_hand: bool = False) -> "Source":
         """Unless `at_hand`, it refuses the copy of a keeper that may have dropped out before the end."""
-        check_settled(run, only_to_read=True)
+        check_settled(run)
         check_directories(run)
         source = Source(run, await_keepers(run))
         if source.pointer is None:
@@ -215,9 +212,7 @@ class Source:
         if not self.pointer or not self.pointer.archive:
             return None
         try:
-            return Archive(
-                msgspec.msgpack.decode(read(self.pointer.archive.manifest), type=Manifest), read, locate
-            )
+            return Archive(migrations.decode(read(self.pointer.archive.manifest), Manifest), read, locate)
         except msgspec.MsgspecError as error:
             raise _senseless(self.pointer.archive.manifest, error) from None
 
@@ -364,7 +359,7 @@ def _generation(pointer: CommitPointer) -> int:
 
 def decode_segment(file: FileRef, data: bytes) -> Segment:
     try:
-        segment = msgspec.msgpack.decode(data, type=Segment)
+        segment = migrations.decode(data, Segment)
         before = segment.previous.number if segment.previous else 0
         if not file.number == segment.number == before + 1:
             raise ValueError(f"it calls itself {segment.number}, after {before}")

@@ -104,7 +104,7 @@ class Producer:
         stopwatch.start()
         stopwatch.may_sleep()  # it reads files
         require_ordering()
-        opened = Run.open(run)
+        opened = Run.for_rank(run)
         rank = (_number_in(*RANK_VARIABLES) or 0) if rank is None else operator.index(rank)
         if not 0 <= rank <= MAX_COUNT:
             raise ValueError(f"Give a rank from 0 to {MAX_COUNT}, not {rank}.")

@@ -40,8 +40,6 @@ WRITTEN_OFF = -1  # as SENT: the run has closed since a feeder read the chunk
 # Beyond a chunk's body, feeders that inherit it keep the earlier pairs of SENT and SENDER, up to a SENT of 0.
 EARLIER_SENDS = range(8, 18, 2)
 SLOT_WORDS = 24
-# Until a put is recorded, idle words name the feeders and batches that counted it: negated, as no serial is.
-COUNTED_IN = (STAGED, RECORDED), (SENDER, SENT)
 
 NO_SLOT = NO_STEP = STREAM_ENDED = -1
 MAX_RELAYED = 1 << 48  # of a stream's id, and of its steps' numbers

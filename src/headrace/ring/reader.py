@@ -235,24 +235,12 @@ class RingReader:
         self._ring.header_floats[ring.KEEP_RATE] = keep_rate
         self._header[ring.STOPPED] = int(stopped)
 
-    def is_recorded(self, place: Place) -> bool:
-        return self._ring.get(place.slot, ring.RECORDED) == place.serial
-
-    def counted_in(self, place: Place) -> tuple[tuple[int, int], ...]:
-        """The first and the latest feeder that counted a put not yet recorded, each with its event batch."""
-        marks = []
-        for words in ring.COUNTED_IN:
-            feeder, batch = (-self._ring.get(place.slot, word) for word in words)
-            if not (0 < feeder <= 1 << 62 and 0 < batch <= 1 << 62):
-                break
-            marks.append((feeder, batch))
-        return tuple(marks)
-
-    def mark_counted_in(self, place: Place, feeder: int, batch: int) -> None:
-        first, latest = ring.COUNTED_IN
-        self._ring.set(place.slot, latest[1], 0)  # so that dying here pairs no feeder with another's batch
-        for word, value in zip(latest if self.counted_in(place) else first, (feeder, batch), strict=True):
-            self._ring.set(place.slot, word, -value)
+    def claim_count(self, place: Place) -> bool:
+        """Whether no feeder has counted this put yet. The caller then does."""
+        if abs(self._ring.get(place.slot, ring.RECORDED)) == place.serial:
+            return False
+        self._ring.set(place.slot, ring.RECORDED, -place.serial)
+        return True
 
     def mark_recorded(self, place: Place) -> None:
         self._ring.set(place.slot, ring.RECORDED, place.serial)

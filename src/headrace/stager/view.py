@@ -125,10 +125,10 @@ class View:
             self.facts.was_held or (self.version >= 0 and not assignment.weights_may_change),
         )
 
-    def dial(self, peer: int, lane: Lane, receiver: Receiver, number: int = 0) -> Link:
+    def dial(self, peer: int, lane: Lane, receiver: Receiver) -> Link:
         """Open a link to another stager: for samples, for gradients, or to catch up."""
         link = self.host.dial(self.members[peer].address, receiver, bulk=True)
-        link.send(Hello(self.me, peer, lane, number, self.host.now()))
+        link.send(Hello(self.me, peer, lane, self.host.now()))
         return link
 
 

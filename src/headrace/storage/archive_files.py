@@ -10,6 +10,7 @@ from collections.abc import Callable, Generator, Iterator
 
 from msgspec import msgpack
 
+from headrace.core import migrations
 from headrace.core.archive import ArchivePart, Manifest
 from headrace.core.host import Host, T
 from headrace.core.records import FileRef
@@ -108,9 +109,7 @@ def named_by(manifest: memoryview) -> Iterator[FileRef]:
         for _ in range(parts):
             start, at = at, _skip(manifest, at)
             yield from _decode_part(manifest[start:at]).files()
-        yield from msgpack.decode(
-            b"".join([before, msgpack.encode([]), manifest[at:]]), type=Manifest
-        ).files()
+        yield from migrations.decode(b"".join([before, msgpack.encode([]), manifest[at:]]), Manifest).files()
 
 
 # MessagePack says where a value ends only to one who walks through it, and msgspec does not stop half way.

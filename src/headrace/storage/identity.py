@@ -13,17 +13,18 @@ from typing import TypeVar
 
 import msgspec
 
+from headrace.core import migrations
 from headrace.core.archive import Manifest
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
+from headrace.core.migrations import FORMAT
 from headrace.core.records import CommitPointer, Phase
 from headrace.core.run import Run
 from headrace.storage.disk import read_pointer, replace_durably
 from headrace.storage.etcd.recovery import startup_state_on_disk
 
-FORMAT = 6  # of a keeper's directory. The first had only FIRST_FORMATS_FILE, with the list of keepers.
-IDENTITY_FILE, FIRST_FORMATS_FILE = "identity.json", "keepers.json"
+IDENTITY_FILE = "identity.json"
 BEGUN_FILE = "begun"  # left by `headrace move`, and by a Slurm job
 MOST_KEEPERS = 5
 
@@ -171,7 +172,7 @@ def _check_archive(directory: Path) -> None:
         file = pointer.archive.manifest
         try:
             if checksum(data := (directory / file.kind / file.name).read_bytes()) == file.digest:
-                msgspec.msgpack.decode(data, type=Manifest)
+                migrations.decode(data, Manifest)
         except OSError:
             pass
         except msgspec.MsgspecError:
@@ -200,8 +201,7 @@ def _identity_in(run: Run, index: int) -> Identity | None:
     with contextlib.suppress(OSError, msgspec.MsgspecError):
         if (directory / IDENTITY_FILE).exists():
             return _read(directory / IDENTITY_FILE, Identity)
-        keepers = msgspec.json.decode((directory / FIRST_FORMATS_FILE).read_bytes(), type=tuple[str, ...])
-        return Identity(1, 0, keepers)
+        return Identity(1, 0, migrations.first_keepers(directory))
     return None
 
 

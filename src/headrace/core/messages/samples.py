@@ -6,7 +6,6 @@ from msgspec import Meta, Struct
 
 from headrace.core.bounds import Amount, Chance, Int31, Natural
 from headrace.core.messages.base import Cargo, Message
-from headrace.core.records import Batches
 from headrace.core.samples import Span
 
 # Each kind of traffic has links of its own, so that none queues behind another.
@@ -44,7 +43,6 @@ class Hello(Message):
     sender: int
     to: int
     lane: Lane
-    number: Natural = 0  # of a link for samples, among its sender's: see records.Handoff
     sent_at: Amount | None = None  # as in Block
 
 
@@ -66,11 +64,6 @@ class Block(Cargo):
     age_s: Amount
     direct: bool = False  # its feeder goes round every stager, so it need not be shuffled
     chance: Chance = 1.0  # that each sample had of being kept so far
-    offered_in: Natural = 0  # from a feeder: its event batch that counts the put, which may never be filed
-    # From a stager: that event batch, and those that count the block's arrival at each stager so far. Empty
-    # once one of them is known to be filed. A feeder gives it in place of `offered_in` for an inherited put,
-    # which earlier feeders have counted too.
-    counted_in: Batches = ()
     deaths: Annotated[tuple[Death, ...], Meta(max_length=MOST_DEATHS_NOTED)] = ()  # in a handover
     sent_at: Amount | None = None  # by the sender's clock, when the block was `age_s` old
 

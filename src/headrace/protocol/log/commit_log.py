@@ -21,16 +21,19 @@ from itertools import islice
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from headrace.core import migrations
 from headrace.core.columns import checksum
 from headrace.core.layout import Layout
 from headrace.core.records import (
     Commit,
     CommitPointer,
+    DecidedVersion,
     Entry,
     Evaluated,
     EventBatch,
     FileRef,
     PartialSum,
+    Phase,
     PhaseChange,
     Receipts,
     Segment,
@@ -69,7 +72,6 @@ from headrace.protocol.log.commit_log_events import (
     TermEnded,
 )
 from headrace.protocol.log.log_state import LogState
-from headrace.protocol.log.losses import with_unfiled_ways
 from headrace.protocol.log.peers import Learn, PointerCopied
 from headrace.protocol.log.swap import (
     POINTER_KEY,
@@ -120,7 +122,7 @@ class CommitLog:
     def __init__(self, contents: Contents, now: float) -> None:
         """`contents` is etcd as the swap that began this term left it."""
         self._revision, keys = contents
-        self.pointer = msgpack.decode(keys[POINTER_KEY], type=CommitPointer)
+        self.pointer = migrations.decode(keys[POINTER_KEY], CommitPointer)
         self.log_state = LogState.unpack(keys)
         self._rank_order = RankOrder(self.log_state)
         self.published: PublishedState | None = None
@@ -153,7 +155,7 @@ class CommitLog:
         self._timer_is_set = False
         versions = sorted(key for key in keys if key.startswith(VERSION_PREFIX))
         for key in versions:
-            self._append(msgpack.decode(keys[key], type=Version))
+            self._append(migrations.decode(keys[key], DecidedVersion).version)
         self._unarchived = len(versions)  # in etcd, and in no segment that is named
         self._asked_to_file = self._unarchived >= MAX_UNARCHIVED_VERSIONS // 4
 
@@ -349,8 +351,7 @@ class CommitLog:
         return self._file_segment(wall)
 
     def _decide(self, change: Decide, now: float, wall: float) -> list[LogEffect]:
-        durable = self.published.event_batches if self.published else {}
-        version = replace(change.version, partials=with_unfiled_ways(change.version.partials, durable))
+        version = change.version
         effects = self._file_receipts(version.partials, wall)
         if not _receipts_fit_in_etcd(version.partials):
             version = replace(version, partials=[replace(each, receipt=b"") for each in version.partials])
@@ -391,7 +392,8 @@ class CommitLog:
             match change:
                 case Decide(version, state):
                     pointer = replace(pointer, decision=version.decision, state=state, is_agreed=False)
-                    puts[_version_key(version)] = msgpack.encode(self._proposed)
+                    assert self._proposed is not None
+                    puts[_version_key(version)] = msgpack.encode(DecidedVersion(self._proposed))
                 case RecordDigest(version, state, is_agreed):
                     pointer = _with_state(pointer, version, state, is_agreed)
                 case NameArchive(archive):
@@ -463,5 +465,6 @@ def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:
             pointer = replace(pointer, commit=entry)
             pointer = pointer if entry.overrules else _with_state(pointer, entry.file.number, entry.state)
         elif isinstance(entry, PhaseChange):
-            pointer = replace(pointer, phase=entry.phase)
+            closes = pointer.closes + (entry.phase is Phase.CLOSED)
+            pointer = replace(pointer, phase=entry.phase, closes=closes)
     return replace(pointer, segment=filing.file, attendance=filing.attendance)

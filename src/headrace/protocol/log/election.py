@@ -24,6 +24,7 @@ from enum import Enum, auto
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from headrace.core import migrations
 from headrace.core.files import transfer_time_s
 from headrace.core.messages import LeaderReach
 from headrace.core.records import CommitPointer, Phase
@@ -301,7 +302,7 @@ class Election:
         (revision, keys), peers, known = contents, self._peers, self._known
         pointer = CommitPointer()
         if POINTER_KEY in keys:
-            pointer = msgpack.decode(keys[POINTER_KEY], type=CommitPointer)
+            pointer = migrations.decode(keys[POINTER_KEY], CommitPointer)
         reached = max(known.serial, self._high_water)
         if pointer.serial < reached:  # I1: an etcd that has forgotten versions would decide them again
             told, self.error = self.error, FORGOTTEN

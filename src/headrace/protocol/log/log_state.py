@@ -9,29 +9,25 @@ import math
 import zlib
 from collections import Counter
 from collections.abc import Iterable, Mapping
-from contextlib import suppress
 from typing import Any, NamedTuple
 
 from msgspec import Struct, field, msgpack
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from headrace.core import migrations
 from headrace.core.ensemble import RankStates
 from headrace.core.layout import Layout
 from headrace.core.measures import keep_latest
 from headrace.core.messages.rounds import FORGOTTEN
 from headrace.core.records import (
-    Batches,
     Commit,
-    Correction,
     Entry,
     Evaluated,
     EventBatch,
-    Handoff,
     Joined,
     LeaderTime,
     Lost,
-    PassedOn,
     Phase,
     PhaseChange,
     Reason,
@@ -40,7 +36,6 @@ from headrace.core.records import (
     inflate,
 )
 from headrace.protocol.log.late_votes import LateVoter
-from headrace.protocol.log.losses import LOST, Balance, LinkId
 
 # Attendance: which ranks have ended and which trainers have trained, for launchers that wait for their
 # processes. Every node of a job needs it at the close, and none can afford to read the ledger for it. So the
@@ -107,9 +102,8 @@ class FinalAttendance(Struct, array_like=True):
 # The log state.
 
 LAYOUT_KEY, IDS_KEY, FIGURES_KEY = "books/layout", "books/ids", "books/figures"
-ATTENDANCE_KEY = "books/attendance"
+ATTENDANCE_KEY, FORMAT_KEY = "books/attendance", "books/format"
 FORGET_AFTER_SEGMENTS = 2000
-MAX_FEEDERS_AWAY = 1024  # the lost ones whose accounts are kept for longer, in case they return
 MAX_TRAINERS_REMEMBERED = 8192
 MAX_OUTAGES = 16
 # In place of the step that is due, and above any, once a stream has ended and once its bridge has too.
@@ -126,18 +120,17 @@ class Account(Struct, array_like=True, gc=False):
     signed_off: bool = False
     ended_at: int = 0  # the segment
     used: list[int] = field(default_factory=list)  # its partial sums in the last version that had any
-    corrections: list[Correction] = field(default_factory=list)  # that wait for its event batches
-    # Samples that stagers have had from it, by its event batch that offers them, until that is filed.
-    ahead: dict[int, int] = field(default_factory=dict)
-    has_heir: bool = False  # which counts such puts in its place
-    strays: int = 0  # those that `_count_strays` has booked
+    has_heir: bool = False  # another feeder has taken over a ring of it, so it is dead
     term: int = 0  # in which it was first heard of
-    # As `ahead`, for samples that a stager has passed on, or used, before its own count of them was filed.
-    passed_on: list[PassedOn] = field(default_factory=list)
 
     @property
     def live(self) -> bool:
         return not self.lost and not self.signed_off
+
+    @property
+    def is_written_off(self) -> bool:
+        """Whatever it still held is lost."""
+        return (self.lost or self.has_heir) and not self.signed_off
 
 
 class Outage(Struct, array_like=True):
@@ -179,7 +172,7 @@ class LogState(Struct):
     furthest_step: int = 0  # that any rank has put
     metrics: dict[str, float] = field(default_factory=dict)  # the latest value of each of the user's
     forgotten_through: int = 0  # the latest version with a trainer that `last_applied` has dropped since
-    balances: dict[LinkId, Balance] = field(default_factory=dict)  # of links whose ends do not agree
+    forgotten_lost: int = 0  # processes that were written off, and whose accounts have been dropped since
     stop_undo_at: float | None = None  # the time of day from which a stop waits for no busy trainer
     # Nodes whose stagers died, with the latest version that their trainers may hold, until that is saved.
     lost_nodes: dict[str, int] = field(default_factory=dict)
@@ -218,19 +211,30 @@ class LogState(Struct):
         return sum(due == STREAM_ENDED for _, due in self.streams.values())
 
     def figures(self) -> dict[str, Any]:
-        """The running totals, under the keys of `headrace.status`."""
-        counts, score = dict(self.counts), self.score
-        if strays := sum(map(self._passed_on_strays, self.accounts.values())):
-            counts |= {key: counts.get(key, 0) + strays for key in ("offered", LOST)}
+        """The running totals, under the keys of `headrace.status`.
+
+        A process dies with some of its counts unsent, and a broken link may or may not have delivered. So
+        after either, only the ledger can tell how many samples were lost, and here they are None.
+        """
+        counts, score, accounts = self.counts, self.score, self.accounts.values()
         dropped = {key.split("/")[1]: n for key, n in counts.items() if key.startswith("dropped/") and n > 0}
         samples = {key: counts.get(key, 0) for key in ("offered", "staged", "used", "held_out")}
-        in_flight = samples["offered"] - samples["used"] - samples["held_out"] - sum(dropped.values())
+        lost_processes = self.forgotten_lost + sum(account.is_written_off for account in accounts)
+        any_lost = bool(lost_processes or counts.get("lost_earlier"))
+        causes = {Reason.LOST: any_lost, Reason.LINK_LOST: counts.get("doubted")}
+        unknown = {reason.value: None for reason, cause in causes.items() if cause}
+        if unknown:
+            in_flight = sum(account.holding for account in accounts if account.live and not account.has_heir)
+        else:
+            in_flight = samples["offered"] - samples["used"] - samples["held_out"] - sum(dropped.values())
         return {
             "exact": False,
             "metrics": dict(self.metrics),
             "held_out_loss": score.loss if score else None,
             "held_out_version": score.version if score else -1,
-            "samples": samples | {"in_flight": max(0, in_flight), "dropped": dropped},
+            "samples": samples | {"in_flight": max(0, in_flight), "dropped": dropped | unknown},
+            "lost_processes": lost_processes,
+            "at_least": any_lost,
             "skipped_steps": counts.get("skipped_steps", 0),
         }
 
@@ -269,6 +273,7 @@ class LogState(Struct):
         rest.applied_at = {n: self.applied_at[id] for n, id in enumerate(trainers) if id in self.applied_at}
         figures = rest, list(self.accounts.values()), [self.last_applied[trainer] for trainer in trainers]
         return {
+            FORMAT_KEY: b"%d" % migrations.FORMAT,
             LAYOUT_KEY: msgpack.encode(self.layout),
             IDS_KEY: msgpack.encode((list(self.accounts), trainers)),
             ATTENDANCE_KEY: msgpack.encode(self.attendance),
@@ -279,18 +284,21 @@ class LogState(Struct):
     def unpack(keys: Mapping[str, bytes]) -> "LogState":
         if FIGURES_KEY not in keys:
             return LogState()
+        written_in = int(keys.get(FORMAT_KEY, migrations.UNMARKED))
         writers, trainers = msgpack.decode(keys[IDS_KEY], type=tuple[list[int], list[int]])
-        log_state, accounts, applied = msgpack.decode(
-            zlib.decompress(keys[FIGURES_KEY]), type=tuple[LogState, list[Account], list[tuple[int, int]]]
+        log_state, accounts, applied = migrations.decode(
+            zlib.decompress(keys[FIGURES_KEY]),
+            tuple[LogState, list[Account], list[tuple[int, int]]],
+            written_in,
         )
-        log_state.layout = msgpack.decode(keys[LAYOUT_KEY], type=Layout)
+        log_state.layout = migrations.decode(keys[LAYOUT_KEY], Layout, written_in)
         log_state.accounts = dict(zip(writers, accounts, strict=True))
         log_state.last_applied = dict(
             sorted(zip(trainers, applied, strict=True), key=lambda item: item[1][1])
         )
         log_state.applied_at = {trainers[place]: at for place, at in log_state.applied_at.items()}
         if ATTENDANCE_KEY in keys:
-            log_state.attendance = msgpack.decode(keys[ATTENDANCE_KEY], type=Attendance)
+            log_state.attendance = migrations.decode(keys[ATTENDANCE_KEY], Attendance, written_in)
         return log_state
 
     def enter(self, entry: Entry) -> None:
@@ -299,11 +307,10 @@ class LogState(Struct):
                 self._enter_batch(entry)
             case Joined(process, role, _):
                 account = self.accounts.setdefault(process, Account(role == "stager", term=self.term))
-                account.is_stager = role == "stager"
-                self._set_lost(process, False)
+                account.is_stager, account.lost = role == "stager", False
             case Lost(process):
-                self.accounts[process].ended_at = self.segments
-                self._set_lost(process, True)
+                account = self.accounts[process]
+                account.lost, account.ended_at = True, self.segments
             case Version():
                 self._enter_version(entry)
             case Commit(file, used_since=used_since):
@@ -335,33 +342,12 @@ class LogState(Struct):
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
-        members, away = {member.id for member in self.layout.members()}, self._feeders_away()
-        self.balances = {
-            link: balance
-            for link, balance in self.balances.items()
-            if balance.changed_at >= horizon
-            or link[0] in away
-            or (not balance.doubted and all(self.accounts[end].live for end in link[:2]))
-        }
-        needed = members | away | {end for link in self.balances for end in link[:2]}
-        for account in self.accounts.values():
-            account.passed_on = [each for each in account.passed_on if not self._is_filed(each.counted_in)]
+        members = {member.id for member in self.layout.members()}
         for process, account in list(self.accounts.items()):
-            if not account.live and account.ended_at < horizon and process not in needed:
-                self._add(dict.fromkeys(("offered", LOST), self._passed_on_strays(account)))
+            if not account.live and account.ended_at < horizon and process not in members:
+                self.forgotten_lost += account.is_written_off
                 del self.accounts[process]
         self.attendance.forget_names(keep=set(self.last_applied))
-
-    def _feeders_away(self) -> set[int]:
-        """Lost feeders that may only be paused or cut off, and whose losses a return would take back."""
-        senders = {link[0] for link in self.balances}
-        away = sorted(
-            (account.ended_at, feeder)
-            for feeder, account in self.accounts.items()
-            if account.lost and not (account.is_stager or account.has_heir or account.signed_off)
-            if account.holding or account.passed_on or feeder in senders
-        )
-        return {feeder for _, feeder in away[::-1][:MAX_FEEDERS_AWAY]}
 
     def _enter_batch(self, batch: EventBatch) -> None:
         account = self.accounts[batch.writer]
@@ -371,19 +357,11 @@ class LogState(Struct):
         self.outages = [outage for outage in self.outages if outage.term <= account.term]
         for outage in self.outages:
             outage.offered |= batch.counts.get("offered", 0) > 0
-        self._book(account, batch.counts)
-        for handoff in batch.handoffs:
-            self._enter_handoff(handoff)
-        self._count_strays(account)
-        account.passed_on = [each for each in account.passed_on if not self._is_filed(each.counted_in)]
-        self._enter_ways(batch.passed_on)
-        for correction in [each for each in account.corrections if self._is_due(each)]:
-            for feeder in {feeder for feeder, _ in correction.once_filed}:
-                with suppress(ValueError):  # that account has been forgotten
-                    self._account(feeder).corrections.remove(correction)
-            self._book(self._account(correction.feeder), correction.counts)
-        for correction in batch.corrections:
-            self._enter_correction(correction)
+        account.holding += batch.counts.get("holding", 0)
+        self._add(batch.counts)
+        for feeder in batch.superseded:  # it may have died before any keeper heard of it
+            unheard = Account(False, lost=True, ended_at=self.segments, term=self.term)
+            self.accounts.setdefault(feeder, unheard).has_heir = True
         self.attendance.enter(batch)
         self.last_sighting_at = batch.settled_at or self.last_sighting_at
         if batch.doubled_ranks:
@@ -404,85 +382,6 @@ class LogState(Struct):
             opened, finished = BitMap(batch.opened_ranks), BitMap(batch.finished_ranks)
             self.opened_ranks = (BitMap.deserialize(self.opened_ranks) | opened | finished).serialize()
             self.finished_ranks = (BitMap.deserialize(self.finished_ranks) - opened | finished).serialize()
-
-    def _enter_ways(self, ways: Iterable[PassedOn]) -> None:
-        for way in ways:
-            if way.counted_in and not self._is_filed(way.counted_in):
-                self._account(way.counted_in[0][0]).passed_on.append(way)
-
-    def _account(self, process: int) -> Account:
-        """A feeder may send samples and die before any keeper hears of it. It is lost until it joins."""
-        unheard = Account(False, lost=True, ended_at=self.segments, term=self.term)
-        return self.accounts.setdefault(process, unheard)
-
-    def _book(self, account: Account, counts: dict[str, int]) -> None:
-        account.holding += (more := counts.get("holding", 0))
-        self._add(counts)
-        self._add({LOST: more * account.lost})
-
-    def _set_lost(self, process: int, lost: bool) -> None:
-        account = self.accounts[process]
-        if account.lost != lost:
-            links = [link for link in self.balances if process in link[:2]]
-            self._count_losses(links, -1)
-            account.lost = lost
-            self._count_losses(links, +1)
-            self._add({LOST: account.holding if lost else -account.holding})
-            self._count_strays(account)
-
-    def _count_strays(self, account: Account) -> None:
-        """Samples that outlived the record of their offer. Their links take them out of a holding that
-        never had them, so they are put in."""
-        account.ahead = {batch: n for batch, n in account.ahead.items() if batch > account.last_batch}
-        strays = sum(account.ahead.values()) if account.lost and not account.has_heir else 0
-        more, account.strays = strays - account.strays, strays
-        self._book(account, {"offered": more, "holding": more})
-
-    def _passed_on_strays(self, feeder: Account) -> int:
-        """As `_count_strays`, for those that outlived the record of their arrival too.
-
-        Any stager's event batch can change this, so it is worked out only when it is shown.
-        """
-        if not feeder.lost or feeder.has_heir:
-            return 0
-        return sum(each.samples for each in feeder.passed_on if not self._is_filed(each.counted_in))
-
-    def _is_filed(self, batches: Batches) -> bool:
-        """Whether any of them is."""
-        accounts = self.accounts
-        return any(writer in accounts and accounts[writer].last_batch >= number for writer, number in batches)
-
-    def _count_losses(self, links: list[LinkId], sign: int) -> None:
-        for link in links:
-            losses = self.balances[link].losses(self._account(link[0]).lost, self._account(link[1]).lost)
-            self._add({key: sign * samples for key, samples in losses.items()})
-
-    def _enter_handoff(self, handoff: Handoff) -> None:
-        link = handoff.sender, handoff.receiver, handoff.link
-        balance = self.balances.setdefault(link, Balance())
-        self._count_losses([link], -1)
-        balance.samples += handoff.sent - handoff.received
-        balance.doubted, balance.changed_at = balance.doubted + handoff.doubted, self.segments
-        self._count_losses([link], +1)
-        if not balance.samples:
-            del self.balances[link]
-        if handoff.offered_in > (sender := self._account(handoff.sender)).last_batch:
-            sender.ahead[handoff.offered_in] = sender.ahead.get(handoff.offered_in, 0) + handoff.received
-            self._count_strays(sender)
-
-    def _enter_correction(self, correction: Correction) -> None:
-        """A dead feeder's last event batch may come after its heir's first, or never."""
-        waits_for = {feeder for feeder, _ in correction.once_filed}
-        for dead in map(self._account, (correction.feeder, *waits_for)):
-            dead.has_heir = True
-            self._count_strays(dead)
-        if not waits_for or self._is_due(correction):
-            return self._book(self.accounts[correction.feeder], correction.counts)
-        for feeder in waits_for:
-            self.accounts[feeder].corrections.append(correction)
-
-    def _is_due(self, correction: Correction) -> bool:
-        return any(self._account(feeder).last_batch >= batch for feeder, batch in correction.once_filed)
 
     def _enter_score(self, score: Evaluated) -> None:
         restored_at, checkpoint = self.restore
@@ -517,8 +416,7 @@ class LogState(Struct):
             used.setdefault(partial.stager, []).append(partial.id)
             counts["used"] += partial.fresh
             counts["used_bytes"] += partial.fresh_bytes
-            self._book(self.accounts[partial.stager], {"holding": -partial.fresh})
-            self._enter_ways(partial.passed_on)
+            self.accounts[partial.stager].holding -= partial.fresh
             for contribution in partial.contributions:
                 self.last_applied.pop(contribution.trainer, None)  # so that the oldest come first
                 self.last_applied[contribution.trainer] = contribution.number, number

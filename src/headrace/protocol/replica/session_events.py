@@ -12,7 +12,7 @@ from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec, Routes
 from headrace.core.memory_budget import Budget
 from headrace.core.messages import Assignment, Begin, Gradient, Message, Part, Save, Saved, Snapshot, Written
-from headrace.core.records import Decision, PassedOn, Reason, TrainerEvent
+from headrace.core.records import Decision, Reason, TrainerEvent
 from headrace.protocol.effects import Buffer
 
 
@@ -42,7 +42,6 @@ class ServedBatch:
     nbytes: int
     served_at: float
     revoked: bool = False  # its samples went back to the buffer, so its gradient must not count
-    passed_on: tuple[PassedOn, ...] = ()  # see PartialSum
 
 
 # Events.

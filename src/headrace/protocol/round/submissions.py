@@ -16,7 +16,6 @@ from headrace.core.measures import pool
 from headrace.core.messages import Announcement, Gradient
 from headrace.core.records import Contribution, PartialSum, TrainerEvent, pack_spans
 from headrace.protocol.effects import Seal, Stream, Wake, Withdraw
-from headrace.protocol.log.losses import pool_ways
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import (
     DraftBegun,
@@ -233,6 +232,5 @@ class Submissions:
             fresh_bytes=sum(stop - start for part in fresh for start, stop in part.extents),
             receipt=pack_spans([part.span for part in fresh]),
             measures=pool(each.gradient.measures for each in members),
-            passed_on=pool_ways(way for each in members for way in each.batch.passed_on),
         )
         self._sealed[partial.id] = partial, members

@@ -11,7 +11,6 @@ from dataclasses import replace
 from random import Random
 
 from headrace.core.config import MB
-from headrace.core.records import PassedOn
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import BatchServed, ServedBatch
 from headrace.stager.samples import deaths
@@ -108,12 +107,7 @@ class BatchServer:
         view.make_room_for_batch(nbytes, len(session.batches) + 1)
         parts, schemas = lay_out(draws, view.memory, buffer.schemas)
         self._batches += 1
-        passed_on = tuple(
-            PassedOn(way, draw.hi - draw.lo)
-            for draw in draws
-            if draw.fresh and (way := draw.block.counted_in) and way[-1][1] > view.event_buffer.durable
-        )
-        batch = ServedBatch(parts, draws, _count(draws), nbytes, view.clock(), passed_on=passed_on)
+        batch = ServedBatch(parts, draws, _count(draws), nbytes, view.clock())
         return BatchServed(self._batches, batch, schemas, scale, filled_share)
 
 

@@ -25,7 +25,7 @@ from headrace.core.host import Memory
 from headrace.core.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
 from headrace.core.messages import Part
 from headrace.core.messages.samples import Death
-from headrace.core.records import Batches, Reason
+from headrace.core.records import Reason
 from headrace.core.samples import Span
 from headrace.stager.samples import deaths
 from headrace.stager.samples.sampling import DrawOrder, Sieve, Thresholds, threshold_for
@@ -57,7 +57,6 @@ class StoredBlock:
     # For the chance of a replayed sample: how many were used, and the sum of the inverses of their chances.
     used: int = 0
     stands_for: float = 0.0
-    counted_in: Batches = ()  # see Block
     deaths: tuple[Death, ...] = ()
 
     def bytes_of(self, samples: int) -> float:
@@ -275,7 +274,6 @@ class ReplayBuffer:
         hop: int,
         born: float,
         chance: float = 1.0,
-        counted_in: Batches = (),
         died: tuple[Death, ...] = (),
     ) -> None:
         put, random = span.put, self._random.random
@@ -284,7 +282,7 @@ class ReplayBuffer:
             span, columns, hop, born, (1 - random()) * chance / weight, random(), [(0, len(span))]
         )
         block.chance, block.weight, block.thinnings = chance, weight, self._thresholds.count
-        block.counted_in, block.deaths = counted_in, died
+        block.deaths = died
         self.schemas[put.kind] = columns.schema
         self._first_steps.setdefault(put.rank, put.step)
         self._count_ready(block, len(span))

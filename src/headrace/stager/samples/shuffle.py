@@ -23,7 +23,7 @@ from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.config import MB
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Hello, Message, Stocking, Taken
-from headrace.core.records import Batches, Doubted, Held, Reason
+from headrace.core.records import Doubted, Held, Reason
 from headrace.core.samples import MAX_COUNT, Span
 from headrace.stager.samples import deaths
 from headrace.stager.samples.eval_buffer import EvalBuffer
@@ -40,7 +40,6 @@ TRUSTED_BYTES = 16 * MB
 MOST_OWED_BLOCKS = 8  # how much a member that could not be sent to is owed afterwards
 RANK_BALANCES = 64  # further ranks share them. So many mix well by chance.
 REDIAL_S = 0.2
-LONGEST_WAY = 4  # of Block.counted_in
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
 BACKLOG_LEFT = 0.5  # of a thinned reserve
 GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock one that is empty
@@ -51,7 +50,7 @@ class Inlet(Receiver):
 
     def __init__(self, shuffler: "Shuffler", view: View, link: Link, hello: Hello) -> None:
         self._shuffler, self._view, self.link, self._sender = shuffler, view, link, hello.sender
-        self._number, self._transit = hello.number, Transit()
+        self._transit = Transit()
         self._transit.delay_s(hello.sent_at, view.host.now())
         self._taken = self._answered = self._window = 0
         link.receiver = self
@@ -100,17 +99,10 @@ class Inlet(Receiver):
         self.on_down(self.link)
 
     def take(self, block: Block) -> None:
-        self._view.event_buffer.note_received(self._sender, self._number, len(block.span), block.offered_in)
-        self._view.event_buffer.note_passed_on(block.counted_in, len(block.span))
+        self._view.event_buffer.counts["holding"] += len(block.span)
         if self._taken == self._answered:
             self._view.host.after(0, self._answer)
         self._taken += 1
-
-    def counted_in(self, block: Block) -> Batches:
-        """As Block.counted_in, for a block that is taken now and may go further."""
-        earlier = ((self._sender, block.offered_in),) if block.offered_in else block.counted_in
-        own = self._view.event_buffer.writer, self._view.event_buffer.open_batch
-        return (*earlier, own) if 0 < len(earlier) < LONGEST_WAY else ()
 
     def _answer(self) -> None:
         self._answered, self._window = self._taken, self._shuffler.window
@@ -129,9 +121,9 @@ class Arrival:
 class Outlet(Receiver):
     """A link on which we send blocks to another stager."""
 
-    def __init__(self, view: View, peer: int, number: int, on_room: Callable[[], None]) -> None:
-        self._view, self._peer, self._number, self._on_room = view, peer, number, on_room
-        self._link: Link | None = view.dial(peer, "samples", self, number)
+    def __init__(self, view: View, peer: int, on_room: Callable[[], None]) -> None:
+        self._view, self._peer, self._on_room = view, peer, on_room
+        self._link: Link | None = view.dial(peer, "samples", self)
         self._answered = -1
         self._unanswered_bytes = self._window = self._credit = 0
         self.unanswered: deque[tuple[Span, int, int]] = deque()  # with the hop and the bytes
@@ -169,7 +161,7 @@ class Outlet(Receiver):
             span, hop, nbytes = self.unanswered.popleft()
             self._unanswered_bytes -= nbytes
             self._view.event_buffer.note_passed(Held(span, hop, self._peer))
-            self._view.event_buffer.note_sent(self._peer, self._number, len(span), taken=True)
+            self._view.event_buffer.note_sent(len(span), taken=True)
         self._answered, self.waiting_since = message.blocks, self._view.clock()
         self._window, self._credit = message.window, message.credit
         self._on_room()
@@ -184,7 +176,7 @@ class Outlet(Receiver):
         while self.unanswered:
             span, hop, _ = self.unanswered.popleft()
             self._view.event_buffer.note_passed(Doubted(span, hop, self._peer))
-            self._view.event_buffer.note_sent(self._peer, self._number, len(span), taken=False)
+            self._view.event_buffer.note_sent(len(span), taken=False)
 
 
 class Shuffler:
@@ -198,7 +190,6 @@ class Shuffler:
         self._inlets: dict[Link, Inlet] = {}
         self._feeder_links: set[Link] = set()
         self._outlets: dict[int, Outlet] = {}
-        self._dials = 0
         self._balances: dict[int, float] = {}  # bytes that each member is owed
         self._rank_balances: defaultdict[int, dict[int, float]] = defaultdict(dict)  # the same, of some ranks
         self._retry_due = False
@@ -314,8 +305,7 @@ class Shuffler:
                 self._keep(arrival)
                 continue
             block = arrival.block
-            onward = replace(block, hop=2, age_s=view.host.now() - arrival.born, direct=False, offered_in=0)
-            onward.counted_in = arrival.inlet.counted_in(block)
+            onward = replace(block, hop=2, age_s=view.host.now() - arrival.born, direct=False)
             view.event_buffer.note_passing(block.span, block.hop)
             self._outlets[peer].send(onward, arrival.columns.data)
             arrival.inlet.take(block)
@@ -373,18 +363,14 @@ class Shuffler:
 
     def _outlet(self, peer: int) -> Outlet:
         if peer not in self._outlets:
-            self._dials += 1
-            self._outlets[peer] = Outlet(self._view, peer, self._dials, self._shuffle)
+            self._outlets[peer] = Outlet(self._view, peer, self._shuffle)
         return self._outlets[peer]
 
     def _keep(self, arrival: Arrival) -> None:
         block, event_buffer = arrival.block, self._view.event_buffer
         event_buffer.write(Held(block.span, block.hop, self._view.me))
         if not self.eval_buffer.claim(block.span, arrival.columns):
-            counted_in = arrival.inlet.counted_in(block)
-            self.buffer.add(
-                block.span, arrival.columns, block.hop, arrival.born, block.chance, counted_in, block.deaths
-            )
+            self.buffer.add(block.span, arrival.columns, block.hop, arrival.born, block.chance, block.deaths)
             self._stocked_at = self._view.clock()
         arrival.inlet.take(block)
         self._on_samples()
@@ -412,8 +398,6 @@ class Shuffler:
                 age_s = view.host.now() - stored.born
                 block = Block(checksum(*parts), draw.span, stored.columns.schema, stored.hop + 1, age_s)
                 block.deaths = deaths.within(stored.deaths, draw.lo, draw.hi)
-                if stored.counted_in and stored.counted_in[-1][1] > view.event_buffer.durable:
-                    block.counted_in = stored.counted_in
                 outlet.send(replace(block, chance=max(LEAST_CHANCE, draw.chance)), *parts)
 
     def _drop(self, draw: Draw, reason: Reason) -> None:

@@ -17,8 +17,9 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from msgspec import MsgspecError, msgpack
+from msgspec import MsgspecError
 
+from headrace.core import migrations
 from headrace.core.columns import checksum
 from headrace.core.host import Host
 from headrace.core.records import CommitPointer
@@ -76,7 +77,7 @@ def _check(stored: Contents, run_id: int, all_keys: bool = True) -> SoundAnswer 
         return None if keys else SoundAnswer(stored, 0, vouched=True)
     try:
         encoded, replaced = unseal(keys[POINTER_KEY])
-        pointer = msgpack.decode(encoded, type=CommitPointer)
+        pointer = migrations.decode(encoded, CommitPointer)
     except (ValueError, MsgspecError):
         return None
     if not pointer.is_of(run_id):

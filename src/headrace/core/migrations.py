@@ -1,0 +1,224 @@
+"""Reads what earlier releases stored, so that all other code knows only today's format.
+
+Segments and the archive's files are named by their digests and never rewritten, so a resumed run holds files
+of several formats. Each stored record therefore says which it is in, and is brought up to date as it is read.
+Reading changes nothing on disk. A resume replaces etcd's keys in its ordinary swaps, and small files by
+renaming, so a crash leaves each of them whole in one format or the other.
+
+Formats 1 to 5, and the one before that had no number, only ever added fields at the end. None of their
+records has a `format`, and all are read as the fifth. tests/stored has a run of each.
+
+This module names records, and imports none: it is handed the type that is wanted.
+"""
+
+import json
+from collections.abc import Callable, Collection
+from functools import cache
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+from msgspec import Raw, Struct, inspect, msgpack
+
+from headrace.core.checksums import seal_json, unseal_json
+from headrace.core.config import Config, HeldOutDraw
+
+FORMAT = 6
+UNMARKED = 5  # the format of a record that does not say
+
+T = TypeVar("T")
+Upgrade = Callable[[Any], Any]  # of plain lists and dictionaries
+
+
+# Records.
+
+# The fields of each record that is stored as a list, if they have since moved or gone. "-" has no successor.
+FORMER_PLACES = {
+    "Account": "is_stager last_batch holding lost signed_off ended_at used - - has_heir - term",
+    "Commit": "file state time used_since overrules untrained",
+    "EventBatch": "writer number rows counts opened_ranks finished_ranks last scores relayed puts - "
+    "failed_ranks trainers handoffs corrections unexcused - failed_unasked - latest unordered_ranks "
+    "settled_at doubled_ranks",
+    "Incarnation": "began_by - - feeders last_step closed unrecorded noted",
+    "PartialSum": "id stager state contributions fresh fresh_bytes receipt measures",
+    "Version": "decision partials time is_base_agreed",
+}
+# Today's name for each key that has been renamed.
+FORMER_KEYS = {
+    "MetricsHistory": {"scene": "current"},
+    "Summary": {"pages": "event_batches", "complete_to": "feeders"},
+}
+FORMER_TAGS = {"EventBatch": "Page", "SavedMetrics": "Remembered"}
+
+
+class Outlived(Struct, array_like=True, tag=True):
+    """A row on which nothing rests. Rows stay packed in their event batches, so it must still decode."""
+
+
+def _event_batch(old: dict[str, Any]) -> dict[str, Any]:
+    """It counted what crossed each link, and corrected dead feeders' counts."""
+    doubted = sum(handoff[4] for handoff in old.get("handoffs", ()))
+    superseded = sorted({correction[0] for correction in old.get("corrections", ())})
+    return old | {"counts": old["counts"] | {"doubted": doubted}, "superseded": superseded}
+
+
+def _log_state(old: dict[str, Any]) -> dict[str, Any]:
+    """It had estimates of the samples that were lost. They now only say that there were some."""
+    counts = old["counts"]
+    counts["doubted"] = counts.pop("dropped/link_lost", 0)
+    counts["lost_earlier"] = counts.pop("dropped/lost", 0)
+    return old
+
+
+# What has changed in more than its name or place. Each is given the old fields by name.
+FORMER_MEANINGS: dict[str, Upgrade] = {
+    "DecidedVersion": lambda version: {"version": version},  # etcd had the bare Version
+    "EventBatch": _event_batch,
+    "LogState": _log_state,
+}
+
+
+class _Marked(Struct):
+    format: int = UNMARKED
+
+
+_marked = msgpack.Decoder(_Marked | list[Raw]).decode
+
+
+def decode(data: bytes | memoryview, kind: type[T], written_in: int | None = None) -> T:
+    """A stored record of any format. `written_in` is for one that has no `format` of its own.
+
+    Raises MsgspecError if it makes no sense.
+    """
+    if (written_in or _format_of(data)) > UNMARKED:
+        return msgpack.decode(data, type=kind)
+    return _upgraded(msgpack.decode(data), kind)
+
+
+def convert(fields: Any, kind: type[T]) -> T:
+    """As `decode`, for what JSON gives."""
+    if msgspec.convert(fields, _Marked).format > UNMARKED:
+        return msgspec.convert(fields, kind)
+    return _upgraded(fields, kind)
+
+
+def _format_of(data: bytes | memoryview) -> int:
+    match _marked(data):
+        case _Marked(number):
+            return int(number)
+        case [first, _, _, _, number] if isinstance(msgpack.decode(first), int):  # a segment
+            return msgpack.decode(number, type=int)
+    return UNMARKED
+
+
+def _upgraded(old: Any, kind: type[T]) -> T:
+    try:
+        return msgspec.convert((_upgrade_to(kind) or _same)(old), kind)  # type: ignore[arg-type]
+    except (TypeError, LookupError, AttributeError) as error:
+        raise msgspec.ValidationError(f"it is of no known format: {error!r}") from None
+
+
+def _same(value: Any) -> Any:
+    return value
+
+
+@cache
+def _upgrade_to(kind: type) -> Upgrade | None:
+    return _plan(inspect.type_info(kind))
+
+
+def _plan(node: inspect.Type) -> Upgrade | None:
+    """How to upgrade a value of this type. None if nothing in it has changed, so that it is not walked."""
+    match node:
+        case inspect.StructType():
+            return _plan_record(node)
+        case inspect.ListType() | inspect.VarTupleType() if item := _plan(node.item_type):
+            return lambda old: [item(each) for each in old]
+        case inspect.DictType() if value := _plan(node.value_type):
+            return lambda old: {key: value(each) for key, each in old.items()}
+        case inspect.TupleType() if any(items := [*map(_plan, node.item_types)]):
+            return lambda old: [(items[place] or _same)(each) for place, each in enumerate(old)]
+        case inspect.UnionType() if any(plans := [*map(_plan, node.types)]):
+            if node.includes_none:
+                (only,) = filter(None, plans)
+                return lambda old: None if old is None else only(old)
+            by_tag = dict(zip(map(_former_tag, node.types), plans, strict=True))
+            return lambda old: (by_tag.get(old[0]) or _same)(old)
+    return None
+
+
+def _former_tag(record: Any) -> str:
+    return str(FORMER_TAGS.get(record.tag, record.tag))
+
+
+def _plan_record(record: inspect.StructType) -> Upgrade | None:
+    name, inner = record.cls.__name__, {field.name: _plan(field.type) for field in record.fields}
+    if name not in {*FORMER_PLACES, *FORMER_KEYS, *FORMER_TAGS, *FORMER_MEANINGS} and not any(inner.values()):
+        return None
+    places = FORMER_PLACES[name].split() if name in FORMER_PLACES else list(inner)
+    keys, reword = FORMER_KEYS.get(name, {}), FORMER_MEANINGS.get(name, _same)
+    tag = [record.tag] if record.tag else []
+
+    def upgrade(old: Any) -> Any:
+        named = dict(zip(places, old[len(tag) :], strict=False)) if record.array_like else old
+        named = {keys.get(key, key): value for key, value in reword(named).items()}
+        new = {key: (inner[key] or _same)(value) for key, value in named.items() if key in inner}
+        if not record.array_like:
+            return new
+        return tag + [new[field.name] if field.name in new else _default(field) for field in record.fields]
+
+    return upgrade
+
+
+def _default(field: inspect.Field) -> Any:
+    return field.default_factory() if callable(field.default_factory) else field.default
+
+
+# A keeper's small files.
+
+
+def sealed_pointer(content: bytes) -> bytes:
+    """A head.json with its checksum. The first had neither of these keys: no one flipped bit hides both."""
+    return content if b'"checksum"' in content or b'"others"' in content else seal_json(content)
+
+
+def sealed_settings(content: bytes) -> bytes:
+    """A settled.json with its checksum and its draw. Raises ValueError if it is damaged.
+
+    Where damage has hit the checksum's own name, that stays as a field which its reader refuses.
+    """
+    fields = msgspec.json.decode(content, type=dict[str, Any])
+    if "checksum" in fields:
+        fields = json.loads(unseal_json(content))
+    return seal_json(msgspec.json.encode({"held_out_by": "rank"} | fields))
+
+
+def first_keepers(directory: Path) -> tuple[str, ...]:
+    """All that format 1 had in place of identity.json. Raises OSError or MsgspecError if it has not."""
+    return msgspec.json.decode((directory / "keepers.json").read_bytes(), type=tuple[str, ...])
+
+
+# Held-out steps. A run keeps the draw that it began with, or a step that is put again could be trained on.
+
+_DEAL = 0x8C49C0E027BB73E3
+_BY_DEALT_STEP = (0xED77D26410750A77, 0xA503F6EC6F6746A9, 0x9BC2D8F1D82672EF, 0x246859DA53EFFAD3)
+
+
+def own_draw(config: Config, noted: Collection[str]) -> HeldOutDraw:
+    """The draw of a run whose keepers have noted these. It is today's wherever that gives the same steps."""
+    simulation, has_stretches = config.simulation, config.training.held_out_steps > 1
+    if not config.training.held_out_share:
+        return "digits"
+    if "rank" in noted and not (has_stretches and 1 in (simulation.ranks, simulation.ranks_per_member)):
+        return "rank"
+    return "member" if "member" in noted and not has_stretches else "digits"
+
+
+def former_lattice(draw: HeldOutDraw, rank: int, member: int, step: int, turn: int) -> tuple[int, int]:
+    """A put's row in the lattice, and its step's turn. `turn` is today's for the steps below 1,000.
+
+    At first each rank had a row of its own. Then each member had, with later steps dealt among four turns.
+    """
+    if draw == "rank":
+        return rank, turn
+    return member, turn if step < 1000 else _BY_DEALT_STEP[step * _DEAL % (1 << 64) >> 62]
