@@ -96,7 +96,7 @@ class Trial:
     def _resume(self) -> None:
         for index in self._rng.sample(range(self._case.keepers), self._case.keepers):
             time.sleep(self._rng.choice(DELAYS_S) if self._processes else 0)
-            self._start(f"keeper-{index}", "keeper", f"--index={index}", "--resume")
+            self._start(f"keeper-{index}", "keeper", f"--index={index}", "--resume=1")
         run = Run.open(self._directory)
         self._until("a keeper to lead", lambda: self._leads(run))
         commit = self._check_checkpoint(Source.with_records(run))

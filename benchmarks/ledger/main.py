@@ -166,7 +166,7 @@ def keep(run: Run, index: int, traffic: Traffic, busy_s: Any, versions: Any, com
     disk = FileDisk(run.keeper_directory(index), host)
     store, compactor = EtcdClient(run, index, host), TimedCompactor(run, index, host, compactions_s)
     keeper = compactor.keeper = Keeper(
-        host, store, disk, run.config, index, False, host.stop, compactor=compactor
+        host, store, disk, run.config, index, None, host.stop, compactor=compactor
     )
     host.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     clerk = Clerk(host, keeper, traffic.stagers, busy_s, versions)

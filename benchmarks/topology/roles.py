@@ -82,7 +82,7 @@ class SignedLoop:
 
 
 def keeper(desk: Desk, name: str) -> int:
-    run_keeper(Run.open(desk.run), members(name)[0], resume=False)
+    run_keeper(Run.open(desk.run), members(name)[0], resume=None)
     return 0
 
 

@@ -107,7 +107,7 @@ def test_only_a_keepers_first_start_resumes(tmp_path):
         until(lambda: run.log_tail("keeper-0"))
         os.kill(run.pid("keeper-0"), signal.SIGKILL)
         until(lambda: "\n" in run.log_tail("keeper-0"))
-        assert ["--resume" in line for line in run.log_tail("keeper-0").splitlines()] == [True, False]
+        assert ["--resume=1" in line for line in run.log_tail("keeper-0").splitlines()] == [True, True]
 
 
 def test_a_crash_loop_ends_the_wait_with_the_logs_tail(tmp_path):

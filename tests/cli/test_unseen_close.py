@@ -46,7 +46,7 @@ def test_a_close_by_hand_after_its_death_is_not_its_own(tmp_path, had_closed):
             local.wait(PATIENCE_S)
     run = Run.open(tmp_path)
     ExitsWriter(run, Exits()).release()  # as a launcher leaves it that never saw a close
-    with subprocess.Popen([*HEADRACE, "keeper", tmp_path, *["--resume"] * had_closed], env=ENV) as keeper:
+    with subprocess.Popen([*HEADRACE, "keeper", tmp_path, *["--resume=1"] * had_closed], env=ENV) as keeper:
         try:
             until(lambda: (seen := headrace.status(tmp_path))["live"] and seen["phase"] == "running")
             headrace.stop(tmp_path, 0)

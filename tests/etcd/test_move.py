@@ -101,7 +101,7 @@ def test_a_move_marks_the_directories_until_a_keeper_runs_in_them(new_cluster, m
     assert unused_mark(run, 0).exists()
     monkeypatch.setattr(service, "_serve", lambda *_: None)
     monkeypatch.setattr(service, "start_logging", lambda *_: None)
-    service.run_keeper(Run.open(run.directory), 0, False)
+    service.run_keeper(Run.open(run.directory), 0, None)
     assert not unused_mark(run, 0).exists()
 
 

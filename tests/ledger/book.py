@@ -106,7 +106,14 @@ class Book:
     def read(self, down=False, ranks=0, traces=(), notes=()):
         config = Config(RunSettings(seed=SEED), SimulationSettings(ranks=ranks))
         segments = [Segment(number, None, 0.0, [entry]) for number, entry in enumerate(self.entries, 1)]
-        return Ledger(segments, config, lambda c: self.files[c.file], down=down, traces=traces, notes=notes)
+        return Ledger(
+            segments,
+            config,
+            lambda c: self.files[c.file],
+            down=down,
+            traces=dict.fromkeys(traces, "traced"),
+            notes=notes,
+        )
 
     def pointer(self, time=0.0):
         """Files the entries in segments, four to each."""

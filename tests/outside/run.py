@@ -268,8 +268,9 @@ def reopen(c, quickly, absent):
         faults.spoil_disk(c, c.keepers[c.mix["bad_disk"]])
     with c.lock:
         c.ending, c.status = False, {}
+        c.closes = getattr(c, "closes", 0) + 1
         for keeper in c.random.choice([c.keepers, c.random.sample(c.keepers, 1)]):
-            keeper.flags = ["--resume"]
+            keeper.flags = [f"--resume={c.closes}"]
         for keeper in c.keepers:
             keeper.due = time.time()
     if not until(lambda: c.status.get("live") and c.status.get("phase") == "running", 40):

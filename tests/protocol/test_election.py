@@ -19,7 +19,7 @@ class Standby:
     def __init__(self):
         self.peers = Peers(3, 1, CommitPointer())
         self.peers.step(HeartbeatHeard(Heartbeat(0, True, LAST_HEARD, 0), same_link=False), 0.0)
-        self.election = Election(self.peers, resume=False, now=0.0)
+        self.election = Election(self.peers, resume=None, now=0.0)
         assert ReadStore not in self.step(TICK, SILENCE_S)
         assert ReadStore in self.step(TICK, SILENCE_S + 0.01)
 

@@ -1,4 +1,4 @@
-"""A keeper is restarted while the run closes, and its command line still has `--resume`."""
+"""A keeper is restarted as the run closes, and still has the `--resume` of an earlier close."""
 
 import pytest
 
@@ -8,7 +8,7 @@ from tests.protocol.script import KEEPERS, story
 
 def all_exit_and_it_stays_closed(run):
     run.wait(25.0)
-    assert run.pointer.phase is Phase.CLOSED and not run.site.of("keeper")
+    assert run.pointer.close == 1 and not run.site.of("keeper")
 
 
 @pytest.mark.parametrize("loses_the_leader", [False, True])
@@ -18,7 +18,7 @@ def test_it_does_not_open_what_the_others_have_just_closed(loses_the_leader):
         run.kill(standby)
         run.stop()
         run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 20)
-        run.site.resuming = True
+        run.site.resuming, run.site.close_to_open = True, 0
         run.start(standby)
         run.until("it is up", lambda: run.site.posts[standby].alive)
         run.site.resuming = False
@@ -27,11 +27,13 @@ def test_it_does_not_open_what_the_others_have_just_closed(loses_the_leader):
         all_exit_and_it_stays_closed(run)
 
 
-def test_a_lone_keeper_does_not_undo_the_close_in_which_it_died():
+@pytest.mark.parametrize("is_on_disk", [False, True])
+def test_a_lone_keeper_does_not_undo_the_close_in_which_it_died(is_on_disk):
     with story(keepers=1) as run:
         run.stop()
-        run.until("etcd has the close", lambda: run.pointer.phase is Phase.CLOSED, 20)
-        run.site.resuming = True
+        holder = run.site.platters[0] if is_on_disk else run
+        run.until("it has the close", lambda: holder.pointer and holder.pointer.close == 1, 20)
+        run.site.resuming, run.site.close_to_open = True, 0
         run.restart("keeper-0")
         all_exit_and_it_stays_closed(run)
 
@@ -50,3 +52,15 @@ def test_one_keeper_that_missed_the_close_can_still_resume_the_run_later():
             run.site.posts[keeper].retired = False
         run.start(*KEEPERS)
         run.until("it is open", lambda: run.pointer.phase is Phase.RUNNING, 10)
+
+
+def test_closes_are_numbered_through_changes_of_leader():
+    with story() as run:
+        for number in (1, 2, 3):
+            run.stop()
+            run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 30)
+            run.restart(run.leader)
+            run.wait(3.0)
+            assert run.pointer.close == number
+            run.site.resume()
+            run.until("it is open", lambda: run.pointer.close is None, 10)

@@ -1,140 +1,92 @@
-"""The live counts of lost samples, in whatever order the leader hears of things."""
+"""The leader's running totals say that they cannot know what was lost, and never count too much."""
 
 from contextlib import ExitStack
 from itertools import permutations
 from unittest.mock import patch
 
 import pytest
-from headrace.protocol.log.losses import MOST_WAYS_IN_A_VERSION, with_unfiled_ways
 
 from headrace.core.messages import Block, Stored, Taken
-from headrace.core.records import Correction, EventBatch, Handoff, Joined, Lost, PartialSum, PassedOn
+from headrace.core.records import EventBatch, Joined, Lost
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.log_state import FORGET_AFTER_SEGMENTS, LogState
 from headrace.ring.reader import RingReader
 from tests.protocol.script import story
 
-FEEDER, HEIR, STAGER = 1, 2, 3
+FEEDER, STAGER, HEIR = 1, 2, 3
 
 
-def batch(writer, *handoffs, number=1, corrections=(), **counts):
-    return EventBatch(writer, number, b"", counts, [], [], False, handoffs=handoffs, corrections=corrections)
-
-
-def sent(samples, doubted=0, link=1):
-    return Handoff(FEEDER, STAGER, link, samples, doubted)
-
-
-def got(samples, link=1, offered_in=1):
-    return batch(
-        STAGER, Handoff(FEEDER, STAGER, link, received=samples, offered_in=offered_in), holding=samples
-    )
+def batch(writer, number=1, superseded=(), last=False, **counts):
+    return EventBatch(writer, number, b"", counts, [], [], last, superseded=superseded)
 
 
 def after(entries):
-    """Each entry meets a new leader."""
     log_state = LogState()
-    joins = Joined(FEEDER, "feeder", "a"), Joined(HEIR, "feeder", "a"), Joined(STAGER, "stager", "b")
-    for entry in (*joins, *entries):
+    joined = Joined(FEEDER, "feeder", "a"), Joined(STAGER, "stager", "b"), Joined(HEIR, "feeder", "a")
+    for entry in (*joined, *entries):
         log_state.enter(entry)
-        log_state = LogState.unpack(log_state.pack())
     return log_state
 
 
-OFFER = batch(FEEDER, offered=10, holding=10)
-# It counts the same put again, 4 samples of which had left the ring.
-RECOUNT = batch(
-    HEIR,
-    corrections=(
-        Correction(FEEDER, {"holding": 4}),
-        Correction(FEEDER, {"offered": -10, "holding": -10}, ((FEEDER, 1),)),
-    ),
-    offered=10,
-    holding=6,
+OFFER, SENT, GOT = (
+    batch(FEEDER, offered=10, holding=10),
+    batch(FEEDER, 2, holding=-4),
+    batch(STAGER, holding=4),
 )
 CASES = {
-    "a stager dies before it reports": ([batch(FEEDER, sent(10), offered=10), Lost(STAGER)], {"lost": 10}, 0),
-    "or after a part": ([batch(FEEDER, sent(10, 3), offered=10), got(4), Lost(STAGER)], {"lost": 10}, 0),
-    "a link breaks": ([batch(FEEDER, sent(10, 5), offered=10), got(7)], {"link_lost": 3}, 7),
-    "and the next is busy": (
-        [batch(FEEDER, sent(3, 3), offered=10, holding=7), got(7, link=2)], {"link_lost": 3}, 7,
-    ),
-    "a feeder dies before it tells of a send": ([OFFER, got(4), Lost(FEEDER)], {"lost": 6}, 4),
-    "or of the offer": ([OFFER, got(4, offered_in=2), Lost(FEEDER)], {"lost": 10}, 4),
-    "both die": ([OFFER, got(4), Lost(FEEDER), Lost(STAGER)], {"lost": 10}, 0),
-    "an heir counts what was filed": ([OFFER, got(3), RECOUNT, Lost(FEEDER)], {"lost": 1}, 9),
-    "an heir counts what was not": ([got(3), RECOUNT, Lost(FEEDER)], {"lost": 1}, 9),
-}  # fmt: skip
+    "nothing is lost": ([OFFER, SENT], {}, 10, 0),
+    "a stager": ([OFFER, SENT, GOT, Lost(STAGER)], {"lost": None}, 6, 1),
+    "a feeder": ([OFFER, GOT, Lost(FEEDER)], {"lost": None}, 4, 1),
+    "both": ([OFFER, GOT, Lost(FEEDER), Lost(STAGER)], {"lost": None}, 0, 2),
+    "a link": ([OFFER, batch(FEEDER, 2, holding=-4, doubted=4)], {"link_lost": None}, 6, 0),
+    "an heir comes": ([OFFER, batch(HEIR, superseded=(FEEDER,), holding=6)], {"lost": None}, 6, 1),
+    "of one never heard of": ([batch(HEIR, superseded=(9,), holding=6)], {"lost": None}, 6, 1),
+    "one that had signed off": ([OFFER, batch(STAGER, last=True), Lost(STAGER)], {}, 10, 0),
+}
 
 
 @pytest.mark.parametrize("case", CASES)
-def test_losses_are_counted_once(case):
-    entries, dropped, in_flight = CASES[case]
+def test_a_loss_makes_its_count_unknown(case):
+    entries, *expected = CASES[case]
     for order in permutations(entries):
-        samples = after(order).figures()["samples"]
-        assert (samples["dropped"], samples["in_flight"]) == (dropped, in_flight), order
-
-
-@pytest.mark.parametrize("filed", [[], [OFFER], [RECOUNT], [OFFER, RECOUNT]])
-def test_a_put_is_counted_once_by_three_feeders_in_turn(filed):
-    undone = Correction(FEEDER, {"offered": -10, "holding": -10}, ((FEEDER, 1), (HEIR, 1)))
-    third = batch(4, corrections=(Correction(HEIR, {"holding": 4}), undone), offered=10, holding=6)
-    for order in permutations([*filed, third, Lost(FEEDER), Lost(HEIR)]):
-        samples = after([Joined(4, "feeder", "a"), *order]).figures()["samples"]
-        assert (samples["offered"], samples["dropped"]) == (10, {"lost": 4}), order
+        seen = after(order).figures()
+        assert [seen["samples"]["dropped"], seen["samples"]["in_flight"], seen["lost_processes"]] == expected
+        assert seen["at_least"] == bool(seen["lost_processes"])
 
 
 def test_a_feeder_that_was_only_silent_has_lost_nothing():
-    entries = OFFER, got(4, offered_in=2), Lost(FEEDER), Joined(FEEDER, "feeder", "a")
-    samples = after(entries).figures()["samples"]
-    assert (samples["offered"], samples["dropped"]) == (10, {})
+    seen = after([OFFER, GOT, Lost(FEEDER), Joined(FEEDER, "feeder", "a")]).figures()
+    assert (seen["samples"]["dropped"], seen["samples"]["in_flight"], seen["at_least"]) == ({}, 10, False)
 
 
-@pytest.mark.parametrize("arrived", [[], [got(4)]], ids=["nothing sent", "a send not told of"])
-def test_a_feeder_that_returns_after_a_long_time_has_lost_nothing(arrived):
-    log_state = after([OFFER, *arrived, Lost(FEEDER)])
+def test_lost_processes_are_forgotten_and_their_number_is_not():
+    log_state = after([OFFER, Lost(FEEDER)])
+    for other in range(100, 2100):
+        for entry in Joined(other, "feeder", "c"), batch(other, offered=1, holding=1), Lost(other):
+            log_state.enter(entry)
     log_state.segments += FORGET_AFTER_SEGMENTS + 1
     log_state.forget_the_long_gone()
-    log_state = LogState.unpack(log_state.pack())
-    assert log_state.figures()["samples"]["dropped"] == {"lost": 10 - 4 * len(arrived)}
-    log_state.enter(Joined(FEEDER, "feeder", "a"))
-    assert log_state.counts["dropped/lost"] == 0
+    assert log_state.accounts.keys() == {STAGER, HEIR}
+    for entry in Joined(FEEDER, "feeder", "a"), SENT, GOT:
+        log_state.enter(entry)
+    seen = LogState.unpack(log_state.pack()).figures()
+    assert (seen["samples"]["dropped"], seen["lost_processes"]) == ({"lost": None}, 2001)
 
 
-def test_links_are_forgotten_and_their_losses_are_not():
-    assert not after([batch(FEEDER, sent(10), offered=10), got(10)]).balances
-    log_state = after([batch(FEEDER, sent(10), offered=10), Lost(STAGER)])
-    log_state.segments += FORGET_AFTER_SEGMENTS + 1
-    log_state.forget_the_long_gone()
-    assert not log_state.balances and STAGER not in log_state.accounts
-    assert log_state.figures()["samples"]["dropped"] == {"lost": 10}
-
-
-def test_samples_that_were_passed_on_are_counted_once_whoever_had_them_first():
-    """The feeder, the stager and the next stager die, each with or without its event batch filed."""
-    relay = 4
-    offer = batch(FEEDER, offered=4, holding=4)
-    arrival = batch(relay, Handoff(FEEDER, relay, 1, received=4, offered_in=1), holding=4)
-    last = batch(STAGER, Handoff(relay, STAGER, 1, received=4), holding=4)
-    last.passed_on = (PassedOn(((FEEDER, 1), (relay, 1)), 4),)
-    for filed in ([], [offer], [arrival], [offer, arrival]):
-        for order in permutations([*filed, last, Lost(FEEDER), Lost(relay)]):
-            log_state = after([Joined(relay, "stager", "c"), *order, Lost(STAGER)])
-            before = log_state.figures()["samples"]
-            assert (before["offered"], before["dropped"]) == (4, {"lost": 4}), order
-            log_state.segments += FORGET_AFTER_SEGMENTS + 1
-            log_state.forget_the_long_gone()
-            assert log_state.figures()["samples"] == before, order
-            with patch(
-                "headrace.protocol.log.log_state.MAX_FEEDERS_AWAY", 0
-            ):  # as once many more have been lost
-                log_state.forget_the_long_gone()
-            assert FEEDER not in log_state.accounts and log_state.figures()["samples"] == before
+def test_many_nodes_that_die_with_the_stagers():
+    with story(homes=(0,), stagers=3, feeders=40, ranks=40, lost_after_s=1.0, put_samples=8) as run:
+        run.withhold_batches("trainer-0")
+        with patch.object(CommitLog, "_take_batches", only_from(run.stager_id("stager-0"))):
+            run.wait(0.9)
+            run.kill(*(post.name for role in ("feeder", "rank") for post in run.site.of(role)))
+            run.restart("stager-0", "stager-1", "stager-2")
+            run.wait(0.1)
+        check_only_the_ledger_counts(run)
 
 
 @pytest.mark.parametrize("homes", [(0, 1, 2), (0,)], ids=["shuffled", "handed over"])
 @pytest.mark.parametrize("after_s", [0.1, 0.3, 0.5])
-def test_status_has_the_ledgers_losses_when_only_the_last_holder_was_heard(homes, after_s):
+def test_only_the_ledger_counts_losses_when_only_the_last_holder_was_heard(homes, after_s):
     with story(homes=homes, stagers=3, lost_after_s=1.0) as run:
         for trainer in run.site.of("trainer"):
             run.withhold_batches(trainer.name)
@@ -144,12 +96,7 @@ def test_status_has_the_ledgers_losses_when_only_the_last_holder_was_heard(homes
             run.wait(after_s + 0.5)
             run.restart("feeder-0", "rank-0", "stager-0", "stager-1", "stager-2")
             run.wait(0.1)
-        run.wait(4.0)
-        run.stop(drain=False)
-        checks, live = run.close_and_audit(), LogState()
-    for entry in (entry for segment in checks.segments for entry in segment.entries):
-        live.enter(entry)
-    assert live.figures()["samples"]["dropped"]["lost"] == checks.ledger.totals()["dropped"]["lost"] > 0
+        check_only_the_ledger_counts(run)
 
 
 def only_from(*heard):
@@ -174,7 +121,7 @@ def test_a_restore_rolls_back_only_what_a_slow_commit_left_out():
 
 
 @pytest.mark.parametrize("loses_the_leader", [False, True])
-def test_status_has_the_ledgers_losses_when_samples_were_used_before_any_count(loses_the_leader):
+def test_only_the_ledger_counts_losses_when_samples_were_used_before_any_count(loses_the_leader):
     with story(homes=(0,), stagers=3, lost_after_s=1.0, put_samples=8) as run:
         run.wait(1.0)
         with patch.object(CommitLog, "_take_batches", only_from(None)):
@@ -183,12 +130,7 @@ def test_status_has_the_ledgers_losses_when_samples_were_used_before_any_count(l
             if loses_the_leader:
                 run.restart(run.leader)
             run.wait(0.1)
-        run.wait(6.0)
-        run.stop(drain=False)
-        checks, live = run.close_and_audit(), LogState()
-    for entry in (entry for segment in checks.segments for entry in segment.entries):
-        live.enter(entry)
-    assert live.figures()["samples"]["dropped"]["lost"] == checks.ledger.totals()["dropped"]["lost"] > 0
+        check_only_the_ledger_counts(run)
 
 
 def test_a_version_takes_only_the_ways_with_no_durable_count_and_not_too_many():
@@ -199,13 +141,15 @@ def test_a_version_takes_only_the_ways_with_no_durable_count_and_not_too_many():
     assert sum(len(partial.passed_on) for partial in kept) <= MOST_WAYS_IN_A_VERSION
 
 
-def lost_by_status_and_ledger(run):
+def check_only_the_ledger_counts(run):
     run.wait(4.0)
     run.stop(drain=False)
     checks, live = run.close_and_audit(), LogState()
     for entry in (entry for segment in checks.segments for entry in segment.entries):
         live.enter(entry)
-    return [each["dropped"].get("lost", 0) for each in (live.figures()["samples"], checks.ledger.totals())]
+    seen, true = live.figures(), checks.ledger.totals()
+    assert seen["samples"]["dropped"]["lost"] is None and true["dropped"]["lost"] > 0
+    assert seen["at_least"] and seen["samples"]["offered"] <= true["offered"]
 
 
 def test_the_ledger_names_the_samples_that_a_stager_counted_and_was_passing_on():
@@ -220,8 +164,7 @@ def test_the_ledger_names_the_samples_that_a_stager_counted_and_was_passing_on()
             run.restart(*stagers)
             passing.release()
             run.wait(0.1)
-        shown, true = lost_by_status_and_ledger(run)
-    assert shown == true > 0
+        check_only_the_ledger_counts(run)
 
 
 @pytest.mark.parametrize("first_count", ["confirmed", "filed", "never filed"])
@@ -246,5 +189,4 @@ def test_puts_are_counted_once_if_an_heir_sends_them_and_dies_unheard(first_coun
         run.restart("stager-0")
         run.wait(0.1)
         faults.close()
-        shown, true = lost_by_status_and_ledger(run)
-    assert shown == true > 0
+        check_only_the_ledger_counts(run)

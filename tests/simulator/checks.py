@@ -71,12 +71,15 @@ class Checks:
         )
         doubted = {rank for rank, incarnation in open_from if not incarnation}
         named = {rank for rank, incarnation in heard if incarnation}
-        # Short of a lost feeder, a rank is in doubt only if it ran past its records or had a start with none.
+        # A rank is in doubt only if it ran past its records or had a start with none.
         lives = {*((put.rank, put.incarnation) for put in truth.puts), *self._noted_starts()}
         if not calm or self._site.scenario.ending != "finish":
             doubted -= {rank for rank, incarnation in {*open_from, *lives - heard} if incarnation}
-        if doubted and (calm or (doubted & named and not self._a_feeder_was_lost())):
-            yield f"no feeder was lost, yet ranks {sorted(doubted)} may have had starts that left no record"
+        if doubted and (calm or doubted & named):
+            yield f"ranks {sorted(doubted)} have open ranges, though all their starts are on record"
+        lacking = [row.node for row in ledger.nodes() if row.node and row.may_lack_starts]
+        if lacking and (calm or not self._a_feeder_was_lost()):
+            yield f"no feeder was lost, yet {lacking} may have had starts that left no record"
         for put_id, put in truth.puts.items():
             for fate, indices in self._fates[put_id]:
                 if fate.state == "open":
@@ -86,6 +89,7 @@ class Checks:
                     )
                     covered = open_from.get(life, np.inf) <= put_id.step
                     covered |= any_rank and put_id.rank not in named
+                    covered |= not life[1] and bool(lacking)
                     if not covered:
                         yield f"{put_id} is open, but in no open range"
                     if not self._may_be_open(put):
@@ -205,19 +209,20 @@ class Checks:
         )
 
     def live_counts(self) -> Iterator[str]:
-        """The leader's running totals of losses end as the ledger's."""
+        """The leader's running totals end as the ledger's, or say that they cannot know."""
         log_state = LogState()
         for entry in self._entries:
             log_state.enter(entry)
         live, exact = log_state.figures()["samples"], self.ledger.totals()
         if live["in_flight"]:
             yield f"{live['in_flight']} samples stay in flight"
-        # Counts cannot place a sample if neither its offer nor its arrival was ever filed.
-        unoffered = exact["offered"] - exact["open"] - live["offered"] if self.ledger.open_ranges() else 0
-        for reason, most_missed in (("lost", max(0, unoffered)), ("link_lost", 0)):
+        for reason in ("lost", "link_lost"):
             shown, true = live["dropped"].get(reason, 0), exact["dropped"].get(reason, 0)
-            if not true - most_missed <= shown <= true:
+            if shown != true and (shown is not None or self._site.scenario.calm):
                 yield f"status has {shown} samples {reason}, and the ledger {true}"
+        at_least = log_state.figures()["at_least"]
+        if live["offered"] > exact["offered"] or (live["offered"] < exact["offered"] and not at_least):
+            yield f"status has {live['offered']} samples offered, and the ledger {exact['offered']}"
 
     def p2(self) -> Iterator[str]:
         """What the ledger calls used is what the final checkpoint was trained on, and no more or less."""

@@ -67,7 +67,8 @@ class Site:
         self.posts: dict[str, Post] = {}
         self.compacted: dict[int, Segment] = {}  # by number, since the disks may no longer have them
         self.stopping = False
-        self.resuming = False
+        self.resuming = False  # keepers that start now are told to open the close that is below
+        self.close_to_open: int | None = None  # None for the latest
         self._doors: dict[str, tuple[str, Bytes]] = {}  # where each stager's trainers find it
         self._traces: dict[str, int] = {}  # each simulation node's last feeder, as its disk has it
         self.feeders: list[Process] = []  # all that ever ran
@@ -138,7 +139,9 @@ class Site:
             process, self.platters[index], self.platters, self._config.ledger, self.compacted
         )
         end = partial(self._end, process)
-        keeper = Keeper(process, store, disk, self._config, index, self.resuming, end, compactor=compactor)
+        close = self.truth.pointer.closes if self.close_to_open is None else self.close_to_open
+        resume = close if self.resuming else None
+        keeper = Keeper(process, store, disk, self._config, index, resume, end, compactor=compactor)
         self.network.listen(process, self._config.run.keepers[index], keeper, admission.FANOUT + 24)
         return keeper
 

@@ -117,7 +117,7 @@ def test_a_run_that_has_begun_refuses_another_share_or_seed(rig):
     first, refusal = settings.read_text(), f"began with seed = 0 and held_out_share = {SHARE}"
     for old, new in ((f"share = {SHARE}", "share = 0.1"), ("# seed = 0", "seed = 1")):
         settings.write_text(first.replace(old, new))
-        for verb in (["keeper", "--index=0", "--resume"], ["stager"], ["audit"], ["ledger", "export"]):
+        for verb in (["keeper", "--index=0", "--resume=1"], ["stager"], ["audit"], ["ledger", "export"]):
             done = subprocess.run(
                 [*HEADRACE, *verb, rig.directory], capture_output=True, text=True, timeout=30
             )

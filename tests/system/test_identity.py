@@ -276,7 +276,7 @@ def test_a_keeper_that_starts_alone_on_an_earlier_close_does_not_call_its_copy_w
         create_run(tmp_path, {"run": {"keepers": addresses}})
         assert keepers() == [0, 0, 0]
         subprocess.run(["cp", "-a", "--sparse=always", own, backup], check=True)
-        assert keepers("--resume") == [0, 0, 0]
+        assert keepers("--resume=1") == [0, 0, 0]
         shutil.rmtree(own)
         backup.rename(own)
         alone = command("keeper", tmp_path)

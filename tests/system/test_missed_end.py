@@ -93,7 +93,7 @@ def test_one_keeper_with_resume_is_enough_though_another_takes_charge(tmp_path):
     last = (max(pointers_on_disk(Run.open(tmp_path)), key=lambda pointer: pointer.serial).keeper + 2) % 3
 
     def only_one(name, argv):
-        return [word for word in argv if word != "--resume" or name == f"keeper-{last}"]
+        return [word for word in argv if word != "--resume=1" or name == f"keeper-{last}"]
 
     with headrace.LocalRun(tmp_path, feeders=0, stagers=0, wrap=only_one) as run:
         until(lambda: run.closed or run.status().get("phase") == "running")

@@ -40,7 +40,7 @@ Host = Annotated[
 Watch = Annotated[bool, Option("--watch", help="Go on until the run has closed.")]
 # It finds damage and losses further back than the running totals show. It is off because it takes as long as
 # an audit: 2.7 s in place of 0.6 for 19 MB. Use it after a crash of everything. See journal/watching.md.
-Exact = Annotated[bool, Option("--exact", help="Read all the ledger of a run that is down, however large.")]
+Exact = Annotated[bool, Option("--exact", help="Read all the ledger, however large.")]
 ROLES = "One role each, for separate machines"
 
 
@@ -312,8 +312,10 @@ def stop(
     ] = None,
 ) -> None:
     """Drain the stream, commit a checkpoint and close the ledger."""
-    headrace.stop(run_dir, patience_s, wait, train_on_s=train_on_s, train_on_versions=train_on_versions)
-    print("The run has closed." if wait else "The run is draining.")
+    close = headrace.stop(
+        run_dir, patience_s, wait, train_on_s=train_on_s, train_on_versions=train_on_versions
+    )
+    print("The run is draining." if close is None else f"The run has closed. This is close {close}.")
 
 
 @app.command()
@@ -326,6 +328,7 @@ def export(
     optimizer: Annotated[
         bool, Option("--optimizer", help='A dictionary of "model", "optimizer", "scheduler" and "version".')
     ] = False,
+    close: tables.Close = None,
     at_hand: tables.AtHand = False,
 ) -> None:
     """Write the latest checkpoint's state_dict, for plain PyTorch to load."""
@@ -333,7 +336,7 @@ def export(
     from headrace.ledger.ledger import Part, parts_of
     from headrace.ledger.source import Source
 
-    source, output = Source.with_records(Run.open(run_dir), at_hand), output or run_dir / "model.pt"
+    source, output = Source.with_records(Run.open(run_dir), at_hand, close), output or run_dir / "model.pt"
     commit = source.pointer.commit if source.pointer else None
     if commit and source.is_untrained(commit):
         raise HeadraceError(
@@ -370,6 +373,7 @@ def audit(
     run_dir: RunDir,
     sample: Annotated[str | None, Option(metavar="RANK:STEP:INDEX", help="Tell this sample's fate.")] = None,
     kind: Annotated[str | None, Option(help="The sample's kind; by default, each that has it.")] = None,
+    close: tables.Close = None,
     at_hand: tables.AtHand = False,
 ) -> None:
     """Check the run's records against the five promises. Exits with 1 on a violation."""
@@ -377,7 +381,7 @@ def audit(
     from headrace.ledger.facts import collect_garbage_rarely
 
     collect_garbage_rarely()
-    ledger, console = headrace.Ledger.open(run_dir, at_hand=at_hand), _console()
+    ledger, console = headrace.Ledger.open(run_dir, close=close, at_hand=at_hand), _console()
     held = report.audit(ledger, console)
     if sample:
         report.tell_fate(ledger, sample, kind, console)
@@ -389,7 +393,10 @@ def audit(
 def keeper(
     run_dir: RunDir,
     index: Annotated[int, Option(min=0, help="Which of run.keepers this is.")] = 0,
-    resume: Annotated[bool, Option("--resume", help="Open the run again, if it has closed.")] = False,
+    resume: Annotated[
+        int | None,
+        Option(min=0, metavar="N", help="Open the run again if it is at close N, as `status` shows."),
+    ] = None,
     hold: Annotated[
         Path | None, Option(metavar="FILE", help="While it exists, finished ranks do not end the stream.")
     ] = None,

@@ -43,6 +43,7 @@ def audit(ledger: "headrace.Ledger", console: Console) -> bool:
                 f"Open range: rank {rank}, from step {step} on, if it had a start that left no record."
             )
     console.print(f"{len(ranges) or 'No'} open range(s).")
+    _tell_of_nodes(ledger, console)
     console.print(
         f"The longest step blocked a rank for {ledger.max_block_ms():,.0f} ms; "
         f"less freezes and waits for a core, {ledger.max_block_ms(raw=False):,.0f} ms."
@@ -103,6 +104,17 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
     if not ledger.may_lack(rank, step):
         raise HeadraceError(f"The ledger has no sample {sample}: check the rank, step, index and kind.")
     console.print(f"{sample}: open; if it was offered, its record has not left its node")
+
+
+def _tell_of_nodes(ledger: "headrace.Ledger", console: Console) -> None:
+    *nodes, _ = ledger.nodes()
+    doubted = [row.node for row in nodes if row.may_lack_starts]
+    for node in doubted[:MOST_SHOWN]:
+        console.print(f"Starts on node {node} may be missing.")
+    if more := doubted[MOST_SHOWN:]:
+        console.print(f"So may those on {len(more):,} more: `headrace ledger export` lists them all.")
+    starts = len(ledger.summary.incarnations)
+    console.print(f"{starts:,} start(s) on {len(nodes):,} node(s) are on record; any other node: unknown.")
 
 
 def _tell_of_ranks(ledger: "headrace.Ledger", console: Console) -> None:

@@ -20,6 +20,10 @@ AtHand = Annotated[
     bool,
     Option("--at-hand", help="Read the keepers' directories that are here, though others may have more."),
 ]
+Close = Annotated[
+    int | None,
+    Option(min=0, metavar="N", help="Read the run as it was at this close, whatever may have come since."),
+]
 
 
 @app.command()
@@ -34,6 +38,7 @@ def export(
     spans_only: Annotated[
         bool, Option("--spans-only", help="Leave out the table with a row for each sample.")
     ] = False,
+    close: Close = None,
     at_hand: AtHand = False,
 ) -> None:
     """Write every sample's fate, and every version, as Parquet for pandas or DuckDB."""
@@ -44,7 +49,7 @@ def export(
     collect_garbage_rarely()
     output = output or run_dir / "tables"
     selection = Selection.parse(steps, ranks, versions)
-    exported = exporter.export(Run.open(run_dir), output, selection, spans_only, at_hand)
+    exported = exporter.export(Run.open(run_dir), output, selection, spans_only, at_hand, close)
     for table, rows in exported.rows.items():
         print(f"{rows:>15,} rows in {output / table}.parquet")
     for caveat in exported.caveats:
@@ -60,6 +65,7 @@ def fate(
     run_dir: Annotated[Path, Argument(metavar="RUN_DIR", help="The run directory.", show_default=False)],
     sample: Annotated[str, Argument(metavar="RANK:STEP:INDEX", help="Such as 3:120:7.", show_default=False)],
     kind: Annotated[str | None, Option(help="The sample's kind; by default, each that has it.")] = None,
+    close: Close = None,
     at_hand: AtHand = False,
 ) -> None:
     """Tell one sample's fate. Unlike an audit, this takes no longer for a long run than for a short one."""
@@ -72,7 +78,7 @@ def fate(
     collect_garbage_rarely()
     console = Console(highlight=False, markup=False, emoji=False, soft_wrap=True)
     read = partial(headrace.Ledger.of, only_rank=report.parse_sample(sample)[0])
-    ledger = Source.with_records(Run.open(run_dir), at_hand).follow(read)
+    ledger = Source.with_records(Run.open(run_dir), at_hand, close).follow(read)
     report.tell_caveats(ledger, console)
     report.tell_fate(ledger, sample, kind, console)
     gc.freeze()  # or Python would walk everything that was read once more as it exits

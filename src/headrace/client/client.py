@@ -5,6 +5,7 @@ import os
 import threading
 import time
 from collections.abc import Callable
+from functools import lru_cache
 from typing import Any
 from weakref import WeakMethod
 
@@ -13,6 +14,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
 from headrace.core.records import CommitPointer, Phase, TrainOn
 from headrace.core.run import Run
+from headrace.ledger.live_losses import LiveLosses
 from headrace.ledger.reading import read_records
 from headrace.ledger.source import Source
 from headrace.transport.keepers import Replies, ask
@@ -42,8 +44,8 @@ def close_own_trainers(run: Run) -> None:
 def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False) -> dict[str, Any]:
     """How a run is doing, from its leader or else from the disk. docs/reference/status.md lists the keys.
 
-    A run that has not started yet reads as one with no records. With `exact`, the whole ledger of a run that
-    is down is read, however large it is.
+    A run that has not started yet reads as one with no records. With `exact`, the whole ledger is read,
+    however large it is.
     """
     return status_of(Run.open(run_dir), exact)
 
@@ -51,9 +53,14 @@ def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False
 def status_of(run: Run, exact: bool = False) -> dict[str, Any]:
     replies = ask(run, Ask(), REPLY_S)
     if replies.answer:
-        return {**replies.answer.status, "live": True}
+        return _losses_of(run.fingerprint).status_from(run, replies, exact)
     held_up = {"error": replies.error or None} | ({"waiting": replies.waiting} if replies.waiting else {})
     return read_records(run, Source(run, replies), exact).status | held_up
+
+
+@lru_cache(maxsize=16)
+def _losses_of(fingerprint: bytes) -> LiveLosses:
+    return LiveLosses()
 
 
 def stop(
@@ -63,7 +70,7 @@ def stop(
     *,
     train_on_s: float | None = None,
     train_on_versions: int | None = None,
-) -> None:
+) -> int | None:
     """Drain the stream, commit a checkpoint and close the run. It stays closed until it is launched anew.
 
     If it waits, it first closes any `Trainer` of this run whose loop is on the calling thread, which commits
@@ -81,6 +88,9 @@ def stop(
             `patience_s`. So a plain `stop` also ends a run that is training on, and `train_on_s=0` ends it
             once it has drained.
         train_on_versions: The same, for this many versions.
+
+    Returns:
+        The number of the close, or `None` if it did not wait for one.
     """
     keeps_training, patience_s = patience_s is None, DRAIN_S if patience_s is None else patience_s
     if not patience_s >= 0:
@@ -106,15 +116,15 @@ def stop(
             heard, heard_at = answer.pointer, time.monotonic()
             told_in_term = heard.term if tell else told_in_term
             if heard.phase is Phase.CLOSED:
-                return
+                return heard.closes
             if answer.status.get("error"):
                 raise HeadraceError(answer.status["error"])
             if not wait and heard.phase is not Phase.RUNNING and not answer.status.get("stop_pending"):
-                return
+                return None
         elif error:
             raise HeadraceError(error)
-        elif not alive and _has_closed(run, heard, replies):
-            return
+        elif not alive and (closed := _closed_on_disk(run, heard, replies)):
+            return closed.closes
         elif refusal and not alive and heard is None:
             raise HeadraceError(f"{refusal}.")
         elif time.monotonic() - heard_at > GIVE_UP_S:
@@ -150,11 +160,11 @@ def _train_on(run: Run, seconds: float | None, versions: int | None) -> TrainOn 
     return train_on
 
 
-def _has_closed(run: Run, heard: CommitPointer | None, replies: Replies) -> bool:
-    """Whether the disks show that the run has closed. They may show only a close from before a resume."""
+def _closed_on_disk(run: Run, heard: CommitPointer | None, replies: Replies) -> CommitPointer | None:
+    """None unless the disks show that the run has closed. They may show only a close from before a resume."""
     source = Source(run, replies)
     if not source.pointer or source.pointer.phase is not Phase.CLOSED:
-        return False
+        return None
     if heard:
-        return source.pointer.serial > heard.serial
-    return not (replies.silent or replies.refusal) or not source.doubts()
+        return source.pointer if source.pointer.serial > heard.serial else None
+    return None if (replies.silent or replies.refusal) and source.doubts() else source.pointer

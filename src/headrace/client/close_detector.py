@@ -30,6 +30,12 @@ def last_close(run: Run) -> FileRef | None:
     return pointer.segment if pointer and pointer.phase is Phase.CLOSED else None
 
 
+def close_number(run: Run) -> int | None:
+    """What a keeper's `--resume` must say to open the run, if the disks here show it as closed."""
+    pointer = latest_pointer(run)
+    return pointer.close if pointer else None
+
+
 def phase_on_disk(run: Run) -> Phase | None:
     pointer = latest_pointer(run)
     return pointer.phase if pointer else None
@@ -70,7 +76,8 @@ class CloseDetector:
         self._looks += 1
         if self._looks % LOOKS_BETWEEN_COMPLAINTS == FIRST_COMPLAINT:
             advice = (
-                "The run had closed already: start its keepers with --resume, or end this process."
+                f"The run had closed already: start its keepers with --resume {close_number(self._run)}, "
+                "or end this process."
                 if close
                 else "Start it, or end this process if `headrace status` beside a keeper says closed."
             )

@@ -70,11 +70,27 @@ def _log_state(old: dict[str, Any]) -> dict[str, Any]:
     return old
 
 
+def _commit_pointer(old: dict[str, Any]) -> dict[str, Any]:
+    """A commit could overrule the digest that was on record for its version."""
+    if old.get("commit") and old.get("decision"):
+        commit = dict(zip(FORMER_PLACES["Commit"].split(), old["commit"][1:], strict=False))
+        if commit.get("overrules") and commit["file"][1] == old["decision"][0]:
+            return old | {"state": commit["state"]}
+    return old
+
+
+def _summary(old: dict[str, Any]) -> dict[str, Any]:
+    """It did not say which feeder had met a start of an unknown rank. None has the id 0."""
+    return old | {"met_unnamed_starts": [0] if [None, 0] in old.get("started", ()) else []}
+
+
 # What has changed in more than its name or place. Each is given the old fields by name.
 FORMER_MEANINGS: dict[str, Upgrade] = {
+    "CommitPointer": _commit_pointer,
     "DecidedVersion": lambda version: {"version": version},  # etcd had the bare Version
     "EventBatch": _event_batch,
     "LogState": _log_state,
+    "Summary": _summary,
 }
 
 

@@ -472,6 +472,11 @@ class CommitPointer(Struct, frozen=True):
         return self.run == run_id or not (self.run and run_id)
 
     @property
+    def close(self) -> int | None:
+        """The number of the close that it shows, if any. Releases that did not count them left close 0."""
+        return self.closes if self.phase is Phase.CLOSED else None
+
+    @property
     def is_saved(self) -> bool:
         """The latest version is the commit's, or restores it."""
         if self.decision is None or self.commit is None:
@@ -502,7 +507,7 @@ MAX_BATCH_BYTES = 1 << 30  # unpacked
 T = TypeVar("T")
 
 _encode = msgspec.msgpack.Encoder().encode
-_rows: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(list[Row | migrations.Outlived])
+_rows: msgspec.msgpack.Decoder[list[Any]] = msgspec.msgpack.Decoder(list[Row | migrations.Outlived])
 _spans = msgspec.msgpack.Decoder(list[Span])
 
 

@@ -89,7 +89,9 @@ class RingSource:
         self._alive_at, self._sighted_in = 0.0, 0  # when it was last seen running, and the last event batch
         self._tallied, self._tally_batch = reader.counted_tally(), 0  # the last tally written, and where
         self._awaits_news = reader.may_have_missed_a_close  # and until it knows, nothing is read
+        self._inherited_to = 0  # the serial of the last tally that a dead feeder may have counted
         if self._predecessor not in (0, event_buffer.writer):
+            self._inherited_to = reader.last_published + bool(reader.last_tally(self._incarnation))
             event_buffer.write(Superseded(self._predecessor))
 
     @property
@@ -225,6 +227,8 @@ class RingSource:
             return
         self._event_buffer.write(Unrecorded(self.reader.rank, *tally, serial))
         more = max(0, tally.samples - (self._tallied[1] if serial == self._tallied[0] else 0))
+        if serial <= self._inherited_to and not (self._tally_batch and serial == self._tallied[0]):
+            more = 0  # the running totals may be too low after a loss, but never too high
         self._tallied, self._tally_batch = (serial, tally.samples), self._event_buffer.open_batch
         self._event_buffer.counts.update({"offered": more, f"dropped/{Reason.RING_FULL}": more})
         self._event_buffer.note_put(self.reader.rank, tally.first_step, more, 0, 0.0, 0.0)

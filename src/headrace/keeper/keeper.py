@@ -63,7 +63,7 @@ class Keeper(Receiver):
         disk: Disk,
         config: Config,
         index: int,
-        resume: bool,
+        resume: int | None,
         on_closed: Callable[[], None],
         store_error: Callable[[], str] = lambda: "",
         held_open: Callable[[], bool] = lambda: False,
@@ -97,7 +97,7 @@ class Keeper(Receiver):
         self.leader: Leader | None = None
         self.incomplete = False  # the run is over, and our copy of it could not be made whole
         self._exiting = False
-        is_for_readers = by_hand and not resume and self._peers.noted.phase is Phase.CLOSED
+        is_for_readers = by_hand and resume is None and self._peers.noted.phase is Phase.CLOSED
         self._awaits_readers_until = host.now() + FIRST_READER_S * is_for_readers
         self._closed_at: float | None = None  # when we learnt that the run had closed
         self._tick()

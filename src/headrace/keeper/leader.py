@@ -500,7 +500,11 @@ class Leader:
         )
         error = self._checkpoints.error or self._checkpoints.ruin
         status["members"] = describe_members(self._config, self.commit_log.log_state.attendance.ranks)
-        status |= {"etcd_leader": self._store.leader, "error": error or None}
+        status |= {
+            "etcd_leader": self._store.leader,
+            "error": error or None,
+            "close": published.pointer.close,
+        }
         status["stop_pending"] = self.commit_log.is_stop_pending
         status["waiting_for"] = self._checkpoints.waiting_for or None
         if self._checkpoints.restore_phase is RestorePhase.READING and self._blobs.disk_hangs:

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import gc
+import logging
 import os
 import sys
 from collections.abc import Callable
@@ -38,9 +39,15 @@ from headrace.transport.logs import start_logging
 # The relay tree's first level, the other keepers, and callers that come and go. The rest wait their turn.
 MAX_LINKS = FANOUT + 24
 LOOK_EVERY_S = 1.0
+OWN_DRAW = (
+    "This run keeps the held-out steps of the release that began it. On each machine that sees no keeper's "
+    'directory, run.toml needs held_out_draw = "%s" under [training].'
+)
+
+log = logging.getLogger(__name__)
 
 
-def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> None:
+def run_keeper(run: Run, index: int, resume: int | None, hold: Path | None = None) -> None:
     """While the file `hold` exists, the stream does not end just because every rank has finished."""
     keepers = run.config.run.keepers
     if not 0 <= index < len(keepers):
@@ -57,12 +64,14 @@ def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> 
         record_identity(run, index)  # a keeper whose disk is full must still start
         note_home(run.keeper_directory(index))
         settle(run, index)
+        if (draw := run.config.training.held_out_draw) != "digits":
+            log.warning(OWN_DRAW, draw)
         if hold is None:  # a launcher always names one
             note_keeper_without_launcher(run)
         _serve(run, index, resume, hold)
 
 
-def _serve(run: Run, index: int, resume: bool, hold: Path | None) -> None:
+def _serve(run: Run, index: int, resume: int | None, hold: Path | None) -> None:
     held = run.keeper_lock(index).stat()
     world, member = RealHost(run), EtcdSupervisor(run, index)
     disk = FileDisk(run.keeper_directory(index), world)

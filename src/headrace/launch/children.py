@@ -9,7 +9,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from headrace.client.close_detector import last_close
+from headrace.client.close_detector import latest_pointer
 from headrace.client.exits import NAMES_VARIABLE
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
@@ -43,11 +43,10 @@ class ChildFactory:
         """Describe a keeper. `to_reopen` is the final segment of a run that had closed before this launch."""
         name = f"keeper-{index}"
         argv = self._verb("keeper", "--index", str(index), "--hold", str(self.directory / HOLD_FILE))
-        child = self.process(name, [*argv, "--resume"], node or name, is_role=True)
-        plain, run = list(self.wrap(name, argv)), Run.open(self.directory)
-        # Only until that close is undone: a keeper restarted as the run closes anew must not open it again.
-        child.later_argv = lambda: child.argv if to_reopen and last_close(run) == to_reopen else plain
-        return child
+        pointer = latest_pointer(Run.open(self.directory))
+        if to_reopen and pointer and pointer.segment == to_reopen:
+            argv.append(f"--resume={pointer.closes}")
+        return self.process(name, argv, node or name, is_role=True)
 
     def role(self, role: str, name: str, node: str) -> Child:
         """Describe a feeder or a stager."""

@@ -65,7 +65,6 @@ class Child:
     log: Path
     is_role: bool = False  # one of Headrace's own processes, and not the user's code
     restart: bool = True
-    later_argv: Callable[[], list[str]] | None = None  # asked at each restart
 
     process: subprocess.Popen[bytes] | None = field(default=None, init=False)
     code: int | None = field(default=None, init=False)  # the latest exit; negative for a signal
@@ -236,7 +235,7 @@ class Supervisor:
                 child.failed_with = 0
 
     def _start(self, child: Child) -> None:
-        argv = child.later_argv() if child.starts and child.later_argv else child.argv
+        argv = child.argv
         child.log.parent.mkdir(exist_ok=True)  # somebody may have cleared the logs away
         with child.log.open("ab") as output:
             child.log_start = output.tell()

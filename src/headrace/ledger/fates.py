@@ -246,11 +246,8 @@ class Fates:
         possible = {*range(declared_ranks), *named}
         if not declared_ranks:  # I19: ranks that were neither declared nor heard of have an open range
             possible.add(ANY_RANK)
-        # A feeder that did not sign off may have had any rank, even one that ran elsewhere all the while.
-        gone = summary.feeders.keys() if self._crashed else summary.feeders.keys() & summary.gone_at.keys()
-        if gone - summary.signed_off or (None, 0) in summary.started:
-            return doubted | possible
-        if summary.phase is Phase.CLOSED or self._crashed:
+        any_cut_off = (summary.feeders.keys() & summary.gone_at.keys()) - summary.signed_off
+        if summary.phase is Phase.CLOSED or self._crashed or any_cut_off or summary.met_unnamed_starts:
             # A node that never reached a keeper left no sign, so any rank that no feeder named may have run.
             doubted |= possible - named
         return doubted

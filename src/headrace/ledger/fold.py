@@ -12,7 +12,7 @@ these facts in place of the segments: nothing that is filed later makes one untr
 
 import os
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -109,6 +109,8 @@ class Summary(Struct):
     latest_incarnations: dict[int, int] = field(default_factory=dict)  # by rank: see EventBatch.latest
     # By rank: the last segment with a start of it whose incarnation is unknown, as when its ring is refused.
     unread_at: dict[int, int] = field(default_factory=dict)
+    found_on: dict[int, str] = field(default_factory=dict)  # feeders' nodes, by their heirs or their traces
+    met_unnamed_starts: set[int] = field(default_factory=set)  # feeders that could not tell a start's rank
     format: int = FORMAT
 
     def latest_lives(self) -> dict[int, Incarnation]:
@@ -128,10 +130,10 @@ class Summary(Struct):
     def describe(self, process: int) -> str:
         return f"{self.names.get(process, 'unknown')} ({process})"
 
-    def add_traces(self, feeders: Iterable[int]) -> None:
+    def add_traces(self, feeders: Mapping[int, str]) -> None:
         """Give them after the last segment. Until the run has ended, one that is not on record may yet be."""
         for feeder in set(feeders) - self.feeders.keys():
-            self.feeders[feeder] = self.segment
+            self.feeders[feeder], self.found_on[feeder] = self.segment, feeders[feeder]
             if self.phase is Phase.CLOSED:
                 self.gone_at[feeder] = self.segment
 
@@ -337,7 +339,9 @@ class Fold:
                 self.events.stalls.append(row)
             case records.Started(rank, incarnation):
                 known.started.add((rank, incarnation))
-                if rank is not None and not incarnation:
+                if rank is None:
+                    known.met_unnamed_starts.add(writer)
+                elif not incarnation:
                     known.unread_at[rank] = known.segment
             case records.Relayed():
                 self.events.relayed.append(row)
@@ -347,19 +351,21 @@ class Fold:
                     life.unrecorded[serial] = CountedPuts(first, last, samples)
             case records.Superseded(process):
                 if process not in known.superseded:
-                    self._follow(process)
+                    self._follow(process, writer)
                 known.superseded.add(process)
                 if process not in known.signed_off:
                     known.lost.add(process)
             case records.Followed(process):
-                self._follow(process)
+                self._follow(process, writer)
             case records.TrainerEvent():
                 self.events.trainer_events.append(row)
             case records.SignedOff():
                 known.signed_off.add(writer)
 
-    def _follow(self, feeder: int) -> None:
+    def _follow(self, feeder: int, heir: int) -> None:
         known = self._summary
+        if heir in known.names:
+            known.found_on[feeder] = known.names[heir]
         known.feeders.setdefault(feeder, known.segment)
         known.gone_at[feeder] = known.segment
 

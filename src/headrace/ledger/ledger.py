@@ -3,7 +3,7 @@
 import os
 import weakref
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cached_property
 from typing import Any, Literal, NamedTuple, get_args
 
@@ -22,6 +22,7 @@ from headrace.ledger.facts import EVERY, Facts
 from headrace.ledger.fates import ANY_RANK, Fate, Fates, JudgedSpans, OpenRange
 from headrace.ledger.history import CommitInfo, HeldOutLoss, History, VersionInfo
 from headrace.ledger.members import EnsembleMember, ensemble_members
+from headrace.ledger.nodes import NodeStarts, node_starts
 from headrace.ledger.skips import Skip, skips
 from headrace.ledger.source import Source
 from headrace.ledger.survey import Bias, Survey
@@ -71,7 +72,7 @@ class Ledger:
         read_checkpoint: Callable[[records.Commit], bytes],
         *,
         down: bool = False,
-        traces: Iterable[int] = (),
+        traces: Mapping[int, str] | None = None,
         notes: Iterable[records.Started] = (),
         archive: Archive | None = None,
         only_rank: int | None = None,
@@ -93,7 +94,7 @@ class Ledger:
         except OSError as error:
             raise HeadraceError(f"Cannot write the reader's scratch files ({error}): set TMPDIR.") from None
         self.summary = facts.summary
-        self.summary.add_traces(traces)
+        self.summary.add_traces(traces or {})
         self.closed = self.summary.phase is Phase.CLOSED
         self.crashed = down and not self.closed
         self._noted = {(note.rank, note.incarnation) for note in notes}
@@ -108,11 +109,13 @@ class Ledger:
         self._last_lookup: tuple[range, range, JudgedSpans] | None = None  # ranks, steps, and their puts
 
     @staticmethod
-    def open(run_dir: str | os.PathLike[str] | None = None, *, at_hand: bool = False) -> "Ledger":
+    def open(
+        run_dir: str | os.PathLike[str] | None = None, *, close: int | None = None, at_hand: bool = False
+    ) -> "Ledger":
         """Read a run's records, from the keepers if they are up and else from the disk.
 
-        A run that has not closed, and of whose keepers' directories too few are in sight to be sure of the
-        latest records, is read only with `at_hand`.
+        It raises if there may be later records than those on the disks in sight. `close` then reads the run
+        as it was at the close of that number, and `at_hand` reads whatever is here.
         """
 
         def read(source: Source) -> Ledger:
@@ -121,7 +124,7 @@ class Ledger:
                 ledger._facts.pin()
             return ledger
 
-        return Source.with_records(Run.open(run_dir), at_hand).follow(read)
+        return Source.with_records(Run.open(run_dir), at_hand, close).follow(read)
 
     @staticmethod
     def of(source: Source, only_rank: int | None = None) -> "Ledger":
@@ -232,6 +235,14 @@ class Ledger:
         """
         return self._fates.open_ranges(self._config.simulation.ranks)
 
+    def nodes(self) -> list[NodeStarts]:
+        """`(node, starts, may_lack_starts)` for each simulation node that was heard from.
+
+        A node whose feeder did not sign off may have had starts, of any rank, that no record names. The last
+        row is always `(None, None, True)`: nothing is known of any other node.
+        """
+        return node_starts(self.summary, self.crashed)
+
     def may_lack(self, rank: int, step: int) -> bool:
         """Whether that rank may have put something in that step of which the ledger has no record."""
         ranges = self.open_ranges()
@@ -240,6 +251,8 @@ class Ledger:
             return True
         has_started = rank in named or any(rank == its for its, _ in self._noted | self.summary.started)
         is_mistaken = rank < 0 or (0 < self._config.simulation.ranks <= rank and not has_started)
+        if not is_mistaken and any(row.node and row.may_lack_starts for row in self.nodes()):
+            return True
         if self.closed or self.crashed or is_mistaken:
             return False
         # While the run goes on, a put may be in the ring of a start that nobody has heard of yet.

@@ -58,11 +58,23 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
         status["members"] = describe_members(run.config, rank_states(ledger.summary))
         return Reading(_status_of_pointer(pointer) | status, metrics_history, time, ledger)
     if log_state := _recall_log_state(entries):
+        for account in log_state.accounts.values() if crashed else ():
+            account.lost |= account.live
         status = _status_of_log_state(log_state, metrics_history)
         status["max_block_ms"] = max([status["max_block_ms"], *(row.blocked_ms for row in source.overruns())])
         status["members"] = describe_members(run.config, log_state.attendance.ranks)
         return Reading(_status_of_pointer(pointer) | status, metrics_history, time, None)
     return _read(run, source, exact=True)
+
+
+def is_small(source: Source) -> bool:
+    return _is_small(source, _last_segments(source))
+
+
+def samples_of(ledger: Ledger) -> dict[str, Any]:
+    """The keys of `status` that count samples."""
+    lost = ledger.summary.lost - ledger.summary.signed_off
+    return {"samples": ledger.totals(), "lost_processes": len(lost), "at_least": False}
 
 
 def _is_small(source: Source, last: list[tuple[FileRef, Segment]]) -> bool:
@@ -103,6 +115,7 @@ def _status_of_pointer(pointer: CommitPointer) -> dict[str, Any]:
     return {
         "live": False,
         "phase": pointer.phase.value,
+        "close": pointer.close,
         "version": pointer.decision.version if pointer.decision else -1,
         "committed": pointer.commit.file.number if pointer.commit else -1,
         "loss": pointer.decision.loss if pointer.decision and pointer.decision.restores is None else None,
@@ -123,7 +136,7 @@ def _status_of_ledger(ledger: Ledger) -> dict[str, Any]:
         "metrics": metrics,
         "held_out_loss": scores[-1].loss if scores else None,
         "held_out_version": scores[-1].version if scores else -1,
-        "samples": ledger.totals(),
+        **samples_of(ledger),
         "skipped_steps": sum(skip.steps for skip in ledger.skipped_steps()),
         "max_block_ms": ledger.max_block_ms(),
     }

@@ -125,8 +125,8 @@ class Source:
         self._connections: dict[int, Connection] = {}
 
     @staticmethod
-    def with_records(run: Run, at_hand: bool = False) -> "Source":
-        """Unless `at_hand`, it refuses the copy of a keeper that may have dropped out before the end."""
+    def with_records(run: Run, at_hand: bool = False, close: int | None = None) -> "Source":
+        """It refuses records that may not be the latest, unless `at_hand` or asked for that `close`."""
         check_settled(run)
         check_directories(run)
         source = Source(run, await_keepers(run))
@@ -135,18 +135,32 @@ class Source:
                 f"No keeper is in charge and {run.directory} holds no records: "
                 "start the run, or read it on a keeper's machine."
             )
-        if source.is_superseded and not at_hand:
+        if close is not None:
+            source._choose(close, source.pointer)
+        elif (doubts := source.doubts()) and not at_hand:
+            number = source.pointer.closes
             raise HeadraceError(
-                f"{SUPERSEDED}: put the later directories back, "
-                "or take what is here with --at-hand (in Python, at_hand=True)."
-            )
-        if source.may_be_behind and source.pointer.phase is not Phase.CLOSED and not at_hand:
-            raise HeadraceError(
-                f"{source._in_sight()}, and the run is not closed there, so the others may have later "
-                "records: read it on another keeper's machine, start the keepers, copy their directories "
-                "here, or take what is here with --at-hand (in Python, at_hand=True)."
+                f"{doubts[0]} Start the keepers, or copy their latest directories here, or "
+                + (
+                    f"read close {number}, which is the one here, with --close {number} (in Python, "
+                    f"close={number}). `headrace stop` prints each close's number."
+                    if source.pointer.phase is Phase.CLOSED
+                    else "take what is here with --at-hand (in Python, at_hand=True)."
+                )
             )
         return source
+
+    def _choose(self, close: int, latest: CommitPointer) -> None:
+        """What a close holds never changes, so nothing about it is in doubt."""
+        in_sight = [latest] if latest.close == close else pointers_on_disk(self._run)
+        if not (found := [pointer for pointer in in_sight if pointer.close == close]):
+            state = "is open" if latest.close is None else f"is at close {latest.close}"
+            raise HeadraceError(
+                f"Close {close} is not here, where the run {state}: leave --close out, or read the directory "
+                "of a keeper that has not run since that close."
+            )
+        self.pointer = max(found, key=lambda pointer: pointer.serial)
+        self.is_superseded = self.may_be_behind = self._is_unused = False
 
     def doubts(self) -> list[str]:
         """Why there may be later records than these."""
@@ -245,7 +259,7 @@ class Source:
     def overruns(self) -> list[Stalled]:
         return read_overruns(self._run.directory)
 
-    def traces(self) -> set[int]:
+    def traces(self) -> dict[int, str]:
         return traced_feeders(self._run.directory)
 
     def notes(self) -> list[Started]:

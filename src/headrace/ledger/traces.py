@@ -4,8 +4,8 @@ It is the only file that a feeder writes, and is read by the next feeder of its 
 readers.
 
 A feeder that dies so early is in no record, and neither are its ranks' puts. Its successor
-tells the ledger that it existed, so that those ranks get an open range. If no successor ever does, a reader
-who shares the run directory with that node still finds it.
+tells the ledger that it existed, so that starts on its node are in doubt. If no successor ever does, a
+reader who shares the run directory with that node still finds it.
 
 One that exits in order with no rank served adds its predecessor's id, which readers then take in its place.
 """
@@ -14,7 +14,7 @@ import logging
 import os
 from contextlib import suppress
 from pathlib import Path
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 log = logging.getLogger(__name__)
 
@@ -46,16 +46,16 @@ def note_idle(directory: Path, node: str, predecessor: int) -> None:
         file.write(b"%019d\n" % predecessor)
 
 
-def traced_feeders(directory: Path) -> set[int]:
-    """The last feeder of each node whose trace can be read here."""
-    feeders = set()
+def traced_feeders(directory: Path) -> dict[int, str]:
+    """The last feeder of each node whose trace can be read here, with that node's name."""
+    feeders = {}
     for path in directory.glob("logs/*.feeder"):
         with suppress(OSError), open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as file:
             trace = file.read(2 * LINE_BYTES) or b""
-            feeders.add(
-                _feeder_in(trace[LINE_BYTES:] if len(trace) == 2 * LINE_BYTES else trace[:LINE_BYTES])
-            )
-    return feeders - {0}
+            line = trace[LINE_BYTES:] if len(trace) == 2 * LINE_BYTES else trace[:LINE_BYTES]
+            if feeder := _feeder_in(line):
+                feeders[feeder] = unquote(path.stem)
+    return feeders
 
 
 def _path(directory: Path, node: str) -> Path:

@@ -108,6 +108,10 @@ class RingReader:
         return place, entry
 
     @property
+    def last_published(self) -> int:
+        return self._header[ring.PUBLISHED]
+
+    @property
     def last_serial(self) -> int:
         """That has been read."""
         return self._read

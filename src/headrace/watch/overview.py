@@ -1,7 +1,7 @@
 """Builds the overview: one dictionary of everything that the terminal, the dashboard and the metrics show.
 docs/reference/status.md lists the keys.
 
-A live run's comes from one answer of its keeper. Only a run that is down is read from its records, in the
+A live run's comes from one answer of its keeper. A run that is down is read from its records, in the
 watcher's own process, and then once.
 """
 
@@ -19,6 +19,7 @@ from headrace.core.messages import Ask
 from headrace.core.metrics import Coverage, MetricsHistory
 from headrace.core.records import CommitPointer, FileRef, Phase
 from headrace.core.run import Run
+from headrace.ledger.live_losses import LiveLosses
 from headrace.ledger.reading import Reading, read_records
 from headrace.ledger.source import ASK_S, ELECTION_S, MissingFile, Source, pointers_on_disk
 from headrace.protocol.log.log_state import FinalAttendance
@@ -44,6 +45,7 @@ class Watcher:
     def __init__(self, run: Run, exact: bool = False) -> None:
         """With `exact`, it folds a ledger of any size."""
         self.run, self._exact = run, exact
+        self._losses = LiveLosses()
         self._last: Overview = {}
         self._read_to: FileRef | None = None  # the last segment, when the records were last read
         self._exits: Exits | None = None  # and what a launcher had said of them
@@ -98,9 +100,9 @@ class Watcher:
     def _take_answer(self, replies: Replies) -> Overview | None:
         if not replies.answer or not replies.answer.metrics_history:
             return None
-        status: dict[str, Any] = replies.answer.status | {"live": True}
+        status = self._losses.status_from(self.run, replies, self._exact)
         metrics_history = MetricsHistory.unpack(replies.answer.metrics_history)
-        status["samples"]["unaccounted"] = metrics_history.current.unaccounted
+        status["samples"].setdefault("unaccounted", metrics_history.current.unaccounted)
         exits = recorded_exits(self.run) if status["phase"] == "closed" else None
         self._last = compose(self.run, status, metrics_history, time.time(), exits, replies.answer.pointer)
         self._heard = replies.answer.pointer.serial
@@ -152,7 +154,7 @@ def _compose_reading(
     status, metrics_history, as_of, ledger = reading
     current, samples = metrics_history.current, dict(status["samples"])
     counts = {key: n for key, n in current.overall.counts.items() if not key.startswith("dropped/")}
-    counts |= {f"dropped/{reason}": n for reason, n in samples.pop("dropped").items()} | samples
+    counts |= {f"dropped/{reason}": n for reason, n in samples.pop("dropped").items() if n} | samples
     current.lately = replace(current.overall, counts=counts, blocked=metrics_history.blocks.worst_unexcused)
     if ledger:
         metrics_history.coverage = Coverage()

@@ -50,6 +50,10 @@ def _figures(seen: Overview) -> Iterator[Metric]:
     states = {key: samples.get(key, 0) for key in ("used", "held_out", "in_flight", "open", "unaccounted")}
     yield _gauges("samples", "Samples that are not dropped, by state.", "state", states)
     dropped = {reason.value: 0 for reason in Reason} | samples["dropped"]
+    dropped = {reason: float("nan") if count is None else count for reason, count in dropped.items()}
+    yield _gauge(
+        "processes_lost", "Feeders and stagers that were written off.", seen.get("lost_processes", 0)
+    )
     yield _gauges("samples_dropped", "Samples dropped, by reason.", "reason", dropped)
     rates = {flow: seen["rates"][f"{flow}_bytes_s"] for flow in ("offered", "used")}
     yield _gauges("flow_bytes_per_second", "Bytes of samples a second, lately.", "flow", rates)

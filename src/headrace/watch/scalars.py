@@ -72,7 +72,7 @@ class Scalars:
             if known := [share for share in shares if share is not None]:
                 self._add(f"simulation/{cover['shows']}_share", step, fmean(known))
         samples = dict(seen["samples"])
-        figures = {f"dropped/{reason}": count for reason, count in samples.pop("dropped").items()}
+        figures = {f"dropped/{reason}": n for reason, n in samples.pop("dropped").items() if n is not None}
         figures |= {f"samples/{state}": count for state, count in samples.items()}
         figures |= {f"trainers/{state}": count for state, count in seen["trainer_states"].items()}
         figures |= {f"rates/{name}": rate for name, rate in seen["rates"].items()}

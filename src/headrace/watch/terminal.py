@@ -121,15 +121,20 @@ def _samples(seen: Overview) -> Iterator[Text]:
         return f"{count:,} {name} ({min(1, count / max(1, samples['offered'])):.0%})"
 
     parts = [
-        f"{samples['offered']:,} offered",
+        f"{'at least ' if seen.get('at_least') else ''}{samples['offered']:,} offered",
         f"{samples['staged']:,} staged",
         part("used", samples["used"]),
     ]
     parts += [f"{samples[key]:,} {key.replace('_', ' ')}" for key in ("held_out", "open") if samples.get(key)]
     text = Text(", ".join([*parts, f"{samples['in_flight']:,} in flight", ""]))
     yield text.append(f"{samples['unaccounted']:,} unaccounted", "bold red" if samples["unaccounted"] else "")
-    by_size = sorted(samples["dropped"].items(), key=lambda item: -item[1])
-    yield Text("dropped: " + (", ".join(part(*item) for item in by_size if item[1]) or "none"))
+    by_size = sorted(samples["dropped"].items(), key=lambda item: -(item[1] or 0))
+    drops = [part(*item) for item in by_size if item[1]]
+    if unknown := [reason for reason, count in by_size if count is None]:
+        lost = seen["lost_processes"]
+        cause = f"{lost:,} process{'es' * (lost > 1)} lost, " if lost else ""
+        drops.append(f"{' and '.join(unknown)} unknown: {cause}see --exact")
+    yield Text("dropped: " + (", ".join(drops) or "none"))
 
 
 def _versions(seen: Overview) -> str:

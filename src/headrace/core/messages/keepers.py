@@ -27,12 +27,11 @@ class Heartbeat(Message):
     pointer: CommitPointer
     noted: int  # the number of the last segment that the commit pointer on its disk names
     deaf: bool = False  # it leads, and has heard from no stager with a trainer for a while
-    resume: bool = False  # it was told to open a closed run, and has not seen the run open yet
+    resume: Natural | None = None  # the close that it was told to open, until it has seen the run open
     sent_at: float = 0.0  # by its own clock: tells a heartbeat that the network held up from one sent late
     whole: bool = False  # it knows that the run has closed, and has a good copy of everything
     progress: Natural = 0  # grows for as long as it gets on with that
     reach: LeaderReach = LeaderReach()  # if it leads
-    has_seen_open: bool = False  # the run, since this keeper was started
 
 
 class Knock(Message):

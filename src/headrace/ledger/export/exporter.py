@@ -65,10 +65,15 @@ class Exported(NamedTuple):
 
 
 def export(
-    run: Run, output: Path, selection: Selection, spans_only: bool = False, at_hand: bool = False
+    run: Run,
+    output: Path,
+    selection: Selection,
+    spans_only: bool = False,
+    at_hand: bool = False,
+    close: int | None = None,
 ) -> Exported:
     """An earlier export in `output` is replaced only once this one is whole."""
-    ledger = Source.with_records(run, at_hand).follow(Ledger.of)
+    ledger = Source.with_records(run, at_hand, close).follow(Ledger.of)
     try:
         output.mkdir(mode=0o700, parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix=".exporting-", dir=output) as name:
@@ -173,6 +178,7 @@ def _small_tables(ledger: Ledger, chosen: Selection) -> dict[str, Iterator[Row]]
             if (gap.rank in chosen.ranks or gap.rank == ANY_RANK)
             and chosen.steps.meets(gap.from_step, math.inf)
         ),
+        "nodes": iter(ledger.nodes()),
         "skipped_steps": (skip for skip in ledger.skipped_steps() if skip.rank in chosen.ranks),
         "unrecorded": (
             (rank, incarnation, *puts)

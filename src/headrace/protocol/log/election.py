@@ -61,8 +61,7 @@ FORGOTTEN = (
     "or start a new run from the weights that `headrace export` saves."
 )
 NOT_RESUMING = (
-    "The run closed while this keeper was being restarted, so --resume does not open it: "
-    "to go on with it, start the keepers with --resume once they have all exited."
+    "The run is at close {at}, so --resume {told} does not open it: to go on with it, pass --resume {at}."
 )
 
 
@@ -144,13 +143,13 @@ class Election:
     def __init__(
         self,
         peers: Peers,
-        resume: bool,
+        resume: int | None,
         now: float,
         high_water: int = 0,
         run_id: int = 0,
         wait_for_node_s: float = 0.0,
     ) -> None:
-        """`peers` is only read, and `now` is by its clock. With `resume`, a closed run is opened again.
+        """`peers` is only read, and `now` is by its clock. `resume` is the number of a close to open again.
 
         `high_water` is a serial that the commit pointer is known to have reached.
         """
@@ -166,11 +165,9 @@ class Election:
         self._knocks = (0, 0)  # a term, and how many its leader has left unanswered in a row
         self._unstuck_at = now  # when the leader last could commit, or we could have done no better
         self._unfit_at = float("-inf")  # when a term of ours last ended with us cut off from the trainers
-        self._was_closing = peers.noted.phase is Phase.CLOSING  # by our disk, as we started
-        self._was_in_the_run = peers.noted.serial > 0 and peers.noted.phase is not Phase.CLOSED
         # Our latest bid: its commit pointer, and etcd's keys if it gets in.
         self._bid, self._keys = CommitPointer(), dict[str, bytes]()
-        self._seen_open = self._term_reopens = False
+        self._reopened: int | None = None  # the close that our latest term began by opening
         self._open_at = now  # when the run was last known to be open, or about to be
         self._lacked_at = now  # when our copy was last not whole
         self._progress, self._progress_at = 0, now  # of all keepers' copies
@@ -206,14 +203,16 @@ class Election:
     def _on_tick(self, tick: KeeperTicked, now: float) -> list[ElectionEffect]:
         peers, effects = self._peers, list[ElectionEffect]()
         is_open = peers.pointer.phase is not Phase.CLOSED
-        self._seen_open |= peers.confirmed and is_open
         if not peers.leaders_reach(now).cannot_commit or 1 + len(peers.fresh(now)) < peers.copies:
             self._unstuck_at = now
-        if self._told_to_resume and not self._seen_open and self._was_restarted_in_the_close(now):
-            self._told_to_resume = False
-            effects.append(Notice(logging.WARNING, NOT_RESUMING))
-        resuming = self._is_resuming(now)
-        asked_late = resuming and not self._term_reopens  # only the start of a term opens the run
+        close, told = peers.pointer.close, self._told_to_resume
+        if told is not None and peers.confirmed and close != told:
+            self._told_to_resume = None
+            effects += [] if is_open else [Notice(logging.WARNING, NOT_RESUMING.format(at=close, told=told))]
+        wanted = self._closes_to_open(now)
+        # Our disk may have missed the close that is meant.
+        resuming = any(number >= peers.pointer.closes for number in wanted)
+        asked_late = close in wanted and close != self._reopened  # only the start of a term opens the run
         replaced = peers.pointer.term > self._bid.term
         if self.phase is ElectionPhase.LEADING and (tick.resigned or replaced or asked_late):
             self.phase = ElectionPhase.STANDING_BY
@@ -245,28 +244,16 @@ class Election:
         patience_s = LONGEST_LINGER_S + transfer_time_s(nbytes) - transfer_time_s(0)
         return now - max(self._open_at, self._progress_at) > patience_s
 
-    def _is_resuming(self, now: float) -> bool:
-        """One keeper that was told to resume is enough, but only until the run has been seen open."""
-        is_told = self._told_to_resume and not self._was_restarted_in_the_close(now)
-        return not self._seen_open and (is_told or self._peers.any_resuming(now))
-
-    def _was_restarted_in_the_close(self, now: float) -> bool:
-        """Then `resume` is left over from our last start, and was not meant for a close that came after it.
-
-        A lone keeper shows a close to nobody before its own disk has it. Others may close the run without us.
-        """
-        peers = self._peers
-        if not self._was_in_the_run or peers.pointer.phase is not Phase.CLOSED:
-            return False
-        return self._was_closing if peers.keepers == 1 else peers.any_has_seen_open(now)
+    def _closes_to_open(self, now: float) -> set[int]:
+        """One keeper that was told is enough."""
+        told = self._told_to_resume, *self._peers.closes_to_open(now)
+        return {number for number in told if number is not None}
 
     def _advertise(
         self, deaf: bool, whole: bool = False, progress: int = 0, reach: LeaderReach | None = None
     ) -> Advertise:
-        leads, resume = self.phase is ElectionPhase.LEADING, self._told_to_resume and not self._seen_open
-        return Advertise(
-            leads, leads and deaf, resume, whole, progress, reach or LeaderReach(), self._seen_open
-        )
+        leads, resume = self.phase is ElectionPhase.LEADING, self._told_to_resume
+        return Advertise(leads, leads and deaf, resume, whole, progress, reach or LeaderReach())
 
     def _is_time_to_read(self, now: float) -> bool:
         peers = self._peers
@@ -325,11 +312,12 @@ class Election:
         return [Learn(pointer), CompareAndSwap(revision, puts, [])]
 
     def _lead(self, revision: int, now: float) -> list[ElectionEffect]:
-        self.phase, self._term_reopens = ElectionPhase.LEADING, self._is_resuming(now)
+        reopens = self._bid.close in self._closes_to_open(now)
+        self.phase, self._reopened = ElectionPhase.LEADING, self._bid.close if reopens else None
         keys, self._keys = self._keys, {}
         return [
             Learn(self._bid),
             Notice(logging.INFO, f"In charge, for term {self._bid.term}"),
             self._advertise(deaf=False),
-            Lead((revision, keys), self._term_reopens),
+            Lead((revision, keys), reopens),
         ]

@@ -51,11 +51,10 @@ class Advertise:
 
     leads: bool = False
     deaf: bool = False
-    resume: bool = False
+    resume: int | None = None
     whole: bool = False
     progress: int = 0
     reach: LeaderReach = field(default_factory=LeaderReach)
-    has_seen_open: bool = False
 
 
 @dataclass(slots=True)
@@ -160,12 +159,9 @@ class Peers:
         """The other keepers that have been heard from lately."""
         return [keeper for keeper, (_, at) in self._heard.items() if at > now - FRESH_S]
 
-    def any_resuming(self, now: float) -> bool:
-        """Whether another keeper was told to open a closed run."""
-        return any(self._heard[keeper][0].resume for keeper in self.fresh(now))
-
-    def any_has_seen_open(self, now: float) -> bool:
-        return any(self._heard[keeper][0].has_seen_open for keeper in self.fresh(now))
+    def closes_to_open(self, now: float) -> list[int | None]:
+        """What the other keepers were told to resume."""
+        return [self._heard[keeper][0].resume for keeper in self.fresh(now)]
 
     def leaders_reach(self, now: float) -> LeaderReach:
         """Nothing is known of a leader that is not being heard."""
@@ -194,7 +190,6 @@ class Peers:
             own.whole,
             own.progress,
             own.reach,
-            own.has_seen_open,
         )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:

@@ -74,25 +74,27 @@ function drawBlocks({ blocks: { points, limit_ms, unexcused_ms, steps_each }, ma
   plot.add("text", { x: plot.right, y: y - 5, "text-anchor": "end", style: "fill: var(--critical); font-weight: 650" }, `${limit_ms} ms limit`);
 }
 
-function drawLedger({ samples, rates, exact, phase }) {
-  const drops = Object.entries(samples.dropped).filter(([, n]) => n).sort((a, b) => b[1] - a[1]);
+function drawLedger({ samples, rates, exact, phase, at_least, lost_processes }) {
+  const drops = Object.entries(samples.dropped).filter(([, n]) => n !== 0).sort((a, b) => b[1] - a[1]);
   const rows = [
     ["used", "used", "", samples.used],
     samples.held_out && ["held", "held out", "never trained on", samples.held_out],
     ["flight", "in flight", "", samples.in_flight],
-    ...drops.map(([reason, n]) => [REASONS[reason]?.[0] ?? "waste", `dropped: ${reason}`, REASONS[reason]?.[1], n]),
+    ...drops.map(([reason, n]) => [REASONS[reason]?.[0] ?? "waste", `dropped: ${reason}`,
+      n === null ? `${whole(lost_processes)} process(es) lost, see --exact` : REASONS[reason]?.[1], n]),
     samples.open && ["waste", "open", "records never left their node", samples.open],
     [samples.unaccounted ? "critical" : "rule", "unaccounted", "", samples.unaccounted],
   ].filter(Boolean);
   put("#ledger h2 small", exact ? "from the ledger" : "the keeper's running totals");
   put("#ledger .figures",
-    figure(count(samples.offered), "offered"), figure(count(samples.staged), "staged"),
+    figure(count(samples.offered), at_least ? "offered, at least" : "offered"), figure(count(samples.staged), "staged"),
     figure(bytesRate(rates.used_bytes_s), phase === "closed" ? "used, on average" : "used"));
   put("#ledger .stack", rows.map(([colour, , , n]) => slab(colour, n)));
   put("#ledger table", rows.map(([colour, name, note, n]) =>
     html("tr", { class: name === "unaccounted" && n ? "bad" : "" },
       html("td", {}, swatch(colour), `${name} `, html("small", {}, note)),
-      html("td", {}, whole(n)), html("td", {}, percent(Math.min(1, n / (samples.offered || 1)))))));
+      html("td", {}, n === null ? "unknown" : whole(n)),
+      html("td", {}, n === null ? "" : percent(Math.min(1, n / (samples.offered || 1)))))));
 }
 
 function drawLoss({ curves, loss, held_out_loss, version, committed }) {
