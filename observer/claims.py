@@ -52,9 +52,12 @@ class Claims:
     held_out_losses: dict[int, tuple[float, int]] = field(default_factory=dict)  # by version, with samples
     ended: list[tuple[int, int]] = field(default_factory=list)  # rank, incarnation
     tables: dict | str = field(default_factory=dict)  # as exported to Parquet; or why that failed
+    doubted_nodes: list[str] = field(default_factory=list)  # on which starts may be missing
 
     def in_open_range(self, lot: Lot) -> bool:
-        """A range of incarnation 0 covers only those that the ledger names nowhere."""
+        """A node in doubt, or a range of incarnation 0, covers only those that the ledger names nowhere."""
+        if self.doubted_nodes and lot[:2] not in self.incarnations:
+            return True
         life = lot[:2] if lot[:2] in self.incarnations else (lot[0], 0)
         return any(span[:2] == life and lot[2] >= span[2] for span in self.open_ranges)
 
@@ -127,6 +130,7 @@ class Claims:
             {(row.rank, row.kind): round(row.used * row.offered) for row in ledger.bias()},
             {score.version: (score.loss, score.samples) for score in ledger.held_out_losses()},
             list(ledger.endings()),
+            doubted_nodes=[row.node for row in ledger.nodes() if row.node and row.may_lack_starts],
         )
 
 

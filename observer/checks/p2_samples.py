@@ -111,6 +111,8 @@ def _open_ranges(history: History, claims: Claims) -> Iterator[str]:
     if claims.closed and history.faultless and claims.open_ranges:
         yield f"no node died or was cut off, yet {claims.open_ranges} are open"
     if claims.closed and any(history.of(records.FeedersSurvived)):
+        if claims.doubted_nodes:
+            yield f"no feeder died, yet starts on {claims.doubted_nodes} are said to be missing"
         named = {rank for rank, incarnation in claims.incarnations if incarnation}
         # One that ran on past the close may have gone back to an earlier step since.
         named -= {rank for rank, incarnation, _ in claims.open_ranges if incarnation}

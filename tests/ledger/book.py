@@ -121,8 +121,17 @@ class Book:
         for number, at in enumerate(range(0, len(self.entries), 4), 1):
             segment = Segment(number, last, time, self.entries[at : at + 4])
             last = self.file("segment", number, msgspec.msgpack.encode(segment))
+        closes = self.entries.count(PhaseChange(Phase.CLOSED, 3.0))
         return CommitPointer(
-            len(self.entries), 1, 0, self.phase, Decision(self.version), 0, self.committed, last
+            len(self.entries),
+            1,
+            0,
+            self.phase,
+            Decision(self.version),
+            0,
+            self.committed,
+            last,
+            closes=closes,
         )
 
     def store(self, directory, time=0.0):

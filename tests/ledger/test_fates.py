@@ -79,7 +79,7 @@ def test_a_silent_feeder_returns_and_a_successor_takes_over_what_is_left():
     book.write(12, Superseded(FEEDER), RankOpened(0, 7), Held(span(2, 4, LATER), 0, 12))
     book.write(FEEDER, Held(span(0, 4, LATER), 0, FEEDER))  # delayed in the relay tree
     assert story(book.read(), LATER) == ["lost"] * 2 + ["in_flight"] * 2
-    assert book.read(ranks=1).open_ranges() == [UNHEARD]
+    assert book.read(ranks=1).open_ranges() == [] and book.read(ranks=1).nodes()[0].may_lack_starts
 
 
 def test_restores_undo_everything_since_their_checkpoint_even_other_restores():

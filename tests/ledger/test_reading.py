@@ -71,7 +71,7 @@ class Keeper(Receiver):
             if isinstance(message, Stop):
                 self.on_stop(message)
             pointer = msgspec.structs.replace(self.book.pointer(), term=self.term)
-            link.send(Answer(pointer, {"phase": self.book.phase, "keeper": 1}))
+            link.send(Answer(pointer, {"phase": self.book.phase, "keeper": 1, "samples": {"dropped": {}}}))
         else:
             link.send(Unavailable())
             self.declines_left -= 1
@@ -106,7 +106,12 @@ def keepers(run):
 
 
 def test_a_live_run_is_read_from_its_keepers(run, keepers):
-    assert headrace.status(run.directory) == {"live": True, "phase": "running", "keeper": 1}
+    assert headrace.status(run.directory) == {
+        "live": True,
+        "phase": "running",
+        "keeper": 1,
+        "samples": {"dropped": {}},
+    }
     ledger = Ledger.open(run.directory)
     assert (ledger.totals()["used"], ledger.totals()["in_flight"]) == (2, 4)
     active, _ = keepers
@@ -219,7 +224,7 @@ def command(*words):
 
 
 def test_the_copy_of_a_keeper_that_dropped_out_is_read_only_on_request(run):
-    book = Book().update(span(0, 2)).commit(weights=saved_weights(1))
+    book = Book().update(span(0, 6)).commit(weights=saved_weights(1))
     book.store(run.keeper_directory(0), time=1.0)
     for verb in (["export"], ["audit"], ["ledger", "export"]):
         with pytest.raises(HeadraceError, match=r"Only 1 of the 3 keepers' directories.*--at-hand"):
@@ -227,9 +232,30 @@ def test_the_copy_of_a_keeper_that_dropped_out_is_read_only_on_request(run):
         assert "may be behind" in command(*verb, run.directory, "--at-hand")
     assert "may be behind" in headrace.overview(run.directory)["verdict"]["sentence"]
     book.turn(Phase.CLOSED).store(run.keeper_directory(0))
-    assert "Only 1 of the 3" in command("export", run.directory)
+    for verb in (["export"], ["audit"], ["ledger", "export"]):  # the others may have resumed it
+        with pytest.raises(HeadraceError, match=r"Only 1 of the 3.*--close 1"):
+            command(*verb, run.directory)
+        with pytest.raises(HeadraceError, match="Close 2 is not here, where the run is at close 1"):
+            command(*verb, run.directory, "--close", 2)
+        assert "Only 1 of the 3" not in command(*verb, run.directory, "--close", 1)
+    assert headrace.status(run.directory)["close"] == 1
     book.store(run.keeper_directory(2))
     assert Ledger.open(run.directory).caveats == [] and not headrace.status(run.directory)["may_be_behind"]
+
+
+def test_a_close_is_read_as_it_was_though_a_later_one_is_in_sight(run):
+    book = Book().update(span(0, 2)).commit().turn(Phase.CLOSED)
+    book.store(run.keeper_directory(2))
+    book.turn(Phase.RUNNING).update(span(2, 5)).commit().turn(Phase.CLOSED).store(run.keeper_directory(0))
+    assert [Ledger.open(run.directory, close=close).totals()["used"] for close in (1, 2, None)] == [2, 5, 5]
+
+
+def test_an_audit_never_implies_that_it_has_heard_of_every_node(run):
+    book = Book().update(span(0, 6)).commit().turn(Phase.CLOSED)
+    book.store(run.keeper_directory(0))
+    said = command("audit", run.directory, "--close", 1)
+    assert "1 start(s) on 1 node(s) are on record; any other node: unknown" in said
+    assert "Starts on node feeder-0 may be missing" in said
 
 
 @pytest.mark.parametrize("closed", [False, True])
@@ -242,7 +268,7 @@ def test_a_backup_is_read_only_on_request_beside_a_note_of_later_commits(run, cl
     note_high_water(run, 0, book.pointer())
     assert "further" not in command("export", run.directory)
     note_high_water(run, 0, book.turn(Phase.RUNNING).update().commit().pointer())
-    with pytest.raises(HeadraceError, match=r"got further.*--at-hand"):
+    with pytest.raises(HeadraceError, match="got further.*" + ("--close 1" if closed else "--at-hand")):
         command("export", run.directory)
     assert "later commits are missing" in command("export", run.directory, "--at-hand")
     seen = headrace.overview(run.directory)
@@ -254,7 +280,8 @@ def test_copies_that_a_move_left_behind_do_not_vouch_for_a_keeper_that_dropped_o
     for keeper in range(3):
         book.store(run.keeper_directory(keeper))
         unused_mark(run, keeper).touch()
-    assert "since `headrace move`" in command("export", run.directory)
+    with pytest.raises(HeadraceError, match="since `headrace move`"):
+        command("export", run.directory)
     unused_mark(run, 0).unlink()
     with pytest.raises(HeadraceError, match=r"Only 1 of the 3.*a move left behind"):
         command("export", run.directory)

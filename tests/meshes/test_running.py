@@ -14,7 +14,6 @@ from tests.meshes.stream import TARGET_AFTER
 from tests.system.rig import ENV, Rig, samples, until
 
 PAIRED = ("state", "rows")
-AFTER_A_FEEDERS_DEATH = [(0, 0, 0), (1, 0, 0)]  # starts that were never heard of (bug 309), and no known one
 
 
 @pytest.fixture
@@ -88,8 +87,8 @@ def test_a_feeder_that_is_killed_or_paused_loses_no_step_that_waits(rig):
         time.sleep(2)
         os.kill(run.pid("feeder-0"), signal.SIGCONT)
         see_steps(rig, 6)
-        ledger = rig.finish(run, doubted=[0, 1])
-    assert ledger.open_ranges() == AFTER_A_FEEDERS_DEATH
+        ledger = rig.finish(run)
+    assert ledger.open_ranges() == [] and any(row.node and row.may_lack_starts for row in ledger.nodes())
     assert set(ledger.totals()["dropped"]) <= {"no_target", "lost"}
     assert set(samples(ledger, "no_target")) == kept_too_late_for_a_target(rig)
     # Only what was on its way may be lost. The 3 steps that wait at each death would be 3 x 2 x 3 puts.
@@ -139,8 +138,8 @@ def test_particles_matched_by_id_arrive_exact_through_a_feeders_death_and_pause(
         time.sleep(1)
         os.kill(run.pid("feeder-0"), signal.SIGCONT)
         see_steps(rig, 6)
-        ledger = rig.finish(run, doubted=[0, 1])
-    assert ledger.open_ranges() == AFTER_A_FEEDERS_DEATH
+        ledger = rig.finish(run)
+    assert ledger.open_ranges() == [] and any(row.node and row.may_lack_starts for row in ledger.nodes())
     assert set(ledger.totals()["dropped"]) <= {"no_target", "lost"}
     assert set(samples(ledger, "no_target")) == kept_too_late_for_a_target(rig)
     assert len({sample[2] for sample in samples(ledger, "used") if sample[3] == "ions"}) > 10

@@ -9,7 +9,7 @@ from msgspec import inspect
 
 from headrace.core.archive import Manifest
 from headrace.core.messages import all_messages
-from headrace.core.records import CommitPointer, Row, Segment
+from headrace.core.records import CommitPointer, DecidedVersion, Row, Segment
 from headrace.core.run import FixedSettings
 from headrace.ledger.fold import Events, Summary
 from headrace.ledger.step_index import StepIndex
@@ -18,13 +18,13 @@ from headrace.storage.identity import FORMAT, HighWaterMark, Identity
 from headrace.transport.handshake import PROTOCOL
 
 STORED = [
-    *(CommitPointer, Segment, Row, LogState, FinalAttendance),
+    *(CommitPointer, DecidedVersion, Segment, Row, LogState, FinalAttendance),
     *(Manifest, StepIndex, Summary, Events, FixedSettings, Identity, HighWaterMark),
 ]
 # Add a line, and change none: each number that has been released stands for one form.
-MESSAGES = {4: "710419e1efd13d70", 5: "338934fb017a91bc", 6: "08fdec9b47fe0767", 7: "08fdec9b47fe0767"}
+MESSAGES = {4: "710419e1efd13d70", 5: "338934fb017a91bc", 6: "08fdec9b47fe0767", 7: "a88922388f4c04ef"}
 
-RECORDS = {3: "bb916638e1921fd7", 4: "fc9552a35a0e217e", 5: "7d9ae254c93b0a69", 6: "7d9ae254c93b0a69"}
+RECORDS = {3: "bb916638e1921fd7", 4: "fc9552a35a0e217e", 5: "7d9ae254c93b0a69", 6: "4d0bd012aaac2632"}
 
 
 def form(node, within=()):
@@ -56,7 +56,7 @@ def test_the_messages_are_those_of_the_protocols_number():
 
 
 def test_the_stored_records_are_those_of_the_formats_number():
-    assert RECORDS.get(FORMAT) == digest(STORED), "raise FORMAT in storage/identity.py, and add its line"
+    assert RECORDS.get(FORMAT) == digest(STORED), "raise FORMAT in core/migrations.py, and add its line"
 
 
 @pytest.mark.parametrize(

@@ -57,10 +57,11 @@ def test_one_keeper_that_missed_the_close_can_still_resume_the_run_later():
 def test_closes_are_numbered_through_changes_of_leader():
     with story() as run:
         for number in (1, 2, 3):
-            run.stop()
+            run.site.resuming, run.site.stopping = False, True
             run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 30)
             run.restart(run.leader)
             run.wait(3.0)
             assert run.pointer.close == number
             run.site.resume()
             run.until("it is open", lambda: run.pointer.close is None, 10)
+            run.wait(1.0)

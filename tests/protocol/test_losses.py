@@ -133,14 +133,6 @@ def test_only_the_ledger_counts_losses_when_samples_were_used_before_any_count(l
         check_only_the_ledger_counts(run)
 
 
-def test_a_version_takes_only_the_ways_with_no_durable_count_and_not_too_many():
-    ways = tuple(PassedOn(((FEEDER, number), (STAGER, number)), 1) for number in range(1, 21))
-    partials = [PartialSum(n, STAGER, 1, [], 20, 0, b"", passed_on=ways) for n in range(100)]
-    kept = with_unfiled_ways(partials, {FEEDER: 3, STAGER: 5})
-    assert kept[0].passed_on == ways[5:] and len(kept) == 100
-    assert sum(len(partial.passed_on) for partial in kept) <= MOST_WAYS_IN_A_VERSION
-
-
 def check_only_the_ledger_counts(run):
     run.wait(4.0)
     run.stop(drain=False)

@@ -100,10 +100,12 @@ def make_run(directory, crashes):
         settings=settings,
     ) as run:
         await_more(run, "version", 5)
-        os.kill(trainer := run.pid("trainer-1"), signal.SIGSTOP)
-        await_more(run, "offered", 100)
+        for trainer in (trainers := [run.pid("trainer-0"), run.pid("trainer-1")]):
+            os.kill(trainer, signal.SIGSTOP)
+        await_more(run, "offered", 160)
         freeze_and_kill(run, "stager-1")
-        os.kill(trainer, signal.SIGKILL)
+        for trainer in trainers:
+            os.kill(trainer, signal.SIGCONT)
         freeze_and_kill(run, "feeder-1")
         if not crashes:
             return run.wait(180)

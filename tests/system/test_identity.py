@@ -16,7 +16,7 @@ from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import Ask
 from headrace.core.records import ArchiveRef, Phase
-from headrace.core.run import Run, check_settled, draw_of, settle
+from headrace.core.run import Run, check_settled, settle
 from headrace.launch.local import no_keeper
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import create_run, free_keepers
@@ -177,48 +177,26 @@ def test_an_archive_of_another_version_is_refused_and_a_damaged_one_is_not(tmp_p
 
 
 @pytest.mark.parametrize("ranks", [0, 1])
-def test_an_older_run_whose_ranks_held_out_different_steps_is_read_and_not_resumed(tmp_path, ranks):
+def test_an_older_run_whose_ranks_held_out_different_steps_keeps_those(tmp_path, ranks):
     create_run(tmp_path, {"simulation": {"ranks": ranks}, "training": {"held_out_share": 0.1}})
     run, note = Run.open(tmp_path), tmp_path / "keeper-0/settled.json"
     Book().store(note.parent)
     settle(run, 0)
-    assert draw_of(run) == "digits"
+    assert Run.open(tmp_path).config.training.held_out_draw == "digits"
     note.write_bytes(seal_json(b'{"seed":0,"held_out_share":0.1,"held_out_steps":1,"ensemble":""}'))
-    check_settled(run, only_to_read=True)
-    assert draw_of(run) == "rank"
-    with pytest.raises(headrace.HeadraceError, match="began with an older Headrace"):
-        settle(run, 0)
+    settle(run, 0)
+    assert Run.open(tmp_path).config.training.held_out_draw == "rank"
 
 
 @pytest.mark.parametrize(("stretch", "draw"), [(1, "member"), (5, "digits")])
-def test_a_run_that_drew_from_four_lattices_goes_on_only_if_it_holds_out_stretches(tmp_path, stretch, draw):
+def test_a_run_that_drew_from_four_lattices_keeps_them_unless_it_holds_out_stretches(tmp_path, stretch, draw):
     create_run(tmp_path, {"training": {"held_out_share": 0.1, "held_out_steps": stretch}})
     run, note = Run.open(tmp_path), tmp_path / "keeper-0/settled.json"
     Book().store(note.parent)
     text = f'{{"seed":0,"held_out_share":0.1,"held_out_steps":{stretch},"held_out_by":"member"}}'
     note.write_bytes(seal_json(text.encode()))
-    check_settled(run, only_to_read=True)
-    assert draw_of(run) == draw
-    if draw == "member":
-        with pytest.raises(headrace.HeadraceError, match="began with an older Headrace"):
-            settle(run, 0)
-    else:
-        settle(run, 0)
-
-
-def test_a_keeper_that_refuses_an_older_run_leaves_it_fit_for_the_older_version(tmp_path, monkeypatch):
-    create_run(tmp_path, {"training": {"held_out_share": 0.1}})
-    keeper = tmp_path / "keeper-0"
-    Book().store(keeper)
-    monkeypatch.setattr("headrace.storage.identity.FORMAT", FORMAT - 1)
-    record_identity(Run.open(tmp_path), 0)
-    (keeper / "settled.json").write_bytes(
-        seal_json(b'{"seed":0,"held_out_share":0.1,"held_out_by":"member"}')
-    )
-    assert "go on with that version" in command("keeper", tmp_path, "--index", 0).stderr
-    with pytest.raises(headrace.HeadraceError, match="go on with that version"):
-        move_keepers(run := Run.open(tmp_path), run.config.run.keepers)
-    check_identity(run, 0)
+    settle(run, 0)
+    assert Run.open(tmp_path).config.training.held_out_draw == draw
 
 
 def test_status_says_for_whom_the_keepers_wait_and_how_to_go_on(tmp_path):

@@ -52,7 +52,7 @@ def lonely_feeder(directory, node):
             feeder.terminate()
 
 
-def test_a_node_that_never_reaches_a_keeper_leaves_open_ranges_if_its_trace_can_be_read(tmp_path):
+def test_a_node_that_never_reaches_a_keeper_is_in_doubt_if_its_trace_can_be_read(tmp_path):
     with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", BRIEF], ranks=1) as run:
         until(lambda: run.status().get("phase") == "draining")
         headrace.stop(tmp_path, patience_s=0)
@@ -65,7 +65,10 @@ def test_a_node_that_never_reaches_a_keeper_leaves_open_ranges_if_its_trace_can_
         out.put(0, x=np.zeros((5, 3)))
     ledger = headrace.Ledger.open(tmp_path)
     assert ledger.fate((0, out.incarnation, 0, "default", 0)).state == "open"
-    assert (ledger.open_ranges(), ledger.audit()) == ([(0, 0, 0)], [])
+    assert (ledger.open_ranges(), ledger.audit()) == ([], [])
     export(Run.open(tmp_path), tmp_path / "tables", Selection.parse(None, None, None))
-    rows = pyarrow.parquet.read_table(tmp_path / "tables" / "open_ranges.parquet").to_pylist()
-    assert [tuple(row.values()) for row in rows] == [(0, 0, 0)]
+    rows = pyarrow.parquet.read_table(tmp_path / "tables" / "nodes.parquet").to_pylist()
+    assert [tuple(row.values()) for row in rows if row["may_lack_starts"]] == [
+        ("far", 0, True),
+        (None, None, True),
+    ]

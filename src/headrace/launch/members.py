@@ -92,7 +92,7 @@ class MemberQueue:
         if not noted:
             return set()
         try:
-            ledger = Source.with_records(run).follow(_read_as_crashed)
+            ledger = Source.with_records(run, at_hand=True).follow(_read_as_crashed)
             finished = complete_members(run.config, ledger.summary, ledger.judged(), noted)
         except HeadraceError as error:
             log.warning("Every member is run again, as the ledger cannot say which have finished. %s", error)

@@ -191,7 +191,7 @@ class Launch:
             return ""
         noted = (self._noted_by_the_end or set()) - self._noted_before
         with contextlib.suppress(HeadraceError):
-            summary = Source.with_records(self.run).follow(Ledger.of).summary
+            summary = Source.with_records(self.run, at_hand=True).follow(Ledger.of).summary
             if unheard := [rank for rank, _ in noted - summary.incarnations.keys()]:
                 return f"rank {min(unheard)} never reached a feeder, and nothing was trained on"
             unread = {rank for rank, segment in summary.unread_at.items() if segment > exits.after_segment}
@@ -209,7 +209,7 @@ class Launch:
         if not (pointer and pointer.attendance and FinalAttendance.unpack(pointer.attendance).any_failed):
             return ""
         try:
-            summary = Source.with_records(self.run).follow(Ledger.of).summary
+            summary = Source.with_records(self.run, at_hand=True).follow(Ledger.of).summary
         except HeadraceError as error:
             return f"a rank ended without closing its Producer, and the ledger cannot say how ({error})"
         settings = self.run.config.simulation

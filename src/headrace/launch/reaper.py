@@ -137,7 +137,7 @@ def _attendance(pointer: CommitPointer | None) -> FinalAttendance | None:
 
 def _summary(run: Run) -> Summary | None:
     with suppress(HeadraceError):
-        return Source.with_records(run).follow(Ledger.of).summary
+        return Source.with_records(run, at_hand=True).follow(Ledger.of).summary
     return None
 
 

@@ -100,6 +100,8 @@ class Ledger:
         self._noted = {(note.rank, note.incarnation) for note in notes}
         if self.closed or self.crashed:  # until then, a feeder may yet take those ranks
             self.summary.started.update(self._noted)
+            if (None, 0) in self._noted:
+                self.summary.met_unnamed_starts.add(0)  # a note does not name its node
         self.is_ensemble = config.simulation.ranks_per_member > 0
         self.committed = self.summary.committed
         self.caveats: list[str] = []

@@ -76,7 +76,7 @@ def _source(seen: Overview) -> Text:
     if seen["live"]:
         return Text(f"{seen['phase']}, with keeper {seen['keeper']} in charge", "dim")
     whence = "read from the ledger" if seen["exact"] else f"the keeper's running totals: {TO_BE_EXACT}"
-    return Text(f"closed {duration(seen['age_s'])} ago; {whence}", "dim")
+    return Text(f"closed {duration(seen['age_s'])} ago (close {seen.get('close')}); {whence}", "dim")
 
 
 def _printable(value: Any) -> Any:

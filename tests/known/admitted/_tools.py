@@ -97,14 +97,3 @@ def train_plainly(batch=32, compute_s=0.0):
         trainer.step(loss)
 
 
-def uncovered(ledger, puts):
-    """Those of the (rank, incarnation, step) that the ledger neither has nor reports in an open range."""
-    known = {(lot.rank, lot.incarnation, lot.step) for lot in ledger.lots()}
-    named = {(rank, incarnation) for rank, incarnation, _ in known}
-    ranges = {(rank, incarnation): step for rank, incarnation, step in ledger.open_ranges()}
-
-    def is_in_a_range(rank, incarnation, step):
-        key = (rank, incarnation) if (rank, incarnation) in named | ranges.keys() else (rank, 0)
-        return ranges.get(key, step + 1) <= step
-
-    return [put for put in puts if put not in known and not is_in_a_range(*put)]
