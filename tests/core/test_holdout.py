@@ -44,7 +44,7 @@ def test_no_interval_holds_out_much_more_than_independent_draws_would(share):
 
 
 def test_an_older_run_is_read_by_its_own_draw():
-    held = Holdout(Config(training=TrainingSettings(held_out_share=0.1, held_out_draw="member")))
+    held = Holdout(Config(training=TrainingSettings(held_out_share=0.1, held_out_draw="dealt")))
     assert [step for step in range(1000, 1060) if PutId(0, 1, step, "a", 9) in held] == [
         1011,
         1019,

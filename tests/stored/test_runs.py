@@ -155,5 +155,5 @@ def test_a_machine_that_would_hold_out_other_steps_cannot_join(tmp_path):
     os.link(directory / "secret", far / "secret")
     (far / "run.toml").write_text(settings := (directory / "run.toml").read_text())
     assert Run.open(far).link_key != Run.open(directory).link_key
-    (far / "run.toml").write_text(settings.replace("[training]", '[training]\nheld_out_draw = "member"'))
+    (far / "run.toml").write_text(settings.replace("[training]", '[training]\nheld_out_draw = "dealt"'))
     assert Run.open(far).link_key == Run.open(directory).link_key

@@ -16,7 +16,7 @@ Size = Annotated[float, Meta(ge=0, le=1e9)]  # in MB; 0 leaves it to memory_budg
 LEAST_MEMORY_MB = 128
 Weight = Annotated[float, Meta(ge=1e-9, le=1e9)]
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
-HeldOutDraw = Literal["digits", "member", "rank"]
+HeldOutDraw = Literal["digits", "dealt", "lattice", "rank"]
 
 
 class Section(Struct, frozen=True, forbid_unknown_fields=True):

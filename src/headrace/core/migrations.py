@@ -198,15 +198,19 @@ def sealed_pointer(content: bytes) -> bytes:
     return content if b'"checksum"' in content or b'"others"' in content else seal_json(content)
 
 
-def sealed_settings(content: bytes) -> bytes:
-    """A settled.json with its checksum and its draw. Raises ValueError if it is damaged.
+def read_settings(path: Path) -> dict[str, Any]:
+    """The fields of a keeper's settled.json. Raises OSError, ValueError or MsgspecError if it is damaged.
 
-    Where damage has hit the checksum's own name, that stays as a field which its reader refuses.
+    The first had no checksum. Where damage has hit that key's name, it stays as a field that is refused.
     """
-    fields = msgspec.json.decode(content, type=dict[str, Any])
+    fields = msgspec.json.decode(content := path.read_bytes(), type=dict[str, Any])
     if "checksum" in fields:
         fields = json.loads(unseal_json(content))
-    return seal_json(msgspec.json.encode({"held_out_by": "rank"} | fields))
+    if fields.setdefault("held_out_by", "rank") == "member":  # formats 3 and 4 had one name for two draws
+        identity = path.with_name("identity.json")
+        is_third = identity.exists() and identity.read_bytes().startswith(b'{"format":3,')
+        fields["held_out_by"] = "lattice" if is_third else "dealt"
+    return fields
 
 
 def first_keepers(directory: Path) -> tuple[str, ...]:
@@ -227,14 +231,19 @@ def own_draw(config: Config, noted: Collection[str]) -> HeldOutDraw:
         return "digits"
     if "rank" in noted and not (has_stretches and 1 in (simulation.ranks, simulation.ranks_per_member)):
         return "rank"
-    return "member" if "member" in noted and not has_stretches else "digits"
+    if has_stretches:
+        return "digits"
+    return "lattice" if "lattice" in noted else "dealt" if "dealt" in noted else "digits"
 
 
 def former_lattice(draw: HeldOutDraw, rank: int, member: int, step: int, turn: int) -> tuple[int, int]:
     """A put's row in the lattice, and its step's turn. `turn` is today's for the steps below 1,000.
 
-    At first each rank had a row of its own. Then each member had, with later steps dealt among four turns.
+    At first each rank had a row of its own. Then each member had. Then later steps were dealt among four
+    turns.
     """
     if draw == "rank":
         return rank, turn
-    return member, turn if step < 1000 else _BY_DEALT_STEP[step * _DEAL % (1 << 64) >> 62]
+    return member, turn if draw == "lattice" or step < 1000 else _BY_DEALT_STEP[
+        step * _DEAL % (1 << 64) >> 62
+    ]

@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from headrace.core import migrations
-from headrace.core.checksums import seal_json, unseal_json
+from headrace.core.checksums import seal_json
 from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import make_private
@@ -192,7 +192,7 @@ def check_settled(run: Run) -> None:
 def settle(run: Run, index: int) -> None:
     """The caller holds that keeper's lock."""
     check_settled(run)
-    if _read(run, index) is None:
+    if settled_by(run, index) is None:
         path = run.keeper_directory(index) / SETTLED_FILE
         # A keeper whose disk is full must still start.
         with contextlib.suppress(OSError), path.open("wb", buffering=0) as file:
@@ -218,17 +218,16 @@ def _ensemble(config: Config) -> str:
 
 
 def _notes(run: Run) -> list[FixedSettings]:
-    return [note for index in range(len(run.config.run.keepers)) if (note := _read(run, index))]
+    return [note for index in range(len(run.config.run.keepers)) if (note := settled_by(run, index))]
 
 
-def _read(run: Run, index: int) -> FixedSettings | None:
+def settled_by(run: Run, index: int) -> FixedSettings | None:
     """None if it is missing or damaged, or its keeper has had no part in the run. That writes it again."""
     directory = run.keeper_directory(index)
     try:
         if not ((directory / "head.json").exists() or any(directory.glob("segment/*"))):
             return None
-        content = unseal_json(migrations.sealed_settings((directory / SETTLED_FILE).read_bytes()))
-        return msgspec.json.decode(content, type=FixedSettings)
+        return msgspec.convert(migrations.read_settings(directory / SETTLED_FILE), FixedSettings)
     except (OSError, ValueError, msgspec.MsgspecError):
         return None
 

@@ -87,7 +87,7 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
         check_keeper_count(run)
         if begun := has_begun(run):
             check_directories(run)
-            check_settled(run)  # a run that cannot go on here must stay fit for its own version
+            check_settled(run)
             note_begun(run)
             check_can_move(run)
         if begun and len(keepers) != count:

@@ -20,7 +20,7 @@ from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.migrations import FORMAT
 from headrace.core.records import CommitPointer, Phase
-from headrace.core.run import Run
+from headrace.core.run import SETTLED_FILE, Run, settled_by
 from headrace.storage.disk import read_pointer, replace_durably
 from headrace.storage.etcd.recovery import startup_state_on_disk
 
@@ -51,6 +51,10 @@ def record_identity(run: Run, index: int) -> bool:
     known = _identity_in(run, index)
     if known and not identity.id:
         identity = msgspec.structs.replace(identity, id=known.id)
+    # What an earlier format's settings mean depends on its number, so they are written anew before that goes.
+    settings = settled_by(run, index) if known and known.format < FORMAT else None
+    if settings and not _write(run.keeper_directory(index) / SETTLED_FILE, settings):
+        return False
     return known == identity or _write(run.keeper_directory(index) / IDENTITY_FILE, identity)
 
 

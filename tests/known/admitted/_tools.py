@@ -95,5 +95,3 @@ def train_plainly(batch=32, compute_s=0.0):
         loss.backward()
         time.sleep(float(compute_s))
         trainer.step(loss)
-
-
