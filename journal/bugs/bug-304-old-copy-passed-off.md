@@ -31,3 +31,5 @@ A sure answer needs no copying any more: start the keepers, which [now wait for 
 | The close names one keeper that every resume must have, and only its copy is read alone | The other machines' sound copies are refused, as above, and the run ends for good with that machine. |
 | A resume without a keeper waits for some time after the close, and a lone copy is read only within that time | It is sound, but a wait that a user would bear is over before anybody exports. So it is the refusal again, and a slower resume too. |
 | The resumed keepers tell the absent machine | Nothing listens there, since its keeper has exited. |
+
+**Ended** by deleting the guess: see [reports say "unknown"](../unknown-in-reports.md).

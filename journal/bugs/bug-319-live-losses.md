@@ -48,3 +48,5 @@ But every sample then waits in its ring for a segment to be filed, and a node se
 
 With just this change on that commit, the nine seeds run as before, and the two counts are equal in each. It costs a row for each block that is between stagers as a batch closes, and no change of form.
 The tests are the last two in `tests/protocol/test_losses.py`.
+
+**Ended** by deleting the guess: see [reports say "unknown"](../unknown-in-reports.md).

@@ -19,3 +19,5 @@ The second needs a range, so the first must have it too.
 **Looked at again.** The argument holds. It rests only on what arrives, so no protocol escapes it.
 
 **Test.** `tests/known/admitted/unseen_node_is_in_no_range.py`, which is expected to fail.
+
+**Ended** by deleting the guess: see [reports say "unknown"](../unknown-in-reports.md).

@@ -15,3 +15,5 @@ So the choice is between a needless range and a missing one. The needless one hi
 But that put would wait for the run's file system whenever the feeder is paused or slow, which is [bug 761](bug-761-close-waits-for-the-disk.md) in a put. And the notes are not synced, so a successor could vouch only if the machine had not been restarted.
 
 **Test.** `tests/known/admitted/undisturbed_rank_gets_a_range.py`, which is expected to fail.
+
+**Ended** by deleting the guess: see [reports say "unknown"](../unknown-in-reports.md).

@@ -17,3 +17,5 @@
 **Why the rest stays.** To take a loss back, the leader needs that feeder's holding and its links' balances. The feeder cannot supply them: it does not know which of its last event batches were filed, nor what the stagers reported.
 So something must be kept for each feeder that may return, and nothing says which will. Any bound on the log state leaves this case, and a larger one only moves it.
 `tests/known/admitted/forgotten_feeder_stays_lost.py` shows it.
+
+**Ended** by deleting the guess: see [reports say "unknown"](../unknown-in-reports.md).

@@ -23,3 +23,5 @@ and their resume is meant; and a keeper can still die between the mark and its e
 The opposite mark was then built, and tried on real processes. A keeper that is started by hand with `--resume` leaves a file until it exits by itself, and a start that finds that file and a close ignores the option.
 But a keeper is still up when `headrace stop` returns. One that was killed then, and started with `--resume` on purpose, exited with 0 and left the run closed. That is a documented way to resume, and
 it is event for event the case of this bug, so no rule can open the run for one and not for the other. The mark was not kept.
+
+**Ended** by deleting the guess: see [reports say "unknown"](../unknown-in-reports.md).

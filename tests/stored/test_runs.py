@@ -89,7 +89,7 @@ def test_it_reads_as_its_own_release_read_it_and_stays_unchanged(name, tmp_path,
         assert len(pyarrow.parquet.read_table(tmp_path / "tables/samples.parquet")) == totals["offered"]
 
         seen = headrace.overview(directory)
-        assert seen["samples"] == totals and seen["periods"] and seen["curves"]["training"]
+        assert seen["samples"] == totals and seen["curves"]["training"]
         assert seen["succeeded"] == ("closed" in name or None)
         monkeypatch.setattr(reading, "_is_small", lambda *_: False)
         seen = headrace.status(directory)

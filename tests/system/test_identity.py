@@ -188,7 +188,7 @@ def test_an_older_run_whose_ranks_held_out_different_steps_keeps_those(tmp_path,
     assert Run.open(tmp_path).config.training.held_out_draw == "rank"
 
 
-@pytest.mark.parametrize(("stretch", "draw"), [(1, "member"), (5, "digits")])
+@pytest.mark.parametrize(("stretch", "draw"), [(1, "dealt"), (5, "digits")])
 def test_a_run_that_drew_from_four_lattices_keeps_them_unless_it_holds_out_stretches(tmp_path, stretch, draw):
     create_run(tmp_path, {"training": {"held_out_share": 0.1, "held_out_steps": stretch}})
     run, note = Run.open(tmp_path), tmp_path / "keeper-0/settled.json"

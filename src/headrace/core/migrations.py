@@ -12,13 +12,16 @@ This module names records, and imports none: it is handed the type that is wante
 """
 
 import json
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
+import numpy as np
+import xxhash
 from msgspec import Raw, Struct, inspect, msgpack
+from numpy.typing import NDArray
 
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.config import Config, HeldOutDraw
@@ -218,6 +221,22 @@ def first_keepers(directory: Path) -> tuple[str, ...]:
     return msgspec.json.decode((directory / "keepers.json").read_bytes(), type=tuple[str, ...])
 
 
+# Checkpoints. Their bits name a version, so a replica takes them as they are.
+
+
+def unnumbered_checksum(
+    text: bytes, forms: Sequence[tuple[str, tuple[int, ...]]], arrays: Iterable[NDArray[np.uint8]]
+) -> int:
+    """Of a state, before formats had numbers. `forms` has each tensor's dtype in PyTorch, and its shape."""
+    running, named = xxhash.xxh3_64(text), []
+    for (dtype, shape), array in zip(forms, arrays, strict=True):
+        in_numpy = getattr(np, dtype.removeprefix("torch."), None)
+        named.append((np.dtype(in_numpy).str if in_numpy else dtype, shape))
+        running.update(array.data)
+    running.update(msgspec.json.encode(named))
+    return running.intdigest()
+
+
 # Held-out steps. A run keeps the draw that it began with, or a step that is put again could be trained on.
 
 _DEAL = 0x8C49C0E027BB73E3
@@ -239,8 +258,7 @@ def own_draw(config: Config, noted: Collection[str]) -> HeldOutDraw:
 def former_lattice(draw: HeldOutDraw, rank: int, member: int, step: int, turn: int) -> tuple[int, int]:
     """A put's row in the lattice, and its step's turn. `turn` is today's for the steps below 1,000.
 
-    At first each rank had a row of its own. Then each member had. Then later steps were dealt among four
-    turns.
+    At first each rank had a row, and then each member. Then later steps were dealt among four turns.
     """
     if draw == "rank":
         return rank, turn

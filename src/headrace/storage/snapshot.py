@@ -22,6 +22,7 @@ import safetensors.torch
 import torch
 from torch import Tensor
 
+from headrace.core import migrations
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.hashing import hash_arrays
@@ -304,7 +305,8 @@ def loads(data: Bytes | bytes, like: Any = ABSENT) -> Any:
         header = msgspec.json.decode(whole[8 : 8 + int.from_bytes(whole[:8], "little")])
         contents = msgspec.json.decode(header["__metadata__"][METADATA_KEY], type=_Contents)
         tensors = [named[str(number)] for number in range(len(named))]
-        if _checksum(bytes(contents.tree), tensors) != contents.check:
+        checks = (check(bytes(contents.tree), tensors) for check in (_checksum, _unnumbered_checksum))
+        if contents.check not in checks:
             raise ValueError("its checksum does not match")
         return decode(msgspec.json.decode(contents.tree), placed, like)
     except (torch.OutOfMemoryError, HeadraceError):
@@ -332,7 +334,7 @@ def model_weights(state: dict[str, Any]) -> dict[str, Any]:
 
 def averaged_weights(state: dict[str, Any]) -> dict[str, Any]:
     """A replica's `state_dict`, with its moving averages (state/average.py) in place of the weights."""
-    weights, average = model_weights(state), state["average"]
+    weights, average = model_weights(state), state.get("average")
     if average is None:
         raise HeadraceError("This run keeps no average of its weights: give the Trainer an ema_decay.")
     if average["updates"]:
@@ -424,6 +426,11 @@ def _checksum(text: bytes, tensors: list[Tensor], hashes: list[int] | None = Non
     hashes = hashes or hash_arrays([_bytes_of(tensor) for tensor in tensors])
     forms = [(str(tensor.dtype), tuple(tensor.shape)) for tensor in tensors]
     return checksum(text, msgspec.json.encode([forms, hashes]))
+
+
+def _unnumbered_checksum(text: bytes, tensors: list[Tensor]) -> int:
+    forms = [(str(tensor.dtype), tuple(tensor.shape)) for tensor in tensors]
+    return migrations.unnumbered_checksum(text, forms, map(_bytes_of, tensors))
 
 
 def _bytes_of(tensor: Tensor) -> Bytes:
