@@ -40,8 +40,7 @@ FORMER_PLACES = {
     "Account": "is_stager last_batch holding lost signed_off ended_at used - - has_heir - term",
     "Commit": "file state time used_since overrules untrained",
     "EventBatch": "writer number rows counts opened_ranks finished_ranks last scores relayed puts - "
-    "failed_ranks trainers handoffs corrections unexcused - failed_unasked - latest unordered_ranks "
-    "settled_at doubled_ranks",
+    "failed_ranks trainers handoffs corrections unexcused - failed_unasked - latest unordered_ranks",
     "Incarnation": "began_by - - feeders last_step closed unrecorded noted",
     "PartialSum": "id stager state contributions fresh fresh_bytes receipt measures",
     "Version": "decision partials time is_base_agreed",

@@ -123,7 +123,7 @@ class RankClosed(Record):
 
     rank: int
     incarnation: int
-    how: Literal["finished", "aborted", "died", "rewound"]
+    how: Literal["finished", "aborted", "unknown", "died", "rewound"]
 
 
 class Started(Record):
@@ -141,7 +141,7 @@ class Ended(Record):
 
     rank: int
     incarnation: int
-    how: Literal["finished", "aborted"]
+    how: Literal["finished", "aborted", "unknown"]
 
 
 class Unrecorded(Record):
@@ -213,7 +213,6 @@ Blocked = tuple[Amount, int, Int31]  # how long a rank was blocked: milliseconds
 NOT_BLOCKED: Blocked = (0.0, 0, 0)
 
 
-LeaderTime = tuple[Natural, Reading]  # a term, and seconds since it began
 RankNews = Literal["running", "finished", "failed", "failed_when_told"]  # the last: told of a stop
 
 
@@ -224,8 +223,10 @@ class Sighting(Struct, array_like=True, gc=False):
     incarnation: int
     began_ns: int  # names the start, which may go through several incarnations
     news: RankNews
-    at: Reading | None = None  # by its node's clock, when it was last known to be alive
-    after: LeaderTime | None = None  # which was no earlier than this
+    number: Natural = 0  # its HEADRACE_START, or 0 if it had none
+    clock: int | None = None  # names a node's monotonic clock. None if the node has booted since.
+    alive_at: Reading = 0.0  # by that clock, when it was last known to be alive
+    alive_after: Natural = 0  # a segment that was in the ledger by then
     continues: bool = False  # its opening was in an earlier event batch, perhaps another feeder's
 
 
@@ -254,8 +255,6 @@ class EventBatch(Record):
     sightings: tuple[Sighting, ...] = ()
     latest: tuple[tuple[Int31, int], ...] = ()  # ranks, each with its latest incarnation, or 0 for as before
     unordered_ranks: tuple[Int31, ...] = ()  # of those: another start, with better news, may be the later
-    settled_at: LeaderTime | None = None
-    doubled_ranks: tuple[Int31, ...] = ()  # one start was heard of while another had no ending on record
 
     @property
     def memory_bytes(self) -> int:
@@ -463,6 +462,7 @@ class CommitPointer(Struct, frozen=True):
     attendance: bytes = b""  # while the run is closed: see protocol/log/log_state.py
     others: int = 0  # the checksum of etcd's other keys: see protocol/log/swap.py
     run: int = 0  # its id, if it has one
+    last_start: int = 0  # the highest HEADRACE_START since the run was last opened
     is_agreed: bool = False  # two replicas or more voted for `state`, which is not committed yet
     closes: int = 0  # how often the run has closed, so the number of its latest close
     format: int = FORMAT
