@@ -26,6 +26,7 @@ RUNS = sorted(path.name.removesuffix(".tar.xz") for path in (HERE / "runs").iter
 def unpack(name, place):
     with tarfile.open(HERE / "runs" / f"{name}.tar.xz") as tar:
         tar.extractall(place, filter="tar")
+    (place / "run/secret").write_text(os.urandom(32).hex())  # other tests may be running copies of it
     return place / "run", json.loads((place / "said.json").read_text())
 
 
