@@ -24,7 +24,7 @@ is part of the links' key: a machine that would draw otherwise is refused until 
 
 ## What real old runs found
 
-Each run in `tests/stored/runs` was made by its own commit, which also wrote down its fates, weights and moments.
+Each run in `tests/stored/packed` was made by its own commit, which also wrote down its fates, weights and moments.
 
 - **Formats 3 and 4 gave one name, "member", to two draws.** I had copied d9f578cf's reader, which knew one. The audit of the format 3 run then failed, with
   "held out, yet in a gradient" from step 1,014. The format's number tells them apart, but a resume overwrites that, so the settings are written anew first.

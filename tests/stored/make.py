@@ -2,8 +2,8 @@
 
 At each release that raises the format, run this with that release's code, and keep both files for good:
 
-    python tests/stored/make.py tests/stored/runs/format-6-closed.tar.xz
-    python tests/stored/make.py tests/stored/runs/format-6-crashed.tar.xz
+    python tests/stored/make.py tests/stored/packed/format-6-closed.tar.xz
+    python tests/stored/make.py tests/stored/packed/format-6-crashed.tar.xz
 
 The formats so far were made by commits 283ceb9 (which had no number, and is 0 here), ef7119d, 15a835a7,
 8fc18f81, 7ce01a28 and d9f578cf. Each run holds steps out on both sides of step 1,000, where the draws of
@@ -143,6 +143,7 @@ if __name__ == "__main__":
         directory = Path(scratch) / "run"
         make_run(directory, crashes="crashed" in Path(sys.argv[1]).name)
         ledger = headrace.Ledger.open(directory)
+        assert ledger.totals()["dropped"].get("lost"), "the kills happened to lose nothing: make it again"
         said = {"ledger": account_of(ledger), "state": saved_state(directory, ledger.commits()[-1].version)}
         directory.with_name("said.json").write_text(json.dumps(said))
         pack(directory.parent, sys.argv[1])

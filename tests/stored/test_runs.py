@@ -20,11 +20,11 @@ from headrace.ledger import reading
 from tests.stored.make import END_STEP, FIRST_STEP, account_of, plain
 
 HERE = Path(__file__).parent
-RUNS = sorted(path.name.removesuffix(".tar.xz") for path in (HERE / "runs").iterdir())
+RUNS = sorted(path.name.removesuffix(".tar.xz") for path in (HERE / "packed").iterdir())
 
 
 def unpack(name, place):
-    with tarfile.open(HERE / "runs" / f"{name}.tar.xz") as tar:
+    with tarfile.open(HERE / "packed" / f"{name}.tar.xz") as tar:
         tar.extractall(place, filter="tar")
     (place / "run/secret").write_text(os.urandom(32).hex())  # other tests may be running copies of it
     return place / "run", json.loads((place / "said.json").read_text())
