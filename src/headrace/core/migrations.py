@@ -43,7 +43,7 @@ FORMER_PLACES = {
     "failed_ranks trainers handoffs corrections unexcused - failed_unasked - latest unordered_ranks",
     "Incarnation": "began_by - - feeders last_step closed unrecorded noted",
     "PartialSum": "id stager state contributions fresh fresh_bytes receipt measures",
-    "Version": "decision partials time is_base_agreed",
+    "Version": "decision partials time -",
 }
 # Today's name for each key that has been renamed.
 FORMER_KEYS = {

@@ -39,9 +39,7 @@ def count_epochs(lightning: pl.Trainer, steps: int, at_least: int = 0) -> None:
 class Schedules:
     """A module's schedulers as one, which is stepped with each version and steps each at its own interval."""
 
-    def __init__(
-        self, module: pl.LightningModule, configs: list[Any], optimizer: Any, is_ahead: bool
-    ) -> None:
+    def __init__(self, module: pl.LightningModule, configs: list[Any], is_ahead: bool) -> None:
         """`is_ahead` says that the optimizer steps during the backward pass, before any metric is known."""
         self._module = module
         self._configs = configs
@@ -55,13 +53,8 @@ class Schedules:
         # A plateau that steps with every version watches that version's own batches, and need not wait.
         self._late = [(c, interval) for c, interval in timed if c.reduce_on_plateau and interval > 1]
         self._prompt = [(c, interval) for c, interval in timed if not c.reduce_on_plateau or interval == 1]
-        self._hook = None
-        if self._late and not is_ahead and hasattr(optimizer, "register_step_pre_hook"):
-            self._hook = optimizer.register_step_pre_hook(lambda *_: self._step_late())
-
-    def close(self) -> None:
-        if self._hook:
-            self._hook.remove()
+        # Whether the strategy is to call `step_late` before each of the optimizer's steps.
+        self.steps_before_optimizer = bool(self._late) and not is_ahead
 
     def metrics(self, before: dict[str, Any], now: dict[str, Any], new: dict[str, Any]) -> dict[str, Any]:
         """What the plateaus need with the next version.
@@ -76,13 +69,13 @@ class Schedules:
         return late | {name if name in new else _plateau_name(name): now[name] for name in watched}
 
     def step(self) -> None:
-        if not self._hook:
-            self._step_late()
+        if not self.steps_before_optimizer:
+            self.step_late()
         self.last_epoch += 1
         for config in self._due(self._prompt):
             self._step_one(config, [config.monitor, _plateau_name(config.monitor)])
 
-    def _step_late(self) -> None:
+    def step_late(self) -> None:
         for config in self._due(self._late):
             self._step_one(config, [_plateau_name(config.monitor)])
 

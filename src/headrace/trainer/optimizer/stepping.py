@@ -11,6 +11,7 @@ from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.hyperparameters import Hyperparameters
 from headrace.trainer.optimizer.schedulers import Scheduling
+from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks
 
 
 class Stepping:
@@ -42,11 +43,12 @@ class Stepping:
         rates = [value for group in groups for value in group.values() if isinstance(value, Tensor)]
         return [*self.tensors(), *groups, *rates]
 
-    def step_optimizer(self, vector: NDArray[Any]) -> None:
+    def step_optimizer(self, vector: NDArray[Any], hooks: StepHooks = NO_HOOKS) -> None:
         try:
-            self.gradients.install(vector, self._clip_norm, optimizing.only_reads_gradients(self.optimizer))
+            read_only = not hooks and optimizing.only_reads_gradients(self.optimizer)
+            self.gradients.install(vector, self._clip_norm, read_only)
             with optimizing.as_written(), nullcontext() if self._thread_proof else optimizing.on_one_thread():
-                self.optimizer.step()
+                hooks.step(self.optimizer)
         finally:
             self.clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
 
