@@ -6,7 +6,7 @@
 namespace headrace_adios2 {
 namespace {
 
-constexpr size_t MOST_OVERLAPS = 1 << 18; // 4,096 blocks with 26 neighbours each have a fifth as many
+constexpr size_t MOST_OVERLAPS = 1 << 18, OR_FOR_EACH_BLOCK = 64; // 26 neighbours make a fifth as many
 
 using Pairs = std::vector<std::pair<size_t, size_t>>;
 
@@ -40,7 +40,7 @@ Pairs overlapping(const std::string &name, const std::vector<Block> &array) {
         for (auto other = one + 1; other != order.end() && array[*other].start[axis] < end; ++other)
             if (overlap(array[*one], array[*other]))
                 pairs.emplace_back(std::max(*one, *other), std::min(*one, *other));
-        if (pairs.size() > MOST_OVERLAPS)
+        if (pairs.size() > std::max(MOST_OVERLAPS, OR_FOR_EACH_BLOCK * array.size()))
             throw Mistake("Put " + quoted(name) + " in blocks that overlap less often.");
     }
     std::sort(pairs.begin(), pairs.end());
@@ -100,24 +100,36 @@ void settle(std::vector<Block> &array, const Pairs &pairs, bool has_ghosts, Bloc
     array = std::move(left);
 }
 
+Pairs pairs_to_settle(const std::string &name, const std::vector<Block> &array, bool has_ghosts) {
+    if (array.size() < 2 || array[0].shape.empty()) return {};
+    Pairs pairs = overlapping(name, array);
+    auto is_only_ghosts = [&](auto pair) {
+        const Block &one = array[pair.first], &other = array[pair.second];
+        return has_ghosts && !contains(one, other) && !contains(other, one);
+    };
+    pairs.erase(std::remove_if(pairs.begin(), pairs.end(), is_only_ghosts), pairs.end());
+    return pairs;
+}
+
+void check_axes(const std::string &name, const std::vector<Block> &array) {
+    for (const Block &block : array)
+        if (block.count.size() != array[0].count.size())
+            throw Mistake("Keep the number of axes of " + quoted(name) + ".");
+}
+
 } // namespace
+
+bool has_overlaps(const Written &variable, bool has_ghosts) {
+    check_axes(variable.name, variable.blocks);
+    return !pairs_to_settle(variable.name, variable.blocks, has_ghosts).empty();
+}
 
 void settle_overlaps(Arrays &arrays, bool has_ghosts, Blocks &blocks) {
     std::vector<Block> searched; // most arrays lie as the one before does, and need no search of their own
     Pairs pairs;
     for (auto &[name, array] : arrays) {
-        for (const Block &block : array)
-            if (block.count.size() != array[0].count.size())
-                throw Mistake("Keep the number of axes of " + quoted(name) + ".");
-        if (array.size() < 2 || array[0].shape.empty()) continue;
-        if (!lie_alike(array, searched)) {
-            pairs = overlapping(name, searched = array);
-            auto is_only_ghosts = [&](auto pair) {
-                const Block &one = searched[pair.first], &other = searched[pair.second];
-                return has_ghosts && !contains(one, other) && !contains(other, one);
-            };
-            pairs.erase(std::remove_if(pairs.begin(), pairs.end(), is_only_ghosts), pairs.end());
-        }
+        check_axes(name, array);
+        if (!lie_alike(array, searched)) pairs = pairs_to_settle(name, searched = array, has_ghosts);
         if (!pairs.empty()) settle(array, pairs, has_ghosts, blocks);
     }
 }
