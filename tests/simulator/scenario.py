@@ -25,7 +25,7 @@ from headrace.core.config import (
 )
 from headrace.feeder import backlog, held_put, sender, uplink
 from headrace.keeper.flow import admission
-from headrace.producer import rank
+from headrace.producer import copier
 from headrace.protocol.log import commit_log
 from headrace.protocol.recovery import commits, donor
 from headrace.protocol.run import membership
@@ -98,7 +98,7 @@ class Scenario:
             (sender, "TURN_BYTES", 32 * BLOCK_BYTES),
             (shuffle, "MB", BLOCK_BYTES),
             (shuffle, "WINDOW_BLOCKS", 16),
-            (rank, "CHUNK_BYTES", 512),
+            (copier, "CHUNK_BYTES", 512),
             (admission, "FANOUT", self.fanout),
             (uplink, "FANOUT", self.fanout),
             (membership, "LARGE_GRID", 4),
