@@ -106,7 +106,14 @@ class Book:
     def read(self, down=False, ranks=0, traces=(), notes=()):
         config = Config(RunSettings(seed=SEED), SimulationSettings(ranks=ranks))
         segments = [Segment(number, None, 0.0, [entry]) for number, entry in enumerate(self.entries, 1)]
-        return Ledger(segments, config, lambda c: self.files[c.file], down=down, traces=traces, notes=notes)
+        return Ledger(
+            segments,
+            config,
+            lambda c: self.files[c.file],
+            down=down,
+            traces=dict.fromkeys(traces, "traced"),
+            notes=notes,
+        )
 
     def pointer(self, time=0.0):
         """Files the entries in segments, four to each."""
@@ -114,8 +121,17 @@ class Book:
         for number, at in enumerate(range(0, len(self.entries), 4), 1):
             segment = Segment(number, last, time, self.entries[at : at + 4])
             last = self.file("segment", number, msgspec.msgpack.encode(segment))
+        closes = self.entries.count(PhaseChange(Phase.CLOSED, 3.0))
         return CommitPointer(
-            len(self.entries), 1, 0, self.phase, Decision(self.version), 0, self.committed, last
+            len(self.entries),
+            1,
+            0,
+            self.phase,
+            Decision(self.version),
+            0,
+            self.committed,
+            last,
+            closes=closes,
         )
 
     def store(self, directory, time=0.0):

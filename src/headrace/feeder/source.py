@@ -14,7 +14,6 @@ from headrace.core.columns import Bytes
 from headrace.core.config import Config
 from headrace.core.event_buffer import EventBuffer
 from headrace.core.records import (
-    Batches,
     Doubted,
     Dropped,
     Held,
@@ -86,7 +85,9 @@ class RingSource:
         self._sighted_in = 0  # the event batch with its last sighting
         self._tallied, self._tally_batch = reader.counted_tally(), 0  # the last tally written, and where
         self._awaits_news = reader.may_have_missed_a_close  # and until it knows, nothing is read
+        self._inherited_to = 0  # the serial of the last tally that a dead feeder may have counted
         if self._predecessor not in (0, event_buffer.writer):
+            self._inherited_to = reader.last_published + bool(reader.last_tally(self._incarnation))
             event_buffer.write(Superseded(self._predecessor))
 
     @property
@@ -227,6 +228,8 @@ class RingSource:
             return
         self._event_buffer.write(Unrecorded(self.reader.rank, *tally, serial))
         more = max(0, tally.samples - (self._tallied[1] if serial == self._tallied[0] else 0))
+        if serial <= self._inherited_to and not (self._tally_batch and serial == self._tallied[0]):
+            more = 0  # the running totals may be too low after a loss, but never too high
         self._tallied, self._tally_batch = (serial, tally.samples), self._event_buffer.open_batch
         self._event_buffer.counts.update({"offered": more, f"dropped/{Reason.RING_FULL}": more})
         self._event_buffer.note_put(self.reader.rank, tally.first_step, more, 0, 0.0, 0.0)
@@ -280,15 +283,10 @@ class RingSource:
         self.demand.note(
             put.incarnation, put.step, entry.put_at, entry.nbytes, (kind, self._drops.weight(put.rank, kind))
         )
-        counted_in = self._write_offer(place, entry, put, [chunk for _, chunk in chunks])
+        self._write_offer(place, entry, put, [chunk for _, chunk in chunks])
 
         unsent = self._claim(put, chunks, whole=recipe is not None)
-        here = sum(chunk.entry.hi - chunk.sent for chunk in unsent)
-        all_here = here == entry.kept
-        # What has been sent is in the dead feeder's books, and the rest in ours.
-        unbooked = 0 if reader.is_recorded(place) or not chunks else chunks[-1][1].hi
-        if self._predecessor and unbooked != here:
-            event_buffer.correct(self._predecessor, {"holding": unbooked - here})
+        all_here = sum(chunk.entry.hi - chunk.sent for chunk in unsent) == entry.kept
 
         def on_gone(all_taken: bool) -> None:
             self._held_puts -= 1
@@ -296,18 +294,15 @@ class RingSource:
 
         self._held_puts += 1
         if recipe:
-            self._take_whole(place, entry, put, recipe, unsent, counted_in, on_gone)
+            self._take_whole(place, entry, put, recipe, unsent, on_gone)
         elif unsent:
-            held = HeldPut(event_buffer, reader, put, schema, entry, unsent, counted_in, on_gone)
+            held = HeldPut(event_buffer, reader, put, schema, entry, unsent, on_gone)
             self._backlog.add(held)
         else:
             on_gone(True)
 
-    def _write_offer(self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry]) -> Batches:
-        """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts.
-
-        Returns the event batches that count the put, as HeldPut takes them.
-        """
+    def _write_offer(self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry]) -> None:
+        """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts."""
         reader, event_buffer = self.reader, self._event_buffer
         intact = chunks[-1].hi if chunks else 0
         event_buffer.write(Offered(put, entry.nbytes, entry.keep_share, entry.blocked_ms, entry.excused_ms))
@@ -323,17 +318,10 @@ class RingSource:
                 event_buffer.write(Dropped(Span(put, lo, hi), reason))
                 counts[f"dropped/{reason}"] = hi - lo
                 counts[f"dropped_bytes/{reason}"] = dropped_bytes * (hi - lo) // (put.count - intact)
-        counted_in: Batches = ()
-        if not reader.is_recorded(place):
+        if reader.claim_count(place):
             event_buffer.counts.update(counts)
             event_buffer.note_put(put.rank, put.step, put.count, intact, entry.blocked_ms, unexcused_ms)
-            if earlier := reader.counted_in(place):  # only the leader knows whether one was filed
-                undone = {key: -n for key, n in (counts | {"holding": intact}).items()}
-                event_buffer.correct(earlier[0][0], undone, earlier)
-            counted_in = (event_buffer.writer, event_buffer.open_batch), *earlier
-            reader.mark_counted_in(place, *counted_in[0])
         self._once_durable.append((event_buffer.open_batch, partial(reader.mark_recorded, place)))
-        return counted_in
 
     def _take_whole(
         self,
@@ -342,7 +330,6 @@ class RingSource:
         put: PutId,
         recipe: Recipe,
         unsent: list[HeldChunk],
-        counted_in: Batches,
         on_gone: Callable[[bool], None],
     ) -> None:
         reader = self.reader
@@ -359,9 +346,7 @@ class RingSource:
 
         copy = WholeCopy(put, entry.box, recipe, data, entry.put_at, on_unused)
         if unsent:
-            held = HeldPut(
-                self._event_buffer, reader, put, recipe.schema, entry, unsent, counted_in, copy.finish
-            )
+            held = HeldPut(self._event_buffer, reader, put, recipe.schema, entry, unsent, copy.finish)
             self._windows.add(copy, held)
         else:
             self._windows.add(copy, None)
