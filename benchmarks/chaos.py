@@ -2,8 +2,8 @@
 
 A run is: a calm stretch, the seed's schedule of faults, and another calm stretch. A third of the seeds then
 crash everything. The cluster, the faults and the judge are those of `python -m check`. The seed fixes the
-schedule, not the timing, so a failure may need a few runs to come back. The run's directory is kept if anything
-was violated or a target was missed. The seed also varies the sizes of step and model, the wire's dtype and the
+schedule, not the timing, so a failure may need a few runs to come back. Its directory is kept if anything
+was violated or a target was missed. The seed varies the sizes of step and model, the wire's dtype and the
 ways in. With --layered, the model is larger and slower, and some nodes have two trainers.
 """
 
@@ -165,7 +165,7 @@ def say(text: str) -> None:
 
 
 def schedule(seed: int, faults: int, only: list[str]) -> list[Draw]:
-    """Cards are dealt without replacement, so a long enough run has every fault. The long cuts always come."""
+    """Cards are dealt without replacement, so a long run has every fault. The long cuts always come."""
     rng, draws = random.Random(seed), []
     while len(draws) < faults:
         deck = (

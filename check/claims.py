@@ -1,6 +1,6 @@
 """Writes down what Headrace says of a run, through its API and commands: `-m check.claims RUN FILE [watch]`.
 
-With `watch` it only asks for the status, over and over. It runs in the run's namespaces, as it calls the keepers.
+With `watch` it only polls the status. It runs in the run's namespaces, as it calls the keepers.
 """
 
 import json
@@ -73,14 +73,14 @@ def single_fates(run: Path, ledger: Any, fates: list[Any]) -> list[str]:
     return wrong
 
 
-def alone(run: Path, scratch: Path, keeper: Path) -> list[object]:
+def alone(run: Path, scratch: Path, keeper: Path, close: int) -> list[object]:
     """What somebody finds who reads the closed run on that keeper's machine."""
     (directory := scratch / keeper.name).mkdir(mode=0o700)
     for name in ("run.toml", "secret"):
         shutil.copy2(run / name, directory)
     (directory / keeper.name).symlink_to(keeper.resolve())
     try:
-        ledger = headrace.Ledger.open(directory)
+        ledger = headrace.Ledger.open(directory, close=close)
         return [ledger.closed, ledger.committed, bool(ledger.state_dict())]
     except headrace.HeadraceError as error:
         return [str(error)]
@@ -104,6 +104,7 @@ def read_ledger(run: Path, scratch: Path, tables: Path) -> Event:
         "commits": ledger.commits(),
         "scores": ledger.held_out_losses(),
         "open": ledger.open_ranges(),
+        "doubted": [row.node for row in ledger.nodes() if row.node and row.may_lack_starts],
         "unrecorded": ledger.unrecorded(),
         "members": ledger.members(),
         "bias": [[row.rank, row.kind, round(row.used * row.offered)] for row in ledger.bias()],
@@ -113,8 +114,9 @@ def read_ledger(run: Path, scratch: Path, tables: Path) -> Event:
         "audit": command("audit", run),
     }
     if ledger.closed:
+        close = said["close"] = headrace.status(run)["close"]
         said["tables_exported"] = command("ledger", "export", run, "-o", tables)
-        said["alone"] = {keeper.name: alone(run, scratch, keeper) for keeper in run.glob("keeper-?")}
+        said["alone"] = {keeper.name: alone(run, scratch, keeper, close) for keeper in run.glob("keeper-?")}
         said["status"] = headrace.status(run, exact=True)["samples"]
         said["succeeded"] = headrace.overview(run)["succeeded"]
     return said

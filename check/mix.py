@@ -11,8 +11,9 @@ FRAMEWORKS = ("lightning", "accelerate")
 BURSTS = {"burst": 2000, "step_s": 8, "compute_s": 0.1, "light": False, "members": 0, "held_out": False}
 # Changes that leave no habit, oddity or rare setting to the seed.
 PLAIN: Mix = dict.fromkeys((
-    "calm", "light", "uneven", "odd", "boxes", "held_out", "ema", "compaction", "shrink", "bf16", "tls", "apart",
-    "short_log", "resume", "closing_fault", "stop", "busy_end", "retune", "interrupts", "ghosts", "progress",
+    "calm", "light", "uneven", "odd", "boxes", "held_out", "ema", "compaction", "shrink", "bf16",
+    "tls", "apart", "short_log", "resume", "closing_fault", "stop", "busy_end", "retune", "interrupts",
+    "ghosts", "progress",
 ), False) | {
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
     "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},

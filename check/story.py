@@ -55,6 +55,7 @@ def close(
     _await_close(c, asking)
     if busy and not stop and not fault:
         c.record("sheltered", promise="V11", began=began, lives=lives, why="busy at the end")
+    c.closes += 1
     c.record("closed")
     if end_ranks:
         c.send(c.ranks, signal.SIGTERM)
@@ -133,13 +134,11 @@ def _reopen(c: Cluster, quickly: bool, absent: list[Role]) -> None:
     with c.lock:
         c.ending, c.seen.status = False, {}
         for keeper in c.random.choice([c.keepers, c.random.sample(c.keepers, 1)]):
-            keeper.flags = ["--resume"]
+            keeper.flags = [f"--resume={c.closes}"]  # it stays, and must open no later close
         for keeper in c.keepers:
             keeper.due = now()
     opened = until(lambda: c.seen.status.get("live") and c.seen.status.get("phase") == "running", 40)
     c.demand("R7", opened, "the run is not open 40 s after --resume")
-    for keeper in c.keepers:
-        keeper.flags = []
     if c.mix["early_death"] and not run_on:
         c.ranks[1].job["die_after"], c.ranks[1].due = 2, now()
         until(lambda: "die_after" not in c.ranks[1].job and not c.ranks[1].process, 10)

@@ -1,4 +1,4 @@
-"""What the ranks put. Every value follows from a life's salt, the step and its place, so a trainer can work it
+"""What the ranks put. Each value follows from a life's salt, the step and its place, so a trainer can work it
 out again.
 
 The samples are awkward on purpose: Fortran-ordered, strided, ragged with empty members, and of six dtypes.

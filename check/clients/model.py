@@ -1,6 +1,6 @@
 """A model in which every gradient can be seen.
 
-Each gradient is given a column of its own, and is zero elsewhere. Adam's first moment, with beta1 = 0, is then
+Each gradient has a column of its own, and is zero elsewhere. Adam's first moment, with beta1 = 0, is then
 the mean that made the last version. With a huge eps and rate Adam is linear, so the weights count how often,
 and with what weight, each gradient has ever been applied. Every row of every layer has a copy, shifted and
 scaled, so a gradient that is in only some slices shows too.

@@ -1,7 +1,7 @@
 """One life of a trainer: verifies its batches, and records each gradient, outcome and version that it holds.
 
 loop.py or frameworks.py drives it. Its `style` says how it takes batches, makes a gradient and steps. Each
-process starts from random weights of its own, so that falling back to fresh ones cannot pass for anything else.
+process starts from random weights of its own, so falling back to fresh ones cannot pass for anything else.
 """
 
 import itertools

@@ -61,6 +61,7 @@ class Cluster:
         self.nodes = [role.node for role in self.services]
         self.running = True
         self.ending = False  # the run has been told to end, so a process that exits with 0 stays away
+        self.closes = 0
         self.storming = False  # several faults are at work, so none can ask that training goes on
         self.rate = 0.01  # the learning rate that the next trainers bring
         self.struck_at = 0.0  # when a fault last struck or was lifted

@@ -1,4 +1,4 @@
-"""Faults by name, each of which can be aimed at any moment and last any time: "kill reducer" in a commit, say.
+"""Faults by name, which can be aimed at any moment and last any time: "kill reducer" in a commit, say.
 
 The check draws one now and then, and `python -m benchmarks chaos` deals them all.
 """

@@ -151,7 +151,7 @@ def _started_anew(c: Cluster, trainers: list[Role], killed: list[Role]) -> None:
 
 
 def in_restore(c: Cluster) -> None:
-    """Every replica dies. The blow comes as a newcomer asks for the checkpoint, or while that is on its way."""
+    """Every replica dies. The blow comes as a newcomer asks for the checkpoint, or while that travels."""
     _started_anew(c, c.trainers, c.trainers + c.random.choice([[], [], [c.leader()]]))
     with c.throttled(nodes_of(c.stagers), 4 * c.mix["rows"] + 4):
         if c.random.random() < 0.7:

@@ -144,7 +144,7 @@ def rewinds_in_outage(c: Cluster) -> None:
 
 
 def ring_runs_out(c: Cluster) -> None:
-    """With its feeder dead, a rank makes more puts than its ring has records for. The rest are only counted."""
+    """With its feeder dead, a rank makes more puts than its ring can record. The rest are only counted."""
     rank, steps = c.ranks[1], RING_RECORDS // 3 + 200
     if not (c.mix["members"] or c.mix["burst"] or c.mix["pad_kb"]) and rank.name in c.seen.latest:
         with c.crashed(c.on(rank.node)[:1]):

@@ -1,10 +1,10 @@
 """`buffer_full` needs a buffer at its stated limit, and a fault elsewhere costs a live stager nothing.
 
-There are two limits. One is `unseen_mb`. The other, under overload and with `stock = "steps"`, is a few steps'
+One limit is `unseen_mb`. The other, under overload and with `stock = "steps"`, is a few steps'
 worth of training, and a thinning to it leaves enough to train on until the next step.
 
-The ledger gives a drop no time, so the times are those at which the count rose in `status`. At each, the *stock*
-is worked out from the records: what ranks had put that reached a stager, less what trainers had taken and what had
+The ledger gives a drop no time, so we take the times when the count rose in `status`. At each, the *stock*
+is worked out from the records: what had reached a stager, less what trainers had taken and what had
 been dropped. Where that is in doubt it errs on the high side, which favours Headrace.
 """
 

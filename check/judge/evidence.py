@@ -1,7 +1,7 @@
 """All that is known of a run: what its clients recorded and, apart, what Headrace claimed.
 
 A *sample* is a tuple of rank, incarnation, step, kind and index. A put goes by its first sample. A gradient
-goes by its column `c` of the model, and lists each sample with whether it was fresh, its salt, member and chance.
+goes by its column `c` of the model, and lists each sample with its freshness, salt, member and chance.
 """
 
 import json
@@ -81,6 +81,7 @@ class Evidence:
         self.outcomes: dict[int, Event] = {e["c"]: e for e in self.events["outcome"]}
         self.trainers: dict[str, Event] = {e["by"]: e for e in self.of("trainer", "start")}
         self.rank_of: dict[str, int] = {e["by"]: e["rank"] for e in self.of("rank", "start")}
+        self.node_of: dict[str, str] = {e["life"]: e["node"] for e in self.events["spawn"]}
         self.puts: dict[Sample, Event] = {
             (e["rank"], e["inc"], e["step"], e["kind"], e["first"]): e for e in self.events["put"] if e["n"]
         }

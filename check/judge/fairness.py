@@ -35,7 +35,7 @@ def _halves(ev: Evidence, what: str, places: list[tuple[int, int]]) -> None:
 
 
 def _report(ev: Evidence) -> None:
-    """A put in an open range that was never marked staged may have no share on record, and be left out whole."""
+    """A put in an open range that was never staged may have no share on record, and be left out whole."""
     staged = {(ev.rank_of[e["by"]], *put) for e in ev.events["staged"] for put in e["puts"]}
     by_put = Counter((*key[:4], ev.put_of.get(key, {"first": -1})["first"]) for key in ev.used)
     used: Counter[Sample] = Counter()
@@ -103,5 +103,5 @@ def _each_trainers_mix(ev: Evidence, begin: float) -> None:
             ev.check(
                 "Q5",
                 distance < 0.15,
-                f"1,000 fresh samples of {life} came from the ranks as {dict(window)}, and all as {dict(whole)}",
+                f"1,000 fresh samples of {life} have the ranks {dict(window)}, and all have {dict(whole)}",
             )

@@ -100,7 +100,7 @@ def _share(ev: Evidence) -> None:
         or (fate.reason == "lost" and (fate.process or "").startswith("t"))
     }
     share = ev.figures["held_out_share"] = round(len(held) / len(shown), 3)
-    # All ranks hold out the same stretches, and each whole, so the count is coarse. An unseen step may be either.
+    # All ranks hold out the same whole stretches, so the count is coarse. An unseen step may be either.
     unseen = max(shown) + 1 - len(shown)
     due, slack = (
         training["held_out_share"] * (max(shown) + 1),

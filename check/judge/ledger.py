@@ -61,10 +61,8 @@ def _complete(ev: Evidence, name: str, claim: Event) -> None:
             put["t"] > max(closes, default=read_at) - 1 and unheard and name != "final"
         ):
             continue
-        # A range of incarnation 0 covers only those that the ledger names nowhere.
-        ranged = any(
-            r == rank and ((i == inc and step >= s) or (i == 0 and unheard)) for r, i, s in claim["open"]
-        )
+        ranged = any((r, i) == (rank, inc) and step >= s for r, i, s in claim["open"])
+        ranged |= unheard and ev.node_of[put["by"]] in claim["doubted"]
         counted = any(u[:2] == [rank, inc] and u[2] <= step <= u[3] for u in claim["unrecorded"])
         own = [fates.get((*key[:4], key[4] + i)) for i in range(put["n"])]
         known = [fate is not None and fate.state != "open" for fate in own]
@@ -208,11 +206,13 @@ def _open_ranges(ev: Evidence) -> None:
         and not any(e["code"] for e in feeders)
         and not ev.mix["closing_fault"]
     ):
-        # One that ran on past the close may have gone back to an earlier step since.
-        doubted = {rank for rank, inc, _ in ranges if not inc} - {rank for rank, inc, _ in ranges if inc}
-        doubted &= {key[0] for key in ev.fates}
+        # A rank that ran on past the close may have gone back to an earlier step since.
+        ran_on = {
+            ev.node_of[life] for life, rank in ev.rank_of.items() if any(row[0] == rank for row in ranges)
+        }
+        doubted = set(ev.final["doubted"]) - ran_on
         ev.check(
             "D8",
             not doubted,
-            f"no feeder died, yet ranks {doubted} are said to have had starts that left no record",
+            f"no feeder died, yet the nodes {doubted} are said to have had starts that left no record",
         )

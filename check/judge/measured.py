@@ -1,6 +1,6 @@
 """Whether a benchmark's run kept its promises, and its workload's rules. The ledger is only a claim here.
 
-A frozen workload has its own model, and millions of samples, so it is judged from the harness's arrays of keys.
+A frozen workload has its own model, and millions of samples, so it is judged from the harness's keys.
 Each check yields a sentence for each thing that it finds wrong.
 """
 

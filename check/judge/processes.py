@@ -2,11 +2,14 @@
 
 import signal
 
-from check.judge.evidence import Evidence, process_of
+from check.judge.evidence import NEVER, Evidence, process_of
 from check.records import Event
 
 MEMORY_MB, TRAINER_MEMORY_MB = 400, 900  # most of a trainer's is PyTorch
+RECONNECTS_S = 5  # after a cut has been mended, since TCP has backed off
 REFUSED = 2  # the exit status of a command that says in a sentence why it cannot go on
+INCOMPLETE = 3  # that of a keeper whose own copy of a closed run is not whole
+RAISED_FOR = {"tampered": "changed outside trainer.step", "glitched": "is not reproducible"}
 
 
 def judge(ev: Evidence) -> None:
@@ -38,11 +41,14 @@ def _exit(ev: Evidence, e: Event) -> None:
     refusing = any(x["began"] < e["t"] < x["t"] for x in ev.events["may refuse"])
     if error:
         excused = error["ours"] and (
-            (ending and "closed" in error["what"]) or (refusing and "keeper" in error["what"])
+            any(deed in did and words in error["what"] for deed, words in RAISED_FOR.items())
+            or (ending and "closed" in error["what"])
+            or (refusing and "keeper" in error["what"])
         )
     else:
         excused = e["struck"] or "dying" in did or code in (-signal.SIGUSR1, -signal.SIGUSR2)
         excused = excused or (refusing and code == REFUSED and "keeper" in str(e["last"]).lower())
+        excused = excused or (ending and code == INCOMPLETE and _missed_the_close(ev, e))
     ev.check(
         "R6" if ending else "R4",
         not code or excused,
@@ -50,6 +56,16 @@ def _exit(ev: Evidence, e: Event) -> None:
     )
     if not code and not life.startswith("rank") and not (e["struck"] and life.startswith("trainer")):
         ev.check("R6", ending, f"{life} exited with 0 although the run had not been ended")
+
+
+def _missed_the_close(ev: Evidence, exit: Event) -> bool:
+    """Whether this keeper's node was still struck in the last moments before the other keepers left."""
+    began = max(began for began, _ in ev.closings if began <= exit["t"])
+    left = [
+        e["t"] for e in ev.events["exit"] if e["life"].startswith("keeper") and began < e["t"] < exit["t"]
+    ]
+    since = max(left, default=NEVER) - RECONNECTS_S
+    return any(exit["node"] in e["nodes"] and since < e["t"] < exit["t"] for e in ev.blows)
 
 
 def _is_ending(ev: Evidence, life: str, moment: float) -> bool:

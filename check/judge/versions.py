@@ -52,7 +52,7 @@ def _state(ev: Evidence, e: Event) -> None:
         ev.check(
             "C10",
             right,
-            f"{life} asked for the rate {start['rate']}, and has {e['rate']} after {e['steps']} steps, at {v}",
+            f"{life} asked for the rate {start['rate']}, and has {e['rate']} at version {v}",
         )
         restores = ev.listed.get(v, {}).get("restores")
         ev.check("C5", restores is None, f"version {v} is a restore, but {life} applied it as an update")
@@ -110,7 +110,7 @@ def _move(ev: Evidence, life: str, before: Event, e: Event) -> None:
 def _needless_restores(ev: Evidence, life: str) -> None:
     """A trainer held a version that was undone, and was neither disturbed nor spoilt before the restore."""
     name = process_of(life)
-    node = next(e["node"] for e in ev.events["spawn"] if e["life"] == name)
+    node = ev.node_of[name]
     hits = [
         e
         for e in ev.blows

@@ -75,7 +75,7 @@ def test_a_rank_is_excused_its_freezes_once_and_its_waits_for_a_core(frozen_s, w
     ],
 )
 def test_buffer_full_needs_a_buffer_at_its_limit(burst, dropped, keep_rate, fill, struck, words):
-    """Steps come every 8 s, trainers take 100 samples a second, and a node is killed just after the second."""
+    """Steps come every 8 s, trainers take 100 samples a second, and a node dies just after step 1."""
     sizes, rank, trainer, fates = [800, burst, 0], [], [], []
     for step, n in enumerate(sizes):
         put = {"rank": 0, "inc": 1, "step": step, "kind": "rows", "first": 0, "n": n, "dropped": {}}
@@ -98,7 +98,10 @@ def test_buffer_full_needs_a_buffer_at_its_limit(burst, dropped, keep_rate, fill
         status | {"t": t, "asked": t, "samples": {"dropped": {"buffer_full": dropped * (t > 8.5)}}}
         for t in (8.4, 8.6)
     ]
-    cluster = [{"e": "spawn", "t": 0}, {"e": "signal", "t": 8.3, "signal": "SIGKILL", "nodes": [struck]}]
+    cluster = [
+        {"e": "spawn", "t": 0, "life": "rank-0.1", "node": "s0"},
+        {"e": "signal", "t": 8.3, "signal": "SIGKILL", "nodes": [struck]},
+    ]
     lives = {"rank-0.1": rank, "trainer-0.1": trainer, "watch": watch, "cluster": cluster}
     buffers.judge(ev := evidence(lives, draw_mix(5, {}), closed=True, fates=fates))
     assert ev.checked["D13"] == 1

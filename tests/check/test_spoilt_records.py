@@ -91,9 +91,9 @@ def exits(life, code, last, t=15):
 
 
 def forget_a_rank(r):
-    """Ranges for starts that nobody heard of excuse none of it."""
+    """A doubt about starts that nobody heard of excuses none of it."""
     final(r)["fates"] = [lot for lot in final(r)["fates"] if lot[0][0] != 1]
-    final(r)["open"] = [[0, 0, 0], [1, 0, 0]]
+    final(r)["doubted"] = ["s0"]
 
 
 def ledger_lacks(samples):
