@@ -23,6 +23,7 @@ nav:
           - Slurm: guides/slurm.md
           - Separate machines: guides/machines.md
           - Watching a run: watching.md
+          - When training goes wrong: guides/recovery.md
           - Ending, and the results: guides/results.md
           - Troubleshooting: troubleshooting.md
       - Examples with real physics: guides/examples.md

@@ -5,6 +5,7 @@ import tracemalloc
 from msgspec import msgpack
 
 from headrace.core import event_buffer
+from headrace.core.config import TrainingSettings
 from headrace.core.records import CommitPointer, EventBatch, Superseded
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import BatchesArrived, FileSegment, TermBegan
@@ -40,7 +41,7 @@ def test_a_leader_that_cannot_file_holds_little_more_than_its_bound_and_takes_th
         for rank in range(64):
             feeder.note_put(rank, step, 1000, 1000, 0.1 * rank, 0.0)
         sent += map(msgpack.encode, feeder.batches_to_send(0))
-    log = CommitLog((1, {POINTER_KEY: msgpack.encode(CommitPointer())}), 0.0)
+    log = CommitLog((1, {POINTER_KEY: msgpack.encode(CommitPointer())}), TrainingSettings(), 0.0)
     log.step(TermBegan(), 0.0, 0.0)
     log.log_state.accounts[1] = Account(is_stager=False)
 

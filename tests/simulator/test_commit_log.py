@@ -2,6 +2,7 @@
 
 import msgspec
 
+from headrace.core.config import TrainingSettings
 from headrace.core.records import CommitPointer, Decision, Version
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.peers import PeerLinks
@@ -26,7 +27,7 @@ def test_whoever_shares_a_swap_with_a_version_finds_it_in_the_log_state():
     disk = Disk(Platter(), host, nothing)
     peers = PeerLinks(host, disk, ("keeper:7400",), 0)
     store, blobs = Store(consensus, host), BlobStore(host, disk, peers)
-    writer = LogWriter(host, store, blobs, peers, consensus.read(""), nothing, nothing)
+    writer = LogWriter(host, store, blobs, peers, consensus.read(""), TrainingSettings(), nothing, nothing)
     commit_log, seen = writer.commit_log, []
 
     writer.submit(Confirm(), nothing)  # while this is in flight, the next two queue up for one swap

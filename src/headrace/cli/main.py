@@ -14,7 +14,8 @@ import typer
 from typer import Argument, Option
 
 import headrace
-from headrace.cli import tables
+from headrace.cli import recovery, tables
+from headrace.cli.tables import RunDir
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import make_private
 from headrace.core.run import Run
@@ -32,7 +33,6 @@ app = typer.Typer(
 
 app.add_typer(tables.app, name="ledger")
 
-RunDir = Annotated[Path, Argument(metavar="RUN_DIR", help="The run directory.", show_default=False)]
 Node = Annotated[str | None, Option(help="This node's name. The default is HEADRACE_NODE, or the host name.")]
 Host = Annotated[
     str | None, Option(help="The address that others reach this node at, if not the obvious one.")
@@ -341,24 +341,33 @@ def export(
     optimizer: Annotated[
         bool, Option("--optimizer", help='A dictionary of "model", "optimizer", "scheduler" and "version".')
     ] = False,
+    version: Annotated[
+        int | None, Option(min=0, metavar="N", help="One that `headrace checkpoints` lists, not the latest.")
+    ] = None,
+    best: Annotated[bool, Option("--best", help="The one with the lowest held-out loss.")] = False,
     close: tables.Close = None,
     at_hand: tables.AtHand = False,
 ) -> None:
-    """Write the latest checkpoint's state_dict, for plain PyTorch to load."""
+    """Write a checkpoint's state_dict, for plain PyTorch to load."""
+    if best and version is not None:
+        raise HeadraceError("Give either --version or --best.")
     from headrace.cli.weights import write_weights
+    from headrace.core.checkpoints import choose
     from headrace.ledger.ledger import Part, parts_of
     from headrace.ledger.source import Source
 
     source, output = Source.with_records(Run.open(run_dir), at_hand, close), output or run_dir / "model.pt"
     commit = source.pointer.commit if source.pointer else None
-    if commit and source.is_untrained(commit):
+    if is_chosen := best or version is not None:
+        commit = choose(source.pointer, "best" if version is None else version).commit
+    elif commit and source.is_untrained(commit):
         raise HeadraceError(
             f"The only checkpoint holds the untrained weights of version {commit.file.number}: wait for the "
             "next if the run is training, or else see `headrace status` for why it did not."
         )
     if optimizer and output.suffix == ".safetensors":
         raise HeadraceError("safetensors cannot hold an optimizer's settings: export to a .pt file.")
-    commit, data = source.checkpoint(commit) if commit else (None, b"")
+    commit, data = source.checkpoint(commit, or_later=not is_chosen) if commit else (None, b"")
     for caveat in source.doubts():
         print(caveat)
     weights: Part = "ema" if ema else "model"
@@ -379,6 +388,9 @@ def export(
         print(
             f'It lacks {len(outside)} parameter(s) from outside the model: --optimizer has them as "outside".'
         )
+
+
+app.command()(recovery.checkpoints)
 
 
 @app.command()

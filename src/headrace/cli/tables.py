@@ -13,6 +13,7 @@ from headrace.core.run import Run
 
 app = typer.Typer(help="Work with the run's ledger.", no_args_is_help=True)
 
+RunDir = Annotated[Path, Argument(metavar="RUN_DIR", help="The run directory.", show_default=False)]
 # It rescues what one surviving disk has, which is no gain that could be measured. It is off because the
 # answer may be an old one: use it if the other keepers' directories are gone. See
 # journal/bugs/bug-304-old-copy-passed-off.md.
@@ -28,7 +29,7 @@ Close = Annotated[
 
 @app.command()
 def export(
-    run_dir: Annotated[Path, Argument(metavar="RUN_DIR", help="The run directory.", show_default=False)],
+    run_dir: RunDir,
     output: Annotated[
         Path | None, Option("--output", "-o", metavar="DIR", help="RUN_DIR/tables by default.")
     ] = None,
@@ -62,7 +63,7 @@ def export(
 
 @app.command()
 def fate(
-    run_dir: Annotated[Path, Argument(metavar="RUN_DIR", help="The run directory.", show_default=False)],
+    run_dir: RunDir,
     sample: Annotated[str, Argument(metavar="RANK:STEP:INDEX", help="Such as 3:120:7.", show_default=False)],
     kind: Annotated[str | None, Option(help="The sample's kind; by default, each that has it.")] = None,
     close: Close = None,

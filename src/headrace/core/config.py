@@ -109,6 +109,9 @@ class StagingSettings(Section, frozen=True):
 class TrainingSettings(Section, frozen=True):
     replay_share: Annotated[float, Meta(ge=0, lt=1)] = 0.5
     checkpoint_every_s: Positive = 30.0
+    checkpoint_history_mb: Annotated[float, Meta(ge=0, le=1e9)] = (
+        10_000.0  # on each keeper, beside the latest
+    )
     update_log_mb: Size = 0.0
     grace_ms: Annotated[float, Meta(ge=0, le=1e6)] = 10.0  # the least that a round waits for a straggler
     # "bfloat16" halves the bytes: with 32 trainers and 64 MB, a round took 207 ms in place of 295. It is off

@@ -405,6 +405,20 @@ class Commit(Record):
     first_weights: FirstWeights | None = None  # those that it was trained from. Older runs do not say.
 
 
+class KeptCheckpoint(Struct, frozen=True, array_like=True):
+    """A checkpoint that the keepers still hold: see protocol/log/checkpoint_history.py."""
+
+    commit: Commit
+    number: int = 0  # counts the run's commits
+    used: int = 0  # the samples that it was trained on
+    loss: float | None = None  # the mean of its last few versions' training losses
+    score: Evaluated | None = None  # the first evaluation at or after its version
+
+    @property
+    def version(self) -> int:
+        return self.commit.file.number
+
+
 class PhaseChange(Record):
     phase: Phase
     time: float
@@ -477,6 +491,7 @@ class CommitPointer(Struct, frozen=True):
     others: int = 0  # the checksum of etcd's other keys: see protocol/log/swap.py
     run: int = 0  # its id, if it has one
     last_start: int = 0  # the highest HEADRACE_START since the run was last opened
+    history: tuple[KeptCheckpoint, ...] = ()  # oldest first. The last is `commit`.
     closes: int = 0  # how often the run has closed, so the number of its latest close
     format: int = FORMAT
 

@@ -44,6 +44,7 @@ from headrace.protocol.log.peers import Advertise, Learn
 from headrace.protocol.log.swap import CompareAndSwap, ReadStore, StoreRead
 from headrace.storage.blobs import BlobStore
 from headrace.storage.etcd.checked_store import CheckedStore
+from headrace.storage.history_repair import HistoryRepair
 from headrace.storage.interfaces import Compactor, Disk, StoreMembers
 from headrace.storage.repair import CheckpointRepair, LedgerRepair
 
@@ -84,6 +85,7 @@ class Keeper(Receiver):
         self._store = CheckedStore(host, store, self._peers, mend_store, config.run.id)
         self._blobs = BlobStore(host, disk, self._peers)
         self._repair = CheckpointRepair(host, disk, self._peers, self._blobs)
+        self._history = HistoryRepair(host, disk, self._peers, self._blobs)
         self._ledger = LedgerRepair(host, disk, self._peers, self._blobs, config.ledger)
         self._election = Election(
             self._peers.machine,
@@ -147,7 +149,8 @@ class Keeper(Receiver):
 
     def _tick(self) -> None:
         self._blobs.tick(self._peers.clock())
-        leader, progress = self.leader, self._blobs.checkpoints.progress + self._ledger.progress
+        leader = self.leader
+        progress = self._blobs.checkpoints.progress + self._history.progress + self._ledger.progress
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)
         is_read = self._host.now() < max(self._awaits_readers_until, self._blobs.read_until + NEXT_FILE_S)
         is_sound, reach = self._store.own_is_sound, leader.reach if leader else LeaderReach()
@@ -164,9 +167,14 @@ class Keeper(Receiver):
         if self._closed_at is None:
             self._closed_at = self._host.now()
             self._ledger.check_again()
+            self._history.check_again()
         is_noted = (noted.segment, noted.archive) == (pointer.segment, pointer.archive)
         looked = self._repair.has_looked(since=self._closed_at)
-        return is_noted and looked and self._repair.caught_up and self._ledger.caught_up
+        return (
+            is_noted
+            and looked
+            and all(part.caught_up for part in (self._repair, self._history, self._ledger))
+        )
 
     def _step(self, event: ElectionEvent) -> None:
         for effect in self._election.step(event, self._peers.clock()):

@@ -177,7 +177,9 @@ class Leader:
         self._store, self._peers, self._blobs, self._repair = store, peers, blobs, repair
         self._config, self._reopen, self._held_open = config, reopen, held_open
         self._clock = clock = AwakeClock(host, 3 * TICK_S)
-        self.writer = writer = LogWriter(host, store, blobs, peers, contents, self._on_published, self.end)
+        self.writer = writer = LogWriter(
+            host, store, blobs, peers, contents, config.training, self._on_published, self.end
+        )
         now = self._now()
         self.commit_log = commit_log = writer.commit_log
         self._membership = membership = Membership(commit_log, config, now.awake)

@@ -5,6 +5,7 @@ from functools import partial
 
 import numpy as np
 
+from headrace.core.config import TrainingSettings
 from headrace.core.host import Host
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.effects import Then
@@ -45,12 +46,13 @@ class LogWriter:
         blobs: BlobStore,
         peers: PeerLinks,
         contents: Contents,
+        settings: TrainingSettings,
         on_published: Callable[[], None],
         resign: Callable[[], None],
     ) -> None:
         self._host, self._store, self._blobs, self._peers = host, store, blobs, peers
         self._on_published, self._resign = on_published, resign
-        self.commit_log = CommitLog(contents, host.now())
+        self.commit_log = CommitLog(contents, settings, host.now())
         self._waiting: dict[Change, Callable[[], None]] = {}
         self.step(TermBegan())
 

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from headrace.core import migrations
+from headrace.core.checkpoints import describe_checkpoints
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver, new_id
 from headrace.core.messages import Trace, Unavailable, WantTrace
@@ -347,6 +348,7 @@ def describe(
         "phase": commit_log.published.pointer.phase.value,
         "version": rounds.version,
         "committed": commit.file.number if commit else -1,
+        "checkpoints": describe_checkpoints(commit_log.published.pointer),
         "loss": pointer.decision.loss if pointer.decision and pointer.decision.restores is None else None,
         **commit_log.log_state.figures(),
         "max_block_ms": admission.blocked_ms,

@@ -47,6 +47,7 @@ NOTES = {
     "held_out_mb": "Each stager's room for held-out samples from the whole run; 0 goes by memory_mb.",
     "replay_share": "The share of each batch that is replayed.",
     "checkpoint_every_s": "The interval between committed checkpoints.",
+    "checkpoint_history_mb": "Each keeper's room for earlier checkpoints, which you can go back to.",
     "update_log_mb": "Recent updates kept for trainers that fell behind; 0 goes by memory_mb.",
     "grace_ms": "The least that a round waits for a trainer that is late.",
     "wire_dtype": '"bfloat16" halves the bytes of gradients, and keeps 8 bits of their precision.',

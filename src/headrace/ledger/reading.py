@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 from msgspec import MsgspecError
 
+from headrace.core.checkpoints import describe_checkpoints
 from headrace.core.config import MB
 from headrace.core.ensemble import describe_members
 from headrace.core.errors import HeadraceError
@@ -118,6 +119,7 @@ def _status_of_pointer(pointer: CommitPointer) -> dict[str, Any]:
         "close": pointer.close,
         "version": pointer.decision.version if pointer.decision else -1,
         "committed": pointer.commit.file.number if pointer.commit else -1,
+        "checkpoints": describe_checkpoints(pointer),
         "loss": pointer.decision.loss if pointer.decision and pointer.decision.restores is None else None,
     }
 

@@ -1,4 +1,4 @@
-"""Background repair: each keeper makes its disk hold the latest checkpoint and the whole ledger, and no more.
+"""Background repair: each keeper makes its disk hold the latest checkpoint and the whole ledger.
 
 For the ledger, it walks the chain of segments back until it meets one that it has checked, and fetches each
 file of the archive that it lacks. So a keeper with an old or empty disk catches up by the same path as one
@@ -32,7 +32,7 @@ SCRUB_BYTES_PER_S = 20e6
 
 
 class CheckpointRepair:
-    """Keeps a good copy of the latest checkpoint on this keeper's disk, and removes earlier ones."""
+    """Keeps a good copy of the latest checkpoint here, and removes those that have left the history."""
 
     def __init__(self, host: Host, disk: Disk, peers: PeerView, blobs: BlobStore) -> None:
         self._host, self._disk, self._peers, self._blobs = host, disk, peers, blobs
@@ -93,12 +93,11 @@ class CheckpointRepair:
         held, noted = self._held, self._peers.noted.commit
         if held is None or noted is None or not self._peers.confirmed:
             return
+        # By name, since a copy that was cut short is listed with its own size.
+        history = (*self._peers.pointer.history, *self._peers.noted.history)
+        kept = {held.name, noted.file.name, *(each.commit.file.name for each in history)}
         for file in self._disk.checkpoints():
-            # By name, since a copy that was cut short is listed with its own size.
-            if file.number <= min(held.number, noted.file.number) and file.name not in (
-                held.name,
-                noted.file.name,
-            ):
+            if file.number <= min(held.number, noted.file.number) and file.name not in kept:
                 self._disk.remove(file)
 
 

@@ -23,6 +23,7 @@ from msgspec.structs import replace
 
 from headrace.core import migrations
 from headrace.core.columns import checksum
+from headrace.core.config import TrainingSettings
 from headrace.core.layout import Layout
 from headrace.core.records import (
     Commit,
@@ -32,6 +33,7 @@ from headrace.core.records import (
     Evaluated,
     EventBatch,
     FileRef,
+    KeptCheckpoint,
     PartialSum,
     Phase,
     PhaseChange,
@@ -40,6 +42,7 @@ from headrace.core.records import (
     Version,
 )
 from headrace.protocol.effects import FileReceipts, Then
+from headrace.protocol.log.checkpoint_history import CheckpointHistory
 from headrace.protocol.log.commit_log_events import (
     Append,
     AwaitCopies,
@@ -116,14 +119,17 @@ class _Filing:
     last_start: int
     log_state: dict[str, bytes]  # the keys in etcd that have changed since the segment before
     archived: list[str]  # the keys of its versions
+    history: tuple[KeptCheckpoint, ...]
 
 
 class CommitLog:
-    def __init__(self, contents: Contents, now: float) -> None:
+    def __init__(self, contents: Contents, settings: TrainingSettings, now: float) -> None:
         """`contents` is etcd as the swap that began this term left it."""
         self._revision, keys = contents
         self.pointer = migrations.decode(keys[POINTER_KEY], CommitPointer)
         self.log_state = LogState.unpack(keys)
+        scores = self.log_state.scores.values()
+        self.history = CheckpointHistory(self.pointer, self.log_state.used_by_commit, scores, settings)
         self._rank_order = RankOrder(self.log_state)
         self.published: PublishedState | None = None
         self.phase, self.swapped_at, self.timing = SwapPhase.IDLE, now, SwapTiming()
@@ -259,7 +265,12 @@ class CommitLog:
         self._entries.append(entry)
         self._news.append(entry)
         self.log_state.enter(entry)
+        if isinstance(entry, Commit):
+            self.history.add(entry, self.log_state.used_by_commit)
+        for score in entry.scores if isinstance(entry, EventBatch) else ():
+            self.history.note_score(score)
         if isinstance(entry, Version):
+            self.history.note_version(entry.decision)
             self._fresh.append(sum(partial.fresh for partial in entry.partials))
         if isinstance(entry, Version) and entry.decision.base_state:
             self.states[entry.decision.version - 1] = entry.decision.base_state
@@ -308,7 +319,8 @@ class CommitLog:
         attendance = log_state.attendance.at_close(*ending) if log_state.closed else b""
         before, self._packed_log_state = self._packed_log_state, log_state.pack()
         changed = {key: value for key, value in self._packed_log_state.items() if value != before.get(key)}
-        self._filing = _Filing(file, entries, attendance, log_state.starts.highest, changed, archived)
+        last_start, history = log_state.starts.highest, self.history.kept()
+        self._filing = _Filing(file, entries, attendance, last_start, changed, archived, history)
         self._unpublished = self._snapshot()
         return [StoreSegment(file, data)]
 
@@ -452,4 +464,10 @@ def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:
         elif isinstance(entry, PhaseChange):
             closes = pointer.closes + (entry.phase is Phase.CLOSED)
             pointer = replace(pointer, phase=entry.phase, closes=closes)
-    return replace(pointer, segment=filing.file, attendance=filing.attendance, last_start=filing.last_start)
+    return replace(
+        pointer,
+        segment=filing.file,
+        attendance=filing.attendance,
+        last_start=filing.last_start,
+        history=filing.history,
+    )

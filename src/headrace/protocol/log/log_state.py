@@ -196,6 +196,11 @@ class LogState(Struct):
         return self.scores[max(whole)] if whole else None
 
     @property
+    def used_by_commit(self) -> int:
+        """The samples that the latest checkpoint was trained on."""
+        return self.counts.get("used", 0) - sum(samples for _, samples in self.uncommitted)
+
+    @property
     def unaccounted(self) -> int:
         """Samples that processes still held when they signed off."""
         return sum(max(0, account.holding) for account in self.accounts.values() if account.signed_off)

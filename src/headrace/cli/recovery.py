@@ -1,0 +1,36 @@
+"""The verbs for a training that has gone wrong: their options, and what they tell the user."""
+
+import json
+import time
+from typing import Annotated
+
+from typer import Option
+
+from headrace.cli.tables import AtHand, Close, RunDir
+from headrace.core.run import Run
+
+
+def checkpoints(
+    run_dir: RunDir,
+    as_json: Annotated[bool, Option("--json", help="Print a list that a program can read.")] = False,
+    close: Close = None,
+    at_hand: AtHand = False,
+) -> None:
+    """List the checkpoints that the run keeps, with their losses."""
+    from rich.console import Console
+    from rich.table import Column, Table
+
+    from headrace.core.checkpoints import describe_checkpoints
+    from headrace.ledger.source import Source
+
+    rows = describe_checkpoints(Source.with_records(Run.open(run_dir), at_hand, close).pointer)
+    if as_json or not rows:
+        return print(json.dumps(rows) if as_json else "The run has no checkpoint yet.")
+    columns = (Column(name, justify="right") for name in ("Version", "Saved", "MB", "Loss", "Held-out loss"))
+    table = Table(*columns, "", box=None, pad_edge=False)
+    for row in rows:
+        losses = ("-" if row[key] is None else f"{row[key]:.4g}" for key in ("loss", "held_out_loss"))
+        notes = [key for key in ("best", "untrained", "undone") if row[key]] + ["latest"] * (row is rows[-1])
+        saved = time.strftime("%b %d %H:%M:%S", time.localtime(row["time"]))
+        table.add_row(str(row["version"]), saved, f"{row['nbytes'] / 1e6:,.1f}", *losses, ", ".join(notes))
+    Console(highlight=False).print(table)

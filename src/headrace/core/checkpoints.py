@@ -1,0 +1,57 @@
+"""The checkpoints that a run keeps, as users see and name them."""
+
+from collections.abc import Sequence
+from typing import Any, Literal
+
+from headrace.core.errors import HeadraceError
+from headrace.core.records import CommitPointer, KeptCheckpoint
+
+
+def kept_by(pointer: CommitPointer | None) -> tuple[KeptCheckpoint, ...]:
+    """Oldest first. An earlier release kept only the latest."""
+    if pointer is None or pointer.commit is None:
+        return ()
+    return pointer.history or (KeptCheckpoint(pointer.commit),)
+
+
+def by_held_out_loss(history: Sequence[KeptCheckpoint]) -> list[KeptCheckpoint]:
+    """The best first, and the later of two that are equal. Any that is untrained or unscored is left out."""
+    scored = [(each.score.loss, -each.version, each) for each in history if each.score]
+    return [each for _, _, each in sorted(scored) if not each.commit.untrained]
+
+
+def choose(pointer: CommitPointer | None, which: int | Literal["best"]) -> KeptCheckpoint:
+    history = kept_by(pointer)
+    if not history:
+        raise HeadraceError("The run has no checkpoint yet: wait until a trainer has joined it.")
+    versions = ", ".join(str(each.version) for each in history)
+    if which == "best":
+        if ranked := by_held_out_loss(history):
+            return ranked[0]
+        raise HeadraceError(
+            "No checkpoint has a held-out loss, which takes training.held_out_share and the Trainer's "
+            f"`evaluate`: name one of the versions {versions}."
+        )
+    if found := [each for each in history if each.version == which]:
+        return found[0]
+    raise HeadraceError(f"The run keeps no checkpoint of version {which}: choose one of {versions}.")
+
+
+def describe_checkpoints(pointer: CommitPointer | None) -> list[dict[str, Any]]:
+    """As `headrace.status` has them."""
+    history = kept_by(pointer)
+    best = by_held_out_loss(history)[:1]
+    return [
+        {
+            "version": each.version,
+            "time": each.commit.time,
+            "nbytes": each.commit.file.nbytes,
+            "loss": each.loss,
+            "held_out_loss": each.score.loss if each.score else None,
+            "held_out_version": each.score.version if each.score else None,
+            "best": each in best,
+            "untrained": bool(each.commit.untrained),
+            "undone": False,
+        }
+        for each in history
+    ]

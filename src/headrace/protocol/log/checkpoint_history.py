@@ -1,0 +1,90 @@
+"""Which earlier checkpoints the run keeps, and how good each was.
+
+The commit pointer lists them, and keepers hold and repair whatever it lists (storage/history_repair.py). A
+checkpoint that has left the list never returns to it, so a keeper that goes by an old pointer deletes nothing
+that a newer one names. No restore reads the list: only the user goes back to an earlier checkpoint (C5).
+"""
+
+import math
+from collections import OrderedDict
+from collections.abc import Iterable
+from statistics import fmean
+
+from msgspec.structs import replace
+
+from headrace.core.checkpoints import by_held_out_loss
+from headrace.core.config import MB, TrainingSettings
+from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, KeptCheckpoint
+
+MOST_KEPT = 16  # every swap and every keeper's heartbeat carries the list
+LATEST_FEW, BEST_FEW = 3, 2  # the runner-up too, since the best may be scored by only some trainers so far
+LOSS_VERSIONS = 10  # a checkpoint's training loss is the mean over so many
+MOST_LOSSES, MOST_SCORES = 4096, 256  # enough for the versions that pass while a checkpoint is stored
+
+
+class CheckpointHistory:
+    def __init__(
+        self, pointer: CommitPointer, used: int, scores: Iterable[Evaluated], settings: TrainingSettings
+    ) -> None:
+        """`used` is as in `KeptCheckpoint`, for the pointer's commit. `scores` are the latest evaluations."""
+        self._settings, self._kept = settings, list(pointer.history)
+        if pointer.commit and not self._kept:  # an earlier release kept no history
+            self._kept = [KeptCheckpoint(pointer.commit, 1, used)]
+        self._losses: OrderedDict[int, float] = OrderedDict()  # of this term's latest updates
+        self._scores = {each.version: each for each in [*(k.score for k in self._kept if k.score), *scores]}
+
+    def note_version(self, decision: Decision) -> None:
+        if decision.restores is not None:
+            self._losses.clear()
+            return
+        self._losses[decision.version] = decision.loss
+        if len(self._losses) > MOST_LOSSES:
+            self._losses.popitem(last=False)
+
+    def note_score(self, score: Evaluated) -> None:
+        earlier = self._scores.get(score.version)
+        self._scores[score.version] = earlier.pooled(score) if earlier else score
+        if len(self._scores) > MOST_SCORES:
+            del self._scores[min(self._scores)]
+
+    def add(self, commit: Commit, used: int) -> None:
+        last, version = self._kept[-1] if self._kept else None, commit.file.number
+        if last and (last.commit.state, last.commit.first_weights) == (commit.state, commit.first_weights):
+            self._kept[-1] = replace(last, commit=commit)  # its file was lost, and has been saved again
+            return
+        recent = range(version - LOSS_VERSIONS + 1, version + 1)
+        loss = fmean([self._losses[each] for each in recent if each in self._losses] or [math.nan])
+        number = last.number + 1 if last else 1
+        self._kept.append(KeptCheckpoint(commit, number, used, loss if math.isfinite(loss) else None))
+        self._thin()
+
+    def kept(self) -> tuple[KeptCheckpoint, ...]:
+        """Oldest first, with the latest."""
+        self._kept = [self._scored(place) for place in range(len(self._kept))]
+        return tuple(self._kept)
+
+    def _scored(self, place: int) -> KeptCheckpoint:
+        """An evaluation from before a checkpoint would vouch for one that had just begun to diverge."""
+        kept = self._kept[place]
+        end = kept.score.version + 1 if kept.score else kept.version + self._settings.evaluate_every
+        for later in self._kept[place + 1 :]:
+            if later.commit.first_weights != kept.commit.first_weights:
+                end = min(end, later.version)
+        if (version := min((v for v in self._scores if kept.version <= v < end), default=None)) is None:
+            return kept
+        score = self._scores[version]
+        return replace(kept, score=score if math.isfinite(score.loss) else None)
+
+    def _thin(self) -> None:
+        room = self._settings.checkpoint_history_mb * MB
+        kept = list(self.kept())
+        best = by_held_out_loss(kept)[:BEST_FEW]
+
+        def worth(place: int) -> tuple[int, bool, float]:
+            each, age = kept[place], kept[-1].number - kept[place].number
+            gap_without = kept[place + 1].number - (kept[place - 1].number if place else 0)
+            return BEST_FEW - best.index(each) if each in best else 0, age < LATEST_FEW, gap_without / age
+
+        while len(kept) > MOST_KEPT or sum(each.commit.file.nbytes for each in kept[:-1]) > room:
+            del kept[min(range(len(kept) - 1), key=worth)]
+        self._kept = kept

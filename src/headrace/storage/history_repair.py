@@ -1,0 +1,74 @@
+"""Keeps a good copy of each earlier checkpoint that the commit pointer lists, on this keeper's disk.
+
+One that is lacking is fetched at once. The others are read through in turn, which replaces a damaged copy.
+"""
+
+import logging
+
+from headrace.core.host import Host
+from headrace.core.records import FileRef
+from headrace.storage.blobs import BlobStore
+from headrace.storage.interfaces import Disk, PeerView
+from headrace.storage.repair import CHECKPOINT_TICK_S, SCRUB_BYTES_PER_S, SCRUB_S
+
+log = logging.getLogger(__name__)
+
+
+class HistoryRepair:
+    def __init__(self, host: Host, disk: Disk, peers: PeerView, blobs: BlobStore) -> None:
+        self._host, self._disk, self._peers, self._blobs = host, disk, peers, blobs
+        self._unchecked: set[FileRef] = set()  # since `check_again`
+        self._failed: dict[FileRef, bool] = {}  # those that we could not get, and whether a peer had each
+        self._is_reading, self._scrub_at = False, host.now() + SCRUB_S
+        self._scrubbed = -1  # the version whose turn it last was
+        self.progress = 0  # grows with each file that `check_again` has had read
+        self._tick()
+
+    @property
+    def caught_up(self) -> bool:
+        """A checkpoint that no keeper in reach has is not waited for, as the run can go on without it."""
+        return not (self._urgent() or any(self._failed.values()))
+
+    def check_again(self) -> None:
+        self._unchecked = set(self._listed())
+
+    def _listed(self) -> list[FileRef]:
+        return [each.commit.file for each in self._peers.pointer.history[:-1]]
+
+    def _urgent(self) -> list[FileRef]:
+        settled = {*self._disk.checkpoints(), *self._failed} - self._unchecked
+        return [file for file in self._listed() if file not in settled]
+
+    def _tick(self) -> None:
+        self._host.after(CHECKPOINT_TICK_S, self._tick)
+        self._read_next()
+
+    def _read_next(self) -> None:
+        listed = self._listed()
+        self._failed = {file: found for file, found in self._failed.items() if file in listed}
+        if self._is_reading or not listed:
+            return
+        if urgent := self._urgent():
+            self._read(urgent[-1])
+        elif self._host.now() >= self._scrub_at:
+            file = next((each for each in listed if each.number > self._scrubbed), listed[0])
+            self._scrubbed = file.number
+            self._scrub_at = self._host.now() + max(SCRUB_S, file.nbytes / SCRUB_BYTES_PER_S)
+            self._read(file)
+
+    def _read(self, file: FileRef) -> None:
+        def checked(found: bool, denied: bool, stored: bool) -> None:
+            self._is_reading = False
+            self.progress += file in self._unchecked
+            self._unchecked.discard(file)
+            if denied and file in self._listed() and file not in self._failed:
+                log.error("No keeper has a good copy of the earlier checkpoint %s", file.name)
+            if stored:
+                self._failed.pop(file, None)
+            else:
+                self._failed[file] = found
+            self._read_next()
+
+        if not self._blobs.checkpoints.is_collecting(file):
+            self._is_reading = True
+            self._blobs.checkpoints.keep(file, checked)

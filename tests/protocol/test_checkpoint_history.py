@@ -1,0 +1,97 @@
+"""Earlier checkpoints are kept within a bound, as safely as the latest, and no crash goes back to one."""
+
+from itertools import pairwise
+from random import Random
+
+import pytest
+
+from headrace.core.checkpoints import by_held_out_loss
+from headrace.core.config import MB, TrainingSettings
+from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, FileRef
+from headrace.protocol.log.checkpoint_history import MOST_KEPT, CheckpointHistory
+from tests.protocol.script import KEEPERS, story
+
+
+def new_history(**settings):
+    return CheckpointHistory(CommitPointer(), 0, [], TrainingSettings(**settings))
+
+
+def commit_of(version):
+    return Commit(FileRef("checkpoint", version, version, MB), version, 0.0)
+
+
+@pytest.mark.parametrize("room_mb", [0, 1, 5, 1000])
+@pytest.mark.parametrize("seed", range(3))
+def test_the_best_and_the_latest_stay_within_the_bound_through_changes_of_leader(seed, room_mb):
+    random, settings, losses = Random(seed), TrainingSettings(checkpoint_history_mb=room_mb), {}
+    history = new_history(checkpoint_history_mb=room_mb)
+    for version in range(20, 6000, 20):
+        history.add(commit_of(version), 0)
+        history.note_score(Evaluated(version, 8, losses.setdefault(version, random.random())))
+        kept = [each.version for each in history.kept()]
+        assert len(kept) == min(len(losses), room_mb + 1, MOST_KEPT) and kept[-1] == version
+        assert min(losses, key=losses.get) in kept or not room_mb
+        assert kept[-3:] == [*losses][-3:] or room_mb < 5
+        if random.random() < 0.1:
+            pointer = CommitPointer(commit=commit_of(version), history=history.kept())
+            history = CheckpointHistory(CommitPointer.from_json(pointer.to_json()), 0, [], settings)
+
+
+def test_going_back_past_any_moment_costs_at_most_a_few_times_its_age():
+    history = new_history()
+    for version in range(1, 5000):
+        history.add(commit_of(version), 0)
+        ages = [version, *(version - each.version for each in history.kept()[:-1])]
+        assert all(older <= 4 * newer for older, newer in pairwise(ages))
+
+
+def test_a_checkpoint_is_judged_by_the_next_evaluation_and_not_by_the_last():
+    history = new_history(evaluate_every=10)
+    for version in range(1, 60):
+        history.note_version(Decision(version, loss=float(version)))
+    for version, loss in (10, 1.0), (10, 3.0), (20, 0.5), (30, 6e7), (40, float("nan")), (60, 0.1):
+        history.note_score(Evaluated(version, 8, loss))
+    for version in 5, 25, 35, 45:
+        history.add(commit_of(version), 0)
+    kept = history.kept()
+    assert [each.score and each.score.loss for each in kept] == [2.0, 6e7, None, None]
+    assert [each.loss for each in kept] == [3.0, 20.5, 30.5, 40.5]
+    assert by_held_out_loss(kept)[0].version == 5
+
+
+def files_of(run):
+    return {each.commit.file for each in run.pointer.history}
+
+
+def is_on_every_disk(run):
+    return all(
+        {file for file in disk.files if file.kind == "checkpoint" and disk.holds(file)} == files_of(run)
+        for disk in run.site.platters
+    )
+
+
+def test_every_keeper_ends_up_with_just_those_that_are_listed_whatever_it_missed_or_lost():
+    with story(checkpoint_every_s=0.3) as run:
+        absent = next(name for name in KEEPERS if name != run.leader)
+        run.kill(absent)
+        run.until("some are thinned out", lambda: run.pointer.history[-1].number > MOST_KEPT + 2, 30)
+        run.start(absent)
+        run.until("it has caught up", lambda: is_on_every_disk(run), 20)
+        for disk in run.standbys_disks:
+            disk.files |= {each.commit.file: b"rot" for each in run.pointer.history[:-1]}
+        run.close_and_audit()
+        run.until("all have exited", lambda: all(run.site.posts[name].retired for name in KEEPERS), 30)
+        assert is_on_every_disk(run) and len(files_of(run)) == MOST_KEPT
+
+
+def test_no_restore_falls_back_to_one():
+    with story(homes=(0,), checkpoint_every_s=1.0) as run:
+        run.until("there are several", lambda: len(run.pointer.history) > 2)
+        run.train(2)
+        run.kill("trainer-0")
+        for disk in run.site.platters:
+            disk.files[run.pointer.commit.file] = b"rot"
+        run.site.truth.damaged = list(run.site.platters)
+        run.start("trainer-0")
+        run.until("the trainer is turned away", lambda: run.errors, 30)
+        assert "damaged or missing" in run.errors.pop() and not run.restores
