@@ -1,6 +1,6 @@
 """A training loop that makes rounds miss: its gradients take uneven times, and it may fetch batches ahead.
 
-Fetching ahead follows `Trainer._next_batch` and `Trainer._resume`, call for call.
+Fetching ahead follows `BatchSupply._next_batch` and `BatchSupply.resume`, call for call.
 """
 
 from collections.abc import Callable

@@ -63,7 +63,7 @@ def train():
         loss.backward()
         if name == "garbler" and random.random() < 0.3:
             notes.write("accident", name=name)
-            trainer._connection._sock.send(bytes(range(64)))
+            trainer._link._connection._sock.send(bytes(range(64)))
             time.sleep(0.25)  # for samples to arrive, wherever the stager thinks that it has room
         base, whole = (
             trainer.version,

@@ -86,7 +86,7 @@ def plain(notes, rate=RATE):
         restart_schedule=True,
     )
     for x, serial in headrace.Loader(16, transform, prefetch=2, trainer=trainer):
-        notes.write("prefetched", batches=len(trainer._prefetched))
+        notes.write("prefetched", batches=len(trainer._outstanding.prefetched))
         loss = model(x, serial)
         loss.backward()
         trainer.step(loss, metrics={"serial": serial.double().mean(), "broken": float("nan")})

@@ -79,11 +79,11 @@ def fail():
         raise KeyboardInterrupt
     with contextlib.closing(join()) as trainer, contextlib.suppress(KeyboardInterrupt):
         next(batches := trainer.batches(64))
-        trainer._receive = ctrl_c
+        trainer._link.receive = ctrl_c
         try:
             next(batches)
         finally:
-            del trainer._receive
+            del trainer._link.receive
 """
 NO_ROOM_FOR_A_COPY = """
 def fail():

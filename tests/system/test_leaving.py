@@ -1,6 +1,7 @@
 """A last trainer that leaves gets its commit or raises, and a loop ends only with the final version."""
 
 import contextlib
+import operator
 import os
 import signal
 import subprocess
@@ -117,9 +118,9 @@ def test_a_trainer_that_is_closed_in_a_step_has_that_steps_version_committed(sit
     def submit_and_be_closed(*arguments):
         submit(*arguments)
         while trainer._driver.machine.phase.__class__.__name__ == "Submitting":
-            trainer._receive(1.0)
+            trainer._link.receive(1.0)
         closer.start()
-        until(lambda: trainer._closed)
+        until(lambda: trainer._access.is_closed)
 
     monkeypatch.setattr(trainer._driver, "submit", submit_and_be_closed)
     assert [trainer.step(backward(model, batch)).version for batch in trainer.batches(4)] == [3]
@@ -225,12 +226,12 @@ def test_a_trainer_that_is_far_behind_at_the_close_gets_the_final_version_or_rai
     assert torch.load(tmp_path / "all.pt")["outside"] == [constants[0]]
 
 
-@pytest.mark.parametrize("where", ["_giving_way", "_working"])
+@pytest.mark.parametrize("where", ["_access.giving_way", "_link.working"])
 def test_an_exception_just_inside_a_with_statement_does_not_disable_close(site, where):
     model, _, trainer = site.join()
     train(model, trainer, 3)
-    with pytest.raises(KeyboardInterrupt), trainer._working():
-        (never_left := getattr(trainer, where)()).__enter__()
+    with pytest.raises(KeyboardInterrupt), trainer._link.working():
+        (never_left := operator.attrgetter(where)(trainer)()).__enter__()
         raise KeyboardInterrupt
     del never_left  # as the traceback is let go
     trainer.close()
@@ -239,9 +240,9 @@ def test_an_exception_just_inside_a_with_statement_does_not_disable_close(site, 
 
 def train_on_and_die(model, trainer):
     train(model, trainer, 2)
-    trainer._disconnect()
-    trainer._seat.release()
-    trainer._has_left = True
+    trainer._link.disconnect()
+    trainer._link.seat.release()
+    trainer._access.has_left = True
 
 
 def test_a_pass_in_which_a_signal_handler_closed_goes_on_and_is_missed(site):

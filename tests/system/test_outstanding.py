@@ -93,7 +93,7 @@ def test_a_loop_that_fetches_ahead_retries_its_last_samples_if_their_gradient_mi
     for number, batch in enumerate(ahead(trainer.batches(4), depth)):
         loss = backward(model, batch)
         if number == 3:  # its link breaks, so the last samples go back to the buffer
-            trainer._disconnect()
+            trainer._link.disconnect()
         outcomes.append(trainer.step(loss, batch).status)
     assert outcomes[:4] == ["applied"] * 3 + ["missed"] and outcomes.count("applied") == 4
     assert site.ledger().totals()["used"] == 16

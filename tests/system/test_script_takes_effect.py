@@ -14,6 +14,7 @@ from torch.optim import lr_scheduler as schedules
 
 import headrace
 from headrace import HeadraceError
+from headrace.trainer.loop.supply import BatchSupply
 from tests.system.rig import until
 from tests.system.test_lightning_options import QUIET, Module
 from tests.system.test_outstanding import ahead, backward
@@ -183,12 +184,12 @@ def test_extra_state_that_a_forward_pass_changes_is_refused(site):
 @pytest.mark.parametrize("prefetch", [1, 2])
 def test_a_loader_goes_on_after_a_look_at_one_batch(site, monkeypatch, prefetch):
     # A transform that is never done in time, so that the loader always fetches ahead.
-    take = headrace.Trainer._take
+    take = BatchSupply.take
 
-    def patient_take(trainer, size, max_bytes, until=None):
-        return take(trainer, size, max_bytes, until and (lambda: trainer.version > 5 and until()))
+    def patient_take(supply, size, max_bytes, until=None):
+        return take(supply, size, max_bytes, until and (lambda: trainer.version > 5 and until()))
 
-    monkeypatch.setattr(headrace.Trainer, "_take", patient_take)
+    monkeypatch.setattr(BatchSupply, "take", patient_take)
     trainer = site.trainer(model := nn.Linear(2, 1))
     loader = headrace.Loader(4, lambda batch: batch, prefetch=prefetch, trainer=trainer)
     for batch in loader:

@@ -11,9 +11,13 @@ import pytest
 
 from headrace.core.chunks import WHOLE
 from headrace.core.messages import BatchRef, Dismiss, Keep, Save, Saved, StartBy
+from headrace.trainer.loop.access import Access
 from headrace.trainer.loop.driver import ReplicaDriver
-from headrace.trainer.loop.signals import Calls
-from headrace.trainer.loop.trainer import Trainer
+from headrace.trainer.loop.link import StagerLink
+from headrace.trainer.loop.outstanding import Outstanding
+from headrace.trainer.loop.parts import Parts
+from headrace.trainer.loop.supply import BatchSupply
+from headrace.trainer.loop.tracing import Tracer
 
 VERSION, STATE, POLLS_TO_SAVE = 3, 7, 5
 
@@ -49,21 +53,20 @@ def test_a_save_is_answered_while_the_loop_waits(waits_for, holds_a_batch):
     driver.connected(stager.send, np.zeros(64, np.uint8), False)
     driver.on_message(Keep(VERSION, STATE), b"")
     driver.want(1)
-    trainer = Trainer.__new__(Trainer)  # with no run behind it
-    trainer._own_weights = Mock()
-    trainer._driver, trainer._replica, trainer._connection = driver, replica, stager
-    trainer._recorder, trainer._deferred, trainer._closed = Mock(on=False), deque(), False
-    trainer._outstanding, trainer._prefetched, trainer._seat = [], {}, Mock()
-    trainer._calls = Calls()
+    outstanding, tracer = Outstanding(replica, driver, None), Tracer(lambda: VERSION)
+    parts = Parts(Mock(), "node", replica, driver, None, Access(), outstanding, Mock(), tracer)
+    link = StagerLink(parts)  # with no run behind it
+    link._connection = stager
+    supply = BatchSupply(parts, link, Mock())
     if holds_a_batch:
         driver.on_message(BatchRef(1, [], {}), b"")
-        trainer._outstanding.append(driver.begin())
+        outstanding.batches.append(driver.begin())
     if waits_for == "an update":
         stager.to_say.append(StartBy(VERSION + 1, 1.0))
     stager.to_say.append(Save(False, WHOLE, 0, 64))
 
     if waits_for == "an update" and holds_a_batch:
-        trainer._resume()
+        supply.resume()
     else:
-        assert trainer._next_batch(1, 0) is None
+        assert supply._next_batch(1, 0) is None
     assert stager.answered and stager.silences >= POLLS_TO_SAVE

@@ -189,7 +189,7 @@ class LightningStrategy(SingleDeviceStrategy):
         loss, self._batch = self._loss if returned is None else returned, None
         epoch = lightning.current_epoch
         if 0 <= lightning.max_steps <= trainer.version:  # the others got there while this batch was fetched
-            trainer._put_back([batch])
+            trainer._supply.put_back([batch])
         elif loss is None:
             trainer.skip(batch)
         else:
@@ -286,7 +286,7 @@ class LightningStrategy(SingleDeviceStrategy):
     def _join(self) -> None:
         """With `limit_train_batches`, Lightning fetches no batch before the hooks that read its counters."""
         if self._has_loader and self.trainer is None:
-            self._ensure_trainer()._join()
+            self._ensure_trainer()._supply.await_version()
         self._count_versions()
 
     def _batches(self, loader: Loader) -> Iterator[Any]:
@@ -305,7 +305,7 @@ class LightningStrategy(SingleDeviceStrategy):
                     "hook such as on_train_batch_end is given."
                 )
             if self._batch is None:  # Lightning is between two batches
-                trainer._refuse_unshared_change()
+                trainer._supply.refuse_unshared_change()
             self._count_versions()  # updates may come during the next fetch
         self._is_over = True
         lightning.should_stop = True  # any further epoch would be empty

@@ -14,7 +14,8 @@ from typing import Any
 from headrace.core.errors import HeadraceError
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.trainer.batch import Batch
-from headrace.trainer.loop.trainer import Trainer, batch_limits
+from headrace.trainer.loop.supply import batch_limits
+from headrace.trainer.loop.trainer import Trainer
 
 MOST_PREFETCHED = MOST_OUTSTANDING - 2  # one is being computed, and Lightning takes another ahead
 QUICK_TRANSFORM_S = 0.002  # one that ends this soon is not worth telling the stager that the loop waits
@@ -62,37 +63,38 @@ class Loader:
 
     def with_batches(self, trainer: Trainer) -> Iterator[tuple[Batch, Any]]:
         """Each transformed batch, after the batch that it was made from."""
-        trainer._enter_loop()
+        trainer._supply.enter_loop()
         if self._transform and self._prefetch:
             yield from self._prefetching(trainer, self._transform)
             return
-        while (batch := trainer._take(*self._limits)) is not None:
+        while (batch := trainer._supply.take(*self._limits)) is not None:
             yield batch, self._transform(batch) if self._transform else batch
 
     def _prefetching(
         self, trainer: Trainer, transform: Callable[[Batch], Any]
     ) -> Iterator[tuple[Batch, Any]]:
+        prefetched = trainer._outstanding.prefetched
         queue: deque[tuple[Batch, Future[Any]]] = deque()
         with ThreadPoolExecutor(self._prefetch, "headrace-transform") as threads:
 
             def take(until: Callable[[], bool] | None = None) -> bool:
-                if (batch := trainer._take(*self._limits, until)) is None:
+                if (batch := trainer._supply.take(*self._limits, until)) is None:
                     return False
-                trainer._prefetched[batch] = future = threads.submit(transform, batch)
+                prefetched[batch] = future = threads.submit(transform, batch)
                 queue.append((batch, future))  # `close` may have emptied that table already
                 return True
 
             while queue or take():
                 batch, transformed = queue[0]
-                if batch not in trainer._prefetched:  # `close`, or another loop, has put it back
+                if batch not in prefetched:  # `close`, or another loop, has put it back
                     queue.popleft()
                     continue
                 wait([transformed], QUICK_TRANSFORM_S)
                 while len(queue) <= self._prefetch and take(until=transformed.done):
                     pass
                 item = queue.popleft()[1].result()
-                if trainer._prefetched.pop(batch, None) is not None:
+                if prefetched.pop(batch, None) is not None:
                     yield batch, item
                 # A loop inside this one, as for a plot, leaves behind what it had prefetched.
-                if strays := trainer._prefetched.copy().keys() - {own for own, _ in queue}:
-                    trainer._put_back([*strays])
+                if strays := prefetched.copy().keys() - {own for own, _ in queue}:
+                    trainer._supply.put_back([*strays])

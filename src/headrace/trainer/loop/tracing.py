@@ -1,8 +1,10 @@
 """What a trainer records for `headrace trace`: the phases of its loop, and the replica's work in them."""
 
+import time
 from collections.abc import Callable
 from typing import Any, cast
 
+from headrace.core.messages import Begin, Gradient, Message, Trace, Tracing, Update, Verdict
 from headrace.core.trace import Recorder
 from headrace.trainer.interfaces import Replica
 
@@ -18,6 +20,45 @@ SPANS = {
     "begin_save": "save a snapshot",
     "load": "load a snapshot",
 }
+
+
+class Tracer:
+    """Starts and stops a recorder as the stager says, and marks the round's messages in it."""
+
+    def __init__(self, version: Callable[[], int]) -> None:
+        self.recorder = Recorder(time.monotonic, version)
+        self._trace = 0  # the number of the one that is being recorded
+
+    def note(self, message: Message) -> Trace | None:
+        """Of a message in either direction. If that ends a trace, returns it for the stager."""
+        if isinstance(message, Tracing):
+            running, timeline = self._trace, self.recorder.finish()
+            self._trace = message.trace
+            if self._trace:
+                self.recorder.start()
+            if running and running != self._trace:
+                return Trace(running, "trainer", "", 0, timeline)
+        elif self.recorder.on:
+            self._mark(message)
+        return None
+
+    def stop(self) -> None:
+        self._trace = 0
+        self.recorder.finish()
+
+    def _mark(self, message: Message) -> None:
+        recorder = self.recorder
+        match message:
+            case Begin(base) if base >= 0:
+                recorder.mark("Begin")
+            case Gradient():
+                recorder.mark("Gradient")
+                recorder.enter("waiting for the verdict")
+            case Verdict(_, version):
+                recorder.mark("verdict: applied" if version else "verdict: missed")
+                recorder.enter("after the verdict")
+            case Update():
+                recorder.mark("Update")
 
 
 class _Timed:

@@ -1,0 +1,202 @@
+"""Ends a trainer's part in the run: `close` waits for its commit, and a closed run gives it the last version.
+
+`close` may come from another thread, a signal handler, a step hook or an exit handler. If one of the loop's
+calls is under way, that call does the leaving as it ends. ending.py judges whether anything is left unsaved.
+"""
+
+import atexit
+import logging
+import multiprocessing.util
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext, suppress
+
+from torch.optim import Optimizer
+
+from headrace.client.client import close_before_stop
+from headrace.core.errors import HeadraceError
+from headrace.core.host import NOTHING
+from headrace.core.messages import Committed, Keep, LeaveAnswer
+from headrace.trainer.loop import ending, left_open
+from headrace.trainer.loop.link import LOOK_UP_S, StagerLink
+from headrace.trainer.loop.modes import outside_modes
+from headrace.trainer.loop.parts import Parts
+
+log = logging.getLogger(__name__)
+
+
+class Leaving:
+    def __init__(self, parts: Parts, link: StagerLink, optimizer: Optimizer) -> None:
+        self._parts, self._access, self._driver, self._link = parts, parts.access, parts.driver, link
+        self._timeout_s = parts.run.config.training.leave_timeout_s
+        self.failure: HeadraceError | None = None  # why it left with something unsaved
+        self.has_final_version = False
+        self._entry = left_open.OpenTrainer(parts.run, parts.access, optimizer, self.close)
+        left_open.trainers.add(self._entry)
+        atexit.register(self._close_at_exit)
+        # A process that `multiprocessing` forked runs only these as it ends.
+        self._finalizer = multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
+
+    def loop_begins(self) -> None:
+        """A trainer answers only within its own calls, so it is closed if its thread waits elsewhere."""
+        self._link.on_silence = left_open.LeftOpen(self._entry).close_if_awaited
+        close_before_stop(self._parts.run, self.close)
+
+    @contextmanager
+    def loop_call(self) -> Iterator[None]:
+        """Surrounds each of the loop's calls. One in which the trainer is closed ends by leaving."""
+        access = self._access
+        if not access.lock.acquire(blocking=False):
+            if not access.is_closed:
+                raise HeadraceError(
+                    "Another thread is using this trainer: take batches and step them in one thread. "
+                    "The next is fetched ahead for you."
+                )
+            self._await_other_thread()
+        try:
+            with self._link.working():
+                access.loop_thread, self._driver.hands_off = threading.current_thread(), False
+                yield
+                if access.is_closed:
+                    self.leave()
+        finally:
+            access.lock.release()
+
+    @outside_modes
+    def close(self) -> None:
+        access = self._access
+        if access.has_left or not access.is_own_process:
+            return
+        access.is_closed = True
+        if not access.lock.acquire(blocking=False):
+            self._await_other_thread()
+        try:
+            if not access.calls.at_work:  # or this is a step hook, whose call leaves once the update is whole
+                with self._link.working():
+                    self.leave()
+        finally:
+            access.lock.release()
+        if self.failure:
+            raise self.failure
+
+    def leave(self) -> None:
+        """If it is interrupted, the trainer has not left, and tries again at exit."""
+        parts, driver = self._parts, self._driver
+        if self._access.has_left:
+            return
+        try:
+            if driver.machine.departure.is_under_way or not driver.dismissed:
+                # A signal handler may have called `close` in a pass, which goes on when that returns.
+                with nullcontext() if self._access.is_model_in_use() else parts.outstanding.sparing_graphs():
+                    self._await_commit()
+            elif not self.has_final_version:  # its loop heard the dismissal, and ended without asking why
+                self._link.disconnect()
+                driver.leave()
+                if driver.committed < parts.version:
+                    driver.on_message(ending.news_on_disk(parts.run), NOTHING)
+                ending.check_saved(parts.run, driver.machine.departure, "", driver.machine.has_version)
+        except HeadraceError as error:
+            self.failure = error
+        finally:
+            self._link.disconnect()
+        if parts.scaling and not driver.hands_off:
+            parts.scaling.prepare(None)  # a later Trainer takes the scale that it finds for the usual one
+        self._access.has_left = True
+        self._link.seat.release()
+        left_open.trainers.discard(self._entry)
+        atexit.unregister(self._close_at_exit)
+        self._finalizer.cancel()
+        parts.replica.close()
+
+    @outside_modes
+    def take_final_version(self) -> None:
+        """The run has closed, and a loop may end only with its final version in the model (I16)."""
+        parts, driver, final = self._parts, self._driver, self._driver.machine.final
+        if final and final[0] < 0:
+            return
+        with parts.outstanding.sparing_graphs():
+            if final is None or final[1] != parts.replica.digest():
+                version, state, data = ending.final_checkpoint(
+                    parts.run, parts.version, final, driver.machine.may_be_undone
+                )
+                parts.replica.load(data)
+                driver.on_message(Keep(version, state), NOTHING)
+            elif final[0] != parts.version or not driver.machine.has_version:  # it restores what is held here
+                driver.on_message(Keep(*final), NOTHING)
+        if not driver.machine.has_version:
+            raise HeadraceError(ending.MISSED_THE_END)
+        self.has_final_version = True
+        parts.own_weights.note(None, parts.version)
+
+    def _await_other_thread(self) -> None:
+        """Takes the lock of a closed trainer. Whoever has it now leaves the run before letting go."""
+        if self._access.loop_thread is threading.current_thread():
+            self._access.loop_thread = None  # so the model is free
+        while not self._access.lock.acquire(timeout=self._timeout_s):
+            if not self._driver.machine.departure.is_under_way:
+                why = "end the `on_version`, `evaluate` or step hook that another thread is stuck in."
+                raise ending.uncommitted(self._parts.version, self._driver.committed, why)
+
+    def _close_at_exit(self) -> None:
+        self._finalizer.cancel()
+        access = self._access
+        try:
+            while not access.has_left and access.is_own_process:
+                with suppress(SystemExit):  # a signal handler asks for what is being done already
+                    self.close()
+                    access.calls.forget()  # if it has not left, an exception left a call without ending it
+        except BaseException as error:
+            log.error("Leaving the run failed: %s", error, exc_info=not isinstance(error, HeadraceError))
+            ending.fail_at_exit()
+
+    def _await_commit(self) -> None:
+        parts, driver, machine, link = self._parts, self._driver, self._driver.machine, self._link
+        wait = ending.LeavingWait(self._timeout_s, parts.replica.state_bytes, parts.node)
+        driver.hands_off = self._access.is_model_in_use()
+        parts.outstanding.abandon_all("crashed" if ending.is_crashing() else "unused")
+        driver.leave()
+        why = ""
+        refusal: HeadraceError | None = None
+        while not (machine.may_leave or self._access.has_left or why):
+            driver.hands_off &= self._access.is_model_in_use()
+            try:
+                self._receive()
+            except HeadraceError as error:
+                if refusal or machine.dismissed or not machine.has_version:
+                    why = str(error)
+                    break
+                refusal = error  # the replica has gone back to its copy, which can still be saved
+                link.disconnect()
+            if machine.lacks_only_the_answer and wait.gives_up_check(link.is_up):
+                break
+            why = wait.why_give_up(machine.departure.version, has_stager=link.is_up)
+        if why and self._is_next_a_move():
+            why = "another thread is using the model: have it step or skip its batch, or stop."
+        ending.check_saved(parts.run, machine.departure, why, machine.has_version)
+        if refusal:
+            raise refusal
+
+    def _is_next_a_move(self) -> bool:
+        deferred = self._link.deferred
+        return bool(deferred) and self._driver.machine.would_move(deferred[0][0])
+
+    def _receive(self) -> None:
+        """While another thread may be in a backward pass, nothing may move the replica (I3).
+
+        The first message that would is kept until that thread is back, and so is all that follows it. The
+        commit may come from another trainer meanwhile.
+        """
+        link = self._link
+        if not link.is_up:
+            if not link.dial():
+                self._driver.on_message(ending.news_on_disk(self._parts.run), NOTHING)
+                link.pause_before_dialling()
+        elif not self._driver.hands_off:
+            link.receive(LOOK_UP_S)
+        elif link.deferred and not self._is_next_a_move():
+            link.receive(0.0)
+        else:
+            link.defer_next()
+            for message, payload in link.deferred:
+                if isinstance(message, Committed | LeaveAnswer):
+                    self._driver.on_message(message, payload)

@@ -1,0 +1,214 @@
+"""A trainer's link to its node's stager: it dials, passes what comes to the driver, and hangs up.
+
+It has no thread, so messages are read only within the loop's calls, and by hooks in the backward pass.
+"""
+
+import logging
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from concurrent import futures
+from contextlib import closing, contextmanager, suppress
+from functools import partial
+from typing import Any
+
+from headrace.client.close_detector import LOOK_EVERY_S, CloseDetector
+from headrace.core.columns import Bytes
+from headrace.core.errors import HeadraceError
+from headrace.core.host import NOTHING
+from headrace.core.messages import (
+    Abandon,
+    BatchRef,
+    Dismiss,
+    MeanArrived,
+    Message,
+    Present,
+    Repeat,
+    Save,
+    Slot,
+    Update,
+)
+from headrace.trainer.loop import signals
+from headrace.trainer.loop.ending import MISSED_THE_END
+from headrace.trainer.loop.parts import Parts
+from headrace.transport.blocking import Connection
+from headrace.transport.memory import ArenaView, private_view
+from headrace.transport.presence import Seat
+
+log = logging.getLogger(__name__)
+
+RECONNECT_S = 0.05
+LOOK_UP_S = 0.05  # how often a wait for messages ends to look at something else
+CONNECT_TIMEOUT_S = 10.0
+
+
+class StagerLink:
+    def __init__(self, parts: Parts) -> None:
+        self._parts, self._access, self._driver = parts, parts.access, parts.driver
+        self._device = parts.replica.device
+        self._close_detector = CloseDetector(parts.run, f"`headrace stager` on node {parts.node}")
+        self._connection: Connection | None = None
+        self.seat = Seat(parts.run, parts.node, self._close_in_child)
+        self.deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
+        self.on_silence: Callable[[], None] = lambda: None  # called after a wait that brought nothing
+
+    @property
+    def is_up(self) -> bool:
+        return self._connection is not None
+
+    @contextmanager
+    def working(self) -> Iterator[None]:
+        """An exception, as from a hook, can leave a frame half sent or the optimizer half stepped.
+
+        Nothing of that is repaired. The link is dropped, and the next call attaches as if to a new stager.
+        """
+        with signals.held(), self._access.calls.working():
+            try:
+                yield
+            except BaseException as error:
+                self.disconnect(is_interrupted=not isinstance(error, Exception))
+                if not self._driver.hands_off:
+                    self._parts.replica.discard()  # or the next backward pass would add to what is left
+                    if self._parts.scaling:
+                        self._parts.scaling.forget()
+                raise
+
+    def receive(self, timeout_s: float) -> bool:
+        """Handle one message; False if none came."""
+        self._access.give_way()
+        if self._access.has_left:
+            return False
+        received = self.deferred.popleft() if self.deferred else self._read(timeout_s)
+        if received:
+            self._handle(*received)
+        elif timeout_s:
+            self.on_silence()
+        return received is not None
+
+    def whenever_read_up(self, every_s: float = LOOK_UP_S) -> Iterator[None]:
+        """Handle messages until the trainer is closed or dismissed, and yield whenever none is waiting."""
+        wait_s = 0.0
+        while not (self._access.is_closed or self._driver.dismissed):
+            if self.receive(wait_s):
+                wait_s = 0.0
+            elif not self._access.is_closed:
+                yield
+                wait_s = every_s
+
+    def defer_next(self) -> None:
+        """Wait a moment for a message, and keep it for a later `receive`."""
+        self._access.give_way()
+        if self._connection and (received := self._read(LOOK_UP_S)):
+            self.deferred.append(received)
+
+    def poll(self, urgent: Any = Slot | MeanArrived) -> None:
+        """From a hook in the backward pass: handle what has come about this gradient, and nothing else.
+
+        Other messages are left until the gradient is submitted, since an update would clear it. So is a
+        broken link, which the next read finds again.
+        """
+        if not (self._access.is_own_process and self._access.lock.acquire(blocking=False)):
+            return
+        try:
+            with self.working(), suppress(OSError):
+                while self._connection and (received := self._connection.receive(0.0)):
+                    if isinstance(received[0], urgent):
+                        self._driver.on_message(*received)
+                    else:
+                        self.deferred.append(received)
+        finally:
+            self._access.lock.release()
+
+    def serve_device(self) -> None:
+        """While a GPU finishes the backward pass, announce its gradients and send the next batch to it."""
+        for received in [received for received in self.deferred if isinstance(received[0], BatchRef)]:
+            self.deferred.remove(received)
+            self._driver.on_message(*received)
+        while self._connection and (self._parts.replica.poll_hooks() or self._device.busy()):
+            self.poll(Slot | MeanArrived | BatchRef)
+
+    def dial(self) -> bool:
+        """One try at attaching to the stager."""
+        run, node = self._parts.run, self._parts.node
+        for address in run.local_address("stager", node), run.spare_address("stager", node, int(time.time())):
+            with suppress(OSError):
+                connection = self._connection = Connection(run, address, CONNECT_TIMEOUT_S)
+                break
+        else:
+            return False
+        self._close_detector.heard()
+        self.seat.take()
+        assert connection.shared_fd is not None
+        memory = ArenaView(connection.shared_fd).data
+        self._device.share(memory)
+        private = partial(private_view, connection.shared_fd)
+        self._driver.connected(self._send, memory, self._device.pins, private)
+        return True
+
+    def pause_before_dialling(self) -> None:
+        with self._access.giving_way():
+            time.sleep(RECONNECT_S)
+
+    def disconnect(self, is_interrupted: bool = False) -> None:
+        """To its stager, a trainer that hangs up has died with its batches. Ctrl-C or an exit is no death."""
+        parts, connection, self._connection = self._parts, self._connection, None
+        spared = [self._driver.number_of(batch) for batch in parts.outstanding.batches if is_interrupted]
+        self.deferred.clear()
+        if parts.scaling:
+            parts.scaling.drop_retries()
+        parts.tracer.stop()
+        self._driver.disconnected()
+        if connection:
+            with closing(connection), suppress(OSError):
+                for number in spared:
+                    if number is not None:
+                        connection.send(Abandon(number, "unused"))
+        self._device.share(NOTHING)
+
+    def _handle(self, message: Message, payload: Bytes) -> None:
+        parts = self._parts
+        if finished := parts.tracer.note(message):
+            self._send(finished)
+        match message:
+            case Update() | Repeat() if parts.outstanding.prefetched and parts.replica.has_step_hooks:
+                # A transform would share the generator that is seeded alike for every replica's hooks.
+                futures.wait(parts.outstanding.prefetched.values())
+            case Dismiss():
+                self.seat.release()
+            case Save():
+                self._send(Present(is_saving=True))
+        self._driver.on_message(message, payload)
+        parts.own_weights.note(message, parts.version)
+
+    def _read(self, timeout_s: float) -> tuple[Message, Bytes] | None:
+        if (connection := self._connection or self._connect()) is None:
+            return None
+        try:
+            return connection.receive(timeout_s)
+        except OSError:
+            log.warning("Lost the stager on %s; waiting for it to come back", self._parts.node)
+            self.disconnect()
+            return None
+
+    def _send(self, message: Message, *payload: Any) -> None:
+        self._parts.tracer.note(message)
+        # What the stager said before it went is still to be read; reading then finds the link down.
+        if self._connection:
+            with suppress(OSError):
+                self._connection.send(message, *payload)
+
+    def _connect(self) -> Connection | None:
+        """None if the trainer is closed first."""
+        look_at = time.monotonic() + LOOK_EVERY_S
+        while not self._access.is_closed and not self.dial():
+            if time.monotonic() > look_at:
+                look_at = time.monotonic() + LOOK_EVERY_S
+                if self._close_detector.missed_the_end():
+                    raise HeadraceError(MISSED_THE_END)
+            self.pause_before_dialling()
+        return self._connection
+
+    def _close_in_child(self) -> None:
+        """A forked child's copy of the socket would hide this process's death from the stager."""
+        if self._connection:
+            self._connection.close()

@@ -1,0 +1,148 @@
+"""A loop's supply of batches: for `Trainer.batches`, for a `Loader`, and for the frameworks.
+
+The model moves to later versions while the loop waits in here, so this is also where a change that the script
+has made between two batches is refused, before an update could undo it.
+"""
+
+from collections.abc import Callable
+from contextlib import nullcontext
+from numbers import Integral, Real
+
+from headrace.core.errors import HeadraceError
+from headrace.core.messages.trainers import MOST_OUTSTANDING
+from headrace.trainer.batch import Batch
+from headrace.trainer.loop.leaving import Leaving
+from headrace.trainer.loop.link import LOOK_UP_S, StagerLink
+from headrace.trainer.loop.modes import outside_modes
+from headrace.trainer.loop.parts import Parts
+
+LOOK_UP_EAGERLY_S = 0.001  # how often a wait for a batch looks at its `until`
+LARGEST_BATCH, MOST_BYTES = 1 << 31, 1 << 60  # well within what a stager accepts
+
+
+class BatchSupply:
+    def __init__(self, parts: Parts, link: StagerLink, leaving: Leaving) -> None:
+        self._parts, self._link, self._leaving = parts, link, leaving
+        self._access, self._driver, self._replica = parts.access, parts.driver, parts.replica
+        self._outstanding = parts.outstanding
+
+    def enter_loop(self) -> None:
+        self._access.check_open()
+        self._leaving.loop_begins()
+        with self._leaving.loop_call():
+            self._return_outstanding()  # an earlier loop was left before their steps
+            if self._parts.version < 0:
+                self._start()
+
+    @outside_modes
+    def await_version(self) -> None:
+        """For a framework whose hooks must know the version before the first batch."""
+        self.enter_loop()
+        with self._leaving.loop_call():
+            for _ in self._link.whenever_read_up():
+                if self._parts.version >= 0:
+                    break
+            self._driver.user_code_ran()
+
+    def take(self, size: int, max_bytes: int, until: Callable[[], bool] | None = None) -> Batch | None:
+        """The next batch. None at the end of the stream, or if `until` comes true first."""
+        leaving, outstanding = self._leaving, self._outstanding
+        self._access.check_process()
+        if len(outstanding.batches) >= MOST_OUTSTANDING:
+            raise HeadraceError(
+                f"{MOST_OUTSTANDING} batches are outstanding already: call trainer.step(loss, batch) or "
+                "trainer.skip(batch) for each batch, and fetch fewer ahead."
+            )
+        with leaving.loop_call():
+            if (batch := self._next_batch(size, max_bytes, until)) is not None:
+                outstanding.batches.append(batch)
+            elif self._driver.dismissed and not (self._access.is_closed or leaving.has_final_version):
+                leaving.take_final_version()
+        if leaving.failure:  # the thread that closed it may not be one whose error fails the process
+            raise leaving.failure
+        if outstanding.batches:
+            self._parts.tracer.recorder.enter("forward")
+        return batch
+
+    @outside_modes
+    def put_back(self, batches: list[Batch]) -> None:
+        """These outstanding batches return to the buffer, unused."""
+        with self._leaving.loop_call():
+            for batch in batches:
+                self._outstanding.prefetched.pop(batch, None)
+                if batch in self._outstanding.batches:
+                    self._outstanding.put_down(batch, "unused")
+            self.resume()
+
+    def resume(self) -> None:
+        """If the loop has its next batch already, it computes as soon as we return, so catch up first."""
+        driver = self._driver
+        if driver.holds_batches:
+            for _ in self._link.whenever_read_up():
+                if not driver.holds_batches or driver.resume():
+                    break
+        driver.user_code_ran()
+
+    @outside_modes
+    def refuse_unshared_change(self) -> None:
+        """For a framework that is between two batches, although it holds the next."""
+        with self._leaving.loop_call():
+            if self._parts.version >= 0 and not self._access.is_closed:
+                self._replica.refuse_unshared_change()
+
+    @outside_modes
+    def _start(self) -> None:
+        self._replica.start()
+        own_weights = self._parts.own_weights
+        weights = own_weights.begin_loop()
+        if self._link.is_up and weights != self._driver.weights:  # the stager has been told of others
+            self._link.disconnect()
+        self._driver.weights, self._driver.joins = weights, own_weights.joins
+
+    @outside_modes
+    def _return_outstanding(self) -> None:
+        outstanding = self._outstanding
+        if self._parts.version >= 0 and not (self._driver.dismissed or outstanding.is_mid_gradient()):
+            self._replica.refuse_unshared_change()
+        outstanding.prefetched.clear()
+        while outstanding.batches:
+            outstanding.put_down(outstanding.batches[0], "unused")
+
+    @outside_modes
+    def _next_batch(self, size: int, max_bytes: int, until: Callable[[], bool] | None = None) -> Batch | None:
+        driver = self._driver
+        if self._access.is_closed or driver.dismissed:
+            return None
+        is_mid_gradient = self._outstanding.is_mid_gradient()
+        if self._parts.version >= 0 and not is_mid_gradient:
+            self._replica.refuse_unshared_change()
+        self._parts.tracer.recorder.enter("waiting for a batch")
+        driver.want(size, max_bytes)
+        if self._outstanding.batches:
+            # An update would spoil a gradient that is under way, so read nothing unless we have to.
+            if (batch := driver.begin()) is not None or (until and until()):
+                return batch
+            driver.suspend(is_mid_gradient)
+        with self._replica.sparing_graphs() if driver.machine.is_suspended else nullcontext():
+            return self._await_batch(size, max_bytes, until)
+
+    def _await_batch(self, size: int, max_bytes: int, until: Callable[[], bool] | None) -> Batch | None:
+        driver = self._driver
+        for _ in self._link.whenever_read_up(LOOK_UP_EAGERLY_S if until else LOOK_UP_S):
+            if (batch := driver.begin()) is not None:
+                return batch
+            if until() if until else driver.exhausted and driver.holds_batches:
+                batch = None if until else driver.filler()
+                self.resume()
+                return batch
+            driver.want(size, max_bytes)
+        return None
+
+
+def batch_limits(size: int, max_bytes: int | None) -> tuple[int, int]:
+    """As a stager takes them."""
+    if not isinstance(size, Integral) or size < 1:
+        raise ValueError(f"Give a batch's size as a whole number of samples, 1 or more, not {size!r}.")
+    if max_bytes is not None and not (isinstance(max_bytes, Real) and max_bytes >= 1):
+        raise ValueError(f"Give a max_bytes of 1 or more, or None, not {max_bytes!r}.")
+    return min(int(size), LARGEST_BATCH), int(min(max_bytes or 0, MOST_BYTES))
