@@ -187,7 +187,8 @@ def test_a_plateau_is_given_what_lightning_alone_gives_it(run, monitor):
 
     run.fitter(limit_train_batches=2).fit(module := seeded(Watched, plateau), headrace.Loader(4), VALIDATION)
     expected = alone(seeded(Watched, plateau), VALIDATION, limit_train_batches=2)
-    assert module.moves == expected.moves[:5]  # no step follows the last
+    # A trainer that is alone computes each update twice. No step follows the last validation.
+    assert module.moves[::2] == module.moves[1::2] == expected.moves[:5]
     assert torch.equal(module.layer.weight, expected.layer.weight)
 
 

@@ -16,7 +16,6 @@ import torch
 import headrace
 from headrace.core.messages import Dismiss, Update
 from headrace.trainer.gradients.gradients import Gradients
-from headrace.trainer.loop.ending import LeavingWait
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 from tests.system.test_loops import SIMULATION
 
@@ -34,6 +33,10 @@ class Site:
     @property
     def committed(self):
         return self.run.status()["committed"]
+
+    @property
+    def saved(self):
+        return headrace.Ledger.open(self.run.directory).state_dict()
 
 
 def launch(directory, **training):
@@ -155,15 +158,18 @@ def test_a_write_to_the_gradient_during_an_update_never_reaches_the_stagers_mean
     marks = torch.full([2], 1234.5).numpy().tobytes()
     monkeypatch.setattr(Gradients, "install", install_and_meddle)
     train(model, trainer, 1)
-    assert seen == [0]
+    assert seen == [0, 0]  # the update, and its repeat
 
 
-def test_close_raises_if_the_last_replica_was_changed(site):
+def test_close_raises_if_the_last_replica_was_changed_and_saves_it_as_it_was(site):
     model, _, trainer = site.join()
     train(model, trainer, 3)
+    trained = model.bias.detach().clone()
     model.bias.data += 1
-    with pytest.raises(headrace.HeadraceError, match="without a commit of version 3"):
+    with pytest.raises(headrace.HeadraceError, match=r"changed outside trainer\.step"):
         trainer.close()
+    assert site.committed == trainer.version == 3 and torch.equal(model.bias, trained)
+    assert torch.equal(site.saved["bias"], trained)
 
 
 ABANDONED = """
@@ -255,57 +261,48 @@ def test_a_pass_in_which_a_signal_handler_closed_goes_on_and_is_missed(site):
     trainer.close()
     loss.backward()
     assert trainer.step(loss).status == "missed" and list(batches) == []
-    assert site.committed == 4
+    assert site.committed == trainer.version == 2 and torch.equal(site.saved["weight"], model.weight)
+    stop_from_outside(site.run.directory)  # or the run would wait for the dead holder of version 4
+
+
+@contextlib.contextmanager
+def left_behind(directory):
+    """The last replica, at version 2 of 4, whose loop ran on the pool's thread. Version 2 must get saved."""
+    with launch(directory, leave_timeout_s=20.0) as run, ThreadPoolExecutor(1) as pool:
+        (model, _, trainer), (other_model, _, other) = (site := Site(run)).join(), site.join()
+        other.skip(next(other.batches(4)))
+        pool.submit(train, model, trainer, 2).result(PATIENCE_S)
+        wanted = model.weight.detach().clone()
+        yield pool, model, trainer, partial(train_on_and_die, other_model, other)
+        assert site.committed == trainer.version == 2
+        assert torch.equal(model.weight, wanted) and torch.equal(site.saved["weight"], wanted)
+        stop_from_outside(directory)
 
 
 def test_an_idle_thread_that_ran_the_loop_does_not_keep_the_last_replica_from_its_commit(tmp_path):
-    with launch(tmp_path, leave_timeout_s=20.0) as run, ThreadPoolExecutor(1) as pool:
-        site = Site(run)
-        (model, _, trainer), (other_model, _, other) = site.join(), site.join()
-        other.skip(next(other.batches(4)))
-        pool.submit(train, model, trainer, 2).result(PATIENCE_S)
-        train_on_and_die(other_model, other)
+    with left_behind(tmp_path) as (_, _, trainer, overtake):
+        overtake()
         trainer.close()
-        assert site.committed == 4
 
 
-def left_behind_with_a_batch(site, pool, monkeypatch):
-    """The last replica, at version 2 of 4, with its loop's batch, and the weights of version 4."""
-    monkeypatch.setattr(LeavingWait, "is_half_over", True)
-    (model, optimizer, trainer), (other_model, _, other) = site.join(), site.join()
-    other.skip(next(other.batches(4)))
-    pool.submit(train, model, trainer, 2).result(PATIENCE_S)
-    batch = pool.submit(next, trainer.batches(4)).result(PATIENCE_S)
-    train_on_and_die(other_model, other)
-    return model, optimizer, trainer, batch, other_model.weight
-
-
-def test_an_idle_thread_that_holds_a_batch_neither_stops_nor_spoils_the_last_commit(tmp_path, monkeypatch):
-    def wake_once(*_):
-        if not passes:  # between the mean's becoming `.grad` and the step
-            passes.append(pool.submit(losses[0].backward).result(PATIENCE_S))
-
-    with launch(tmp_path, leave_timeout_s=20.0) as run, ThreadPoolExecutor(1) as pool:
-        model, optimizer, trainer, batch, wanted = left_behind_with_a_batch(
-            site := Site(run), pool, monkeypatch
-        )
-        losses = [pool.submit(lambda: model(batch["x"]).sum()).result(), model.weight.square().sum()]
-        passes = []
-        optimizer.register_step_pre_hook(wake_once)
+def test_an_idle_thread_that_holds_a_batch_neither_stops_nor_spoils_the_last_commit(tmp_path):
+    with left_behind(tmp_path) as (pool, model, trainer, overtake):
+        batch = pool.submit(next, trainer.batches(4)).result(PATIENCE_S)
+        overtake()
+        loss = pool.submit(lambda: (model(batch["x"]) * model.weight).sum()).result(PATIENCE_S)
         trainer.close()
-        assert passes and site.committed == 4 and torch.equal(model.weight, wanted)
-        pool.submit(losses[1].backward).result(PATIENCE_S)
-        assert pool.submit(trainer.step, losses[1]).result(PATIENCE_S).status == "missed"
+        pool.submit(loss.backward).result(PATIENCE_S)
+        assert pool.submit(trainer.step, loss).result(PATIENCE_S).status == "missed"
 
 
-def test_a_thread_that_keeps_computing_on_its_batch_does_not_spoil_the_last_commit(tmp_path, monkeypatch):
+def test_a_thread_that_keeps_computing_on_its_batch_does_not_spoil_the_last_commit(tmp_path):
     def compute():
         while not is_closed.is_set():
-            with contextlib.suppress(RuntimeError):  # if it stalls in a pass until the weights move
-                backward(model, batch)
+            backward(model, batch)
 
-    with launch(tmp_path, leave_timeout_s=20.0) as run, ThreadPoolExecutor(1) as pool:
-        model, _, trainer, batch, wanted = left_behind_with_a_batch(site := Site(run), pool, monkeypatch)
+    with left_behind(tmp_path) as (pool, model, trainer, overtake):
+        batch = pool.submit(next, trainer.batches(4)).result(PATIENCE_S)
+        overtake()
         is_closed = threading.Event()
         computing = pool.submit(compute)
         try:
@@ -313,7 +310,6 @@ def test_a_thread_that_keeps_computing_on_its_batch_does_not_spoil_the_last_comm
         finally:
             is_closed.set()
         computing.result(PATIENCE_S)
-        assert site.committed == 4 and torch.equal(model.weight, wanted)
 
 
 def test_a_step_raises_if_the_close_that_its_hook_asked_for_fails(tmp_path):
@@ -372,7 +368,7 @@ def test_a_loop_does_not_load_a_later_commit_over_training_that_was_undone(tmp_p
             first.close()
 
 
-def test_close_raises_if_the_updates_that_it_had_yet_to_read_lead_to_an_undone_version(tmp_path):
+def test_close_passes_over_updates_that_it_had_yet_to_read_and_that_were_undone(tmp_path):
     with launch(tmp_path) as run, ThreadPoolExecutor(1) as pool:
         (model, _, busy), (second, _, saver) = (site := Site(run)).join(), site.join()
         train(model, busy, 3)
@@ -385,11 +381,11 @@ def test_close_raises_if_the_updates_that_it_had_yet_to_read_lead_to_an_undone_v
         pool.submit(train, third, undone, 2).result(PATIENCE_S)
         stop_from_outside(tmp_path)
         assert busy.version <= site.committed < undone.version
-        error = partial(pytest.raises, headrace.HeadraceError, match=f"version {undone.version}, .*restored")
-        with error():
+        with pytest.raises(headrace.HeadraceError, match=f"version {undone.version}, .*restored"):
             pool.submit(undone.close).result(PATIENCE_S)
-        with error():
-            busy.close()
+        version, weight = busy.version, model.weight.detach().clone()
+        busy.close()
+        assert busy.version == version and torch.equal(model.weight, weight)
 
 
 def test_close_raises_if_the_last_step_was_outvoted_and_no_reload_can_come(tmp_path):
@@ -443,6 +439,8 @@ def test_a_step_that_is_dismissed_before_its_update_does_not_return_with_an_olde
             with pytest.raises(headrace.HeadraceError, match="is in version 1, but it was closed before"):
                 trainer.step(loss)
             stop_from_outside(tmp_path)
+            with pytest.raises(headrace.HeadraceError, match="without a commit of version 1"):
+                trainer.close()  # nobody ever applied that version
         else:
             assert trainer.step(loss).version == 1 <= trainer.version
             trainer.close()

@@ -4,7 +4,7 @@ The simulator's loops do so too, and take it on trust that the real one does.
 """
 
 from collections import deque
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import numpy as np
 import pytest
@@ -54,7 +54,7 @@ def test_a_save_is_answered_while_the_loop_waits(waits_for, holds_a_batch):
     driver.on_message(Keep(VERSION, STATE), b"")
     driver.want(1)
     outstanding, tracer = Outstanding(replica, driver, None), Tracer(lambda: VERSION)
-    parts = Parts(Mock(), "node", replica, driver, None, Access(), outstanding, Mock(), tracer)
+    parts = Parts(MagicMock(), "node", replica, driver, None, Access(), outstanding, Mock(), tracer)
     link = StagerLink(parts)  # with no run behind it
     link._connection = stager
     supply = BatchSupply(parts, link, Mock())

@@ -139,10 +139,6 @@ class LeavingWait:
         self._complain_at_s = FIRST_COMPLAINT_S
         self._check_s = NO_LEADER_S + transfer_time_s(state_bytes)
 
-    @property
-    def is_half_over(self) -> bool:
-        return self._waited_s > self._timeout_s / 2
-
     def gives_up_check(self, has_stager: bool) -> bool:
         """Its version is committed, so keepers that are down do not hold it for long."""
         if has_stager and self._waited_s <= self._check_s:
