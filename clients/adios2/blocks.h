@@ -78,10 +78,21 @@ class Buffers {
 };
 
 // A variable's Puts in a step.
+//
+// A step may have hundreds of variables in the same blocks, and no time for most. So a variable *follows* an
+// earlier one for as long as it is put in the same blocks, and then need not list those that are late.
 struct Written {
     std::string name;
     std::vector<Block> blocks; // without the empty ones
     int64_t puts = 0;          // with them
+    Numbers starts;            // of a leader's blocks, end to end, so that followers miss no cache
+    const Written *leader = nullptr;
+    size_t followed = 0; // of the leader's blocks
+
+    // The leader's block that the next Put must lie as, if there is one.
+    const Block *next_of_leader() const;
+    Block block_like(const Block &of_leader) const;
+    std::vector<Block> all_blocks() const; // with those that it has not listed
 };
 
 class Blocks {
@@ -89,21 +100,30 @@ class Blocks {
     std::map<std::string, Written> by_variable;
     Buffers buffers;
     double stop_at = 0; // when copying must stop, by hr_own_now_s
+    int64_t latest_step = -1; // that this engine has put
 
     Turns *turns = nullptr;
     Effort effort; // of this step's copying
 
+    bool is_short() const { return effort.ran_out || turns->are_taken(); } // of time
+
     // The block that the variable's next most likely lies as: another variable's, of the same number.
     const Block &likely_next(const Written &variable) const;
     void add(Written &variable, Block block, bool is_deferred);
+    // In place of `add`, for a block that lies as `next_of_leader`. False if it is to be read after all.
+    bool pass_over(Written &variable, bool is_deferred);
     void copy_borrowed();
     int64_t copy(Block &block); // into a buffer, to which it then points. Returns the bytes.
     void clear();
 
   private:
+    bool would_copy(int64_t bytes, int64_t number) const;
+    void note_asked(int64_t bytes, int64_t number);
+    void follow(Written &variable, const Block &block);
     void copy_in_turn(Block &block);
     void drop_early();
     std::vector<Block> latest; // by number
+    const Written *latest_leader = nullptr;
 };
 
 } // namespace headrace_adios2

@@ -15,16 +15,33 @@
 namespace headrace_adios2 {
 namespace {
 
+constexpr double MOST_PASSING_S = 1e-3;
+
+bool are_equal(const adios2::Dims &dims, bool is_column_major, const Axes &axes) {
+    auto is_same = [](size_t dim, int64_t number) { return static_cast<int64_t>(dim) == number; };
+    return is_column_major ? std::equal(dims.rbegin(), dims.rend(), axes.begin(), axes.end(), is_same)
+                           : std::equal(dims.begin(), dims.end(), axes.begin(), axes.end(), is_same);
+}
+
 // It shares the memory of `like`, if they are equal.
 Axes axes_of(const adios2::Dims &dims, bool is_column_major, const Axes &like) {
-    auto of = [&](auto first, auto end) {
-        auto is_same = [](size_t dim, int64_t number) { return static_cast<int64_t>(dim) == number; };
-        if (std::equal(first, end, like.begin(), like.end(), is_same)) return like;
-        Numbers numbers(dims.size());
-        std::copy(first, end, numbers.begin());
-        return Axes(std::move(numbers));
-    };
-    return is_column_major ? of(dims.rbegin(), dims.rend()) : of(dims.begin(), dims.end());
+    if (are_equal(dims, is_column_major, like)) return like;
+    return is_column_major ? Numbers(dims.rbegin(), dims.rend()) : Numbers(dims.begin(), dims.end());
+}
+
+// Whether `describe` would give a block that lies as the leader's next. It may say no in rare cases that do.
+bool follows(const internals::Selection &put, const Written &variable, bool is_column_major) {
+    const Block *next = variable.next_of_leader();
+    if (!next || next->joined_axis >= 0 || !are_equal(put.count, is_column_major, next->count)) return false;
+    if (put.shape_id == adios2::ShapeID::LocalArray) return next->shape.empty();
+    const Numbers &starts = variable.leader->starts;
+    size_t axes = put.count.size();
+    if (put.start.size() != axes || starts.size() != axes * variable.leader->blocks.size()) return false;
+    for (size_t axis = 0; axis < axes; axis++)
+        if (static_cast<int64_t>(put.start[is_column_major ? axes - 1 - axis : axis]) !=
+            starts[variable.followed * axes + axis])
+            return false;
+    return put.shape_id == adios2::ShapeID::GlobalArray && are_equal(put.shape, is_column_major, next->shape);
 }
 
 class Engine final : public adios2::plugin::PluginEngineInterface {
@@ -44,6 +61,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
                 throw Mistake("Give the plugin only to an IO that writes: it has nothing to read.");
             process.open(Settings()); // so that the ledger also hears of a mistake in the settings
             process.open(settings = Settings(m_IO.Parameters()));
+            process.note_io(m_IO.Name(), settings);
             blocks.turns = &process.turns[settings.kinds.empty() ? "" : settings.kinds[0].name];
             for (const Kind &kind : settings.kinds)
                 for (const auto &[name, value] : process.scalars[kind.name]) single_values[name] = value;
@@ -119,7 +137,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         Stopwatch call = process.stopwatch;
         try {
             double began = call.since - call.excused_s; // by hr_own_now_s
-            blocks.stop_at = began - process.spent_s + process.gathering_allowance_s(settings);
+            blocks.stop_at = began - process.spent_s + passing_s + process.gathering_allowance_s(settings);
             work();
         } catch (const std::exception &error) {
             process.give_up(error.what());
@@ -135,6 +153,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         known.clear();
         process.spent_s = std::max(0.0, process.spent_s - std::exchange(spent_s, 0)); // if no put took it
         process.excused_s = std::max(0.0, process.excused_s - std::exchange(excused_s, 0));
+        passing_s = 0;
         step_id = ++step_ids;
     }
 
@@ -292,11 +311,28 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         return block;
     }
 
+    // The short way, for a block that there is no time for and that lies as an earlier variable's. It only
+    // computes, so if it takes long the rank was frozen or had no core.
+    bool pass_over(const internals::Selection &put, bool is_deferred) {
+        std::lock_guard lock(process.mutex);
+        if (process.has_given_up() || !blocks.is_short()) return false;
+        double began = now_s();
+        auto found = known.find(put.name);
+        Written *written = found == known.end() ? nullptr : found->second;
+        if (!written || !follows(put, *written, internals::is_column_major(m_IO))) return false;
+        if (!blocks.pass_over(*written, is_deferred)) return false;
+        double elapsed_s = now_s() - began, own_s = std::min(elapsed_s, MOST_PASSING_S);
+        for (double *sum : {&spent_s, &process.spent_s, &passing_s}) *sum += own_s;
+        for (double *sum : {&excused_s, &process.excused_s}) *sum += elapsed_s - own_s;
+        return true;
+    }
+
     template <class T> void put(const adios2::Variable<T> &variable, const T *data, bool is_deferred) {
         if (!knows_layout) return; // the rank has given up
         const internals::Selection put = internals::selection(&variable);
         const std::string &name = put.name;
         end_iterations_before(name);
+        if (pass_over(put, is_deferred)) return;
         attempt([&] {
             has_put = true;
             adios2::ShapeID shape = put.shape_id;
@@ -341,6 +377,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         Frames frames;
         int64_t latest = 0; // of the simulation's own steps: the plugin's count says nothing of iterations
         for (const std::string &iteration : iterations) {
+            if (iteration.empty() && openpmd::is_series(m_IO)) continue; // its own arrays, as the table of ranks
             int64_t step = step_of(frame_of(iteration));
             frames.emplace(step, frame_of(iteration));
             if (!iteration.empty() || !settings.step.empty()) latest = std::max(latest, step);
@@ -356,7 +393,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
 
     int64_t step_of(const Frame &frame) const {
         if (!frame.iteration.empty()) return openpmd::iteration_number(m_IO, frame.iteration);
-        if (settings.step.empty()) return static_cast<int64_t>(process.steps);
+        if (settings.step.empty()) return process.counted_step();
         Scalar step = frame.scalar(settings.step);
         if (!step.type.as_integer)
             throw Mistake("Name as `step` an integer, not " + quoted(settings.step) + ".");
@@ -388,6 +425,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     size_t step_id = ++step_ids; // unlike adios2_step, it differs between the engines that an IO has had
     double spent_s = 0;          // in this engine's calls of this step
     double excused_s = 0;        // likewise
+    double passing_s = 0; // of `spent_s`. It is not taken from the copying, or the last variables would get none.
 };
 
 } // namespace

@@ -19,6 +19,7 @@ struct Effort {
 
 class Turns {
   public:
+    bool are_taken() const { return granted < places; }
     bool has_turn(int64_t number) const;
     bool may_be_light(double asked_bytes) const { return asked_bytes <= light_bytes; }
 

@@ -25,7 +25,7 @@ from headrace.core.config import (
 )
 from headrace.feeder import backlog, held_put, sender, uplink
 from headrace.keeper.flow import admission
-from headrace.producer import rank
+from headrace.producer import copier
 from headrace.protocol.log import commit_log
 from headrace.protocol.recovery import commits, donor
 from headrace.protocol.run import membership
@@ -98,7 +98,7 @@ class Scenario:
             (sender, "TURN_BYTES", 32 * BLOCK_BYTES),
             (shuffle, "MB", BLOCK_BYTES),
             (shuffle, "WINDOW_BLOCKS", 16),
-            (rank, "CHUNK_BYTES", 512),
+            (copier, "CHUNK_BYTES", 512),
             (admission, "FANOUT", self.fanout),
             (uplink, "FANOUT", self.fanout),
             (membership, "LARGE_GRID", 4),
@@ -205,7 +205,10 @@ def draw(seed: int) -> Scenario:
         return dataclasses.replace(
             scenario, config=config, target_after=after, targets=targets, ring_bytes=ring_bytes
         )
-    return dataclasses.replace(scenario, target_after=pick((0, 1, 1, 3)), ring_bytes=ring_bytes)
+    if (after := pick((0, 1, 1, 3))) and scenario.config.training.held_out_share:
+        training = replace(scenario.config.training, held_out_steps=2 * after)
+        scenario = dataclasses.replace(scenario, config=replace(scenario.config, training=training))
+    return dataclasses.replace(scenario, target_after=after, ring_bytes=ring_bytes)
 
 
 def _with_misses(scenario: Scenario, random: Random) -> Scenario:

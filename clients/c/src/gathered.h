@@ -8,11 +8,13 @@ typedef struct {
     bool is_late; /* the arrays were not gathered in time: none is read, and the samples are dropped as
                      `deadline` */
     int64_t box;  /* unless 0, what the put shares with its target, where its origin cannot tell */
+    int64_t bytes; /* unless 0, those of a late put, which then gives only some of its fields */
 } Gathering;
 
 /* It holds for the next put. */
 void hr_note_gathering(headrace *out, Gathering gathering);
 
 int64_t hr_rank_in_member(const headrace *out);
+bool hr_holds_steps_out(const headrace *out);
 double hr_deadline_s(const headrace *out);
 double hr_left_s(const headrace *out); /* in the step of the latest put */
