@@ -255,6 +255,42 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
     return boxes;
 }
 
+using Variables = std::map<std::string, const Written *>; // by their names in a kind
+
+// The variable whose blocks all of these have, if some have not listed them all and no blocks overlap.
+const Written *common_leader(const Variables &variables, bool has_ghosts) {
+    const Written *first = variables.begin()->second, *leader = first->leader ? first->leader : first;
+    bool has_unlisted = false;
+    for (const auto &[name, own] : variables) {
+        if (own == leader) continue;
+        if (own->leader != leader || own->followed != leader->blocks.size() || own->puts != leader->puts)
+            return nullptr;
+        has_unlisted |= own->blocks.size() < own->followed;
+    }
+    return has_unlisted && !has_overlaps(*leader, has_ghosts) ? leader : nullptr;
+}
+
+// As match_blocks, for variables that have a common leader. A late box costs no more for having many.
+std::vector<Box> match_followers(const Kind &kind, const Frame &frame, size_t tile_axes,
+                                 const Variables &variables, const Written &leader) {
+    std::vector<size_t> in_time(static_cast<size_t>(leader.puts)); // variables, by a block's number
+    for (const auto &[name, own] : variables)
+        for (const Block &block : own->blocks) in_time[static_cast<size_t>(block.number)] += !block.is_late;
+    Arrays one{{variables.begin()->first, leader.blocks}};
+    for (Block &block : one.begin()->second) {
+        block.is_late = in_time[static_cast<size_t>(block.number)] < variables.size();
+        block.among = leader.puts;
+    }
+    std::vector<Box> boxes = match_blocks(kind, frame, tile_axes, one);
+    for (Box &box : boxes) {
+        if (box.stand_in) continue;
+        const Block of_leader = box.fields.begin()->second;
+        for (const auto &[name, own] : variables)
+            (box.fields[name] = own->block_like(of_leader)).among = leader.puts;
+    }
+    return boxes;
+}
+
 } // namespace
 
 std::string name_in_kind(adios2::IO io, const std::string &iteration, const Kind &kind,
@@ -293,16 +329,20 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
     if (!is_openpmd && (kind.moving || !kind.species.empty()))
         throw Mistake("Give `species` and `moving` only for openPMD.");
     std::string root = is_openpmd ? openpmd::root(frame.io, frame.iteration, kind) : "";
-    Arrays arrays;
+    Variables variables;
     for (const auto &[variable, written] : frame.blocks.by_variable) {
         std::string name = name_in_kind(frame.io, frame.iteration, kind, variable);
-        if (name.empty() || written.blocks.empty()) continue;
-        for (Block &block : arrays[name] = written.blocks) block.among = written.puts;
+        if (!name.empty() && !written.blocks.empty()) variables[name] = &written;
     }
-    if (!has_names && (!kind.optional || !arrays.empty())) check_names(kind, frame, root);
-    if (arrays.empty()) return {};
-    if (rank && !kind.local) refuse_joined(kind, arrays);
+    if (!has_names && (!kind.optional || !variables.empty())) check_names(kind, frame, root);
+    if (variables.empty()) return {};
     bool has_ghosts = std::any_of(kind.ghosts.begin(), kind.ghosts.end(), [](int64_t n) { return n; });
+    const Written *leader = common_leader(variables, has_ghosts);
+    Arrays arrays; // with a leader, only their first blocks
+    for (const auto &[name, own] : variables)
+        for (Block &block : arrays[name] = leader ? std::vector{own->blocks[0]} : own->all_blocks())
+            block.among = own->puts;
+    if (rank && !kind.local) refuse_joined(kind, arrays);
     settle_overlaps(arrays, has_ghosts, frame.blocks);
 
     // With no `tile`, an openPMD mesh is one sample.
@@ -311,7 +351,8 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
     for (const auto &[name, blocks] : arrays)
         if (is_whole && blocks[0].count != blocks[0].shape)
             throw Mistake("Give a `tile`: a block has only a part of " + quoted(name) + ".");
-    std::vector<Box> boxes = match_blocks(kind, frame, tile_axes, arrays);
+    std::vector<Box> boxes = leader ? match_followers(kind, frame, tile_axes, variables, *leader)
+                                    : match_blocks(kind, frame, tile_axes, arrays);
     const Numbers size = boxes[0].fields.begin()->second.count;
     if (!has_begun) tile = is_whole ? size : kind.tile;
     if (is_whole && size != tile) throw Mistake("Give a `tile` to a mesh that changes its size.");
@@ -467,6 +508,7 @@ headrace_declaration Intake::declaration(const Kind &kind) const {
     std::copy(kind.ghosts.begin(), kind.ghosts.end(), declared.ghosts);
     std::copy(kind.periodic.begin(), kind.periodic.end(), declared.periodic);
     declared.axes = kind.axes.empty() ? nullptr : kind.axes.data();
+    declared.edge = kind.repeats_edge ? HEADRACE_REPEAT : 0;
     declared.bunch = kind.bunch;
     declared.target_after = kind.target_after;
     declared.targets = kind.targets;

@@ -37,6 +37,19 @@ std::vector<headrace_field> fields_of(const Box &box) {
     return fields;
 }
 
+// What is put for a box that has a stand-in: enough fields to count its samples, and the bytes of all.
+struct Outline {
+    std::vector<headrace_field> fields;
+    int64_t bytes = 0;
+
+    Outline(const Box &stand_in, const Kind &kind) {
+        for (const headrace_field &field : fields_of(stand_in))
+            if (field.ndim && (fields.empty() || field.name == kind.match)) fields.push_back(field);
+        for (const auto &[name, block] : stand_in.fields) // a scalar is in each row, unless the kind is cut
+            bytes += block.bytes() * (!block.count.empty() ? 1 : stand_in.origin.empty() ? fields[0].shape[0] : 0);
+    }
+};
+
 int64_t longest_span(const Settings &settings) {
     int64_t span = 0;
     for (const Kind &kind : settings.kinds)
@@ -52,6 +65,7 @@ __attribute__((destructor)) void close_last() {
             // A signal handler may call exit in the middle of a put. The feeder then sees a rank that died.
             std::unique_lock lock(Process::get().mutex, std::try_to_lock);
             if (lock) Process::get().close(status ? HEADRACE_ABORTED : HEADRACE_FINISHED);
+            hr_await_errands_at_exit();
         },
         nullptr);
 }
@@ -100,6 +114,34 @@ void Process::follow(const Settings &settings, int64_t step) {
     for (const Kind &kind : settings.kinds) intakes[kind.name].follow(step);
 }
 
+void Process::note_io(const std::string &name, const Settings &settings) {
+    std::string io = name;
+    for (const Kind &kind : settings.kinds) io += '\0' + kind.name;
+    if (first_io.empty()) first_io = io;
+    has_other_ios |= io != first_io;
+}
+
+int64_t Process::counted_step() const {
+    const std::string fix = "Set the parameter `step` to the variable that holds the simulation's step: ";
+    if (has_other_ios) throw Mistake(fix + "several IOs use the plugin, and nothing else tells their steps apart.");
+    if (hr_holds_steps_out(out))
+        throw Mistake(fix + "the run holds steps out, and a restart would count other steps as those.");
+    return static_cast<int64_t>(steps);
+}
+
+// The producer takes any earlier step for a rewind. It is one only if the series' own step has not gone on.
+void Process::check_order(const Frame &frame, int64_t step, bool has_boxes) {
+    const std::string &name = frame.settings.kinds[0].name;
+    int64_t of_series = std::exchange(series_steps.try_emplace(name, -1).first->second, step);
+    int64_t of_engine = std::exchange(frame.blocks.latest_step, step); // two series may have the same kinds
+    if (!has_boxes) return;
+    if (step < producers_step && step > (of_engine < 0 ? of_series : of_engine))
+        throw Mistake("Close each iteration, or end each step, before any series or IO writes a later one: step " +
+                      std::to_string(step) + " of the kind " + quoted(name) + " comes after another's step " +
+                      std::to_string(producers_step) + ".");
+    producers_step = step;
+}
+
 void Process::put(const Frame &frame, int64_t step) {
     follow(frame.settings, step);
     // All the gathering comes first, since the puts may use all the time that is left.
@@ -112,6 +154,7 @@ void Process::put(const Frame &frame, int64_t step) {
             lap();
             check(headrace_declare(out, kind.name.c_str(), &declaration));
         });
+    check_order(frame, step, std::any_of(boxes.begin(), boxes.end(), [](auto &own) { return !own.empty(); }));
     Blocks &blocks = frame.blocks;
     double allowed_s = gathering_allowance_s(frame.settings);
     blocks.turns->learn(std::exchange(blocks.effort, {}), allowed_s + hr_own_now_s() - blocks.stop_at,
@@ -121,12 +164,15 @@ void Process::put(const Frame &frame, int64_t step) {
     for (size_t at = 0; at < boxes.size(); at++) {
         const Kind &kind = frame.settings.kinds[at];
         kinds_in_latest_step.insert(kind.name);
+        std::map<const Box *, Outline> outlines;
         for (const Box &box : boxes[at]) {
-            std::vector<headrace_field> fields = fields_of(box.stand_in ? *box.stand_in : box);
+            const Outline *outline =
+                box.stand_in ? &outlines.try_emplace(box.stand_in, *box.stand_in, kind).first->second : nullptr;
+            std::vector<headrace_field> fields = outline ? outline->fields : fields_of(box);
             bool is_late = box.stand_in || std::any_of(box.fields.begin(), box.fields.end(),
                                                        [](auto &field) { return field.second.is_late; });
             lap();
-            hr_note_gathering(out, {spent_s, excused_s, is_late, box.identity});
+            hr_note_gathering(out, {spent_s, excused_s, is_late, box.identity, outline ? outline->bytes : 0});
             for_kind(kind, step, [&] {
                 check(headrace_put_at(out, step, kind.name.c_str(),
                                       box.origin.empty() ? nullptr : box.origin.data(),

@@ -38,10 +38,12 @@ def test_attributes_are_accepted_only_if_the_feeder_can_read_them(world):
     good = json.dumps(
         {"n": {"unit": "µm😀\n", "si": -1.5e-19}, "axes": [0, 10, True, None, {}], "big": 1e300}
     )
-    out, path = world.producer_and_ring()
-    reader, accepted = RingReader(np.memmap(path)), 0
-    reader.next()
+    accepted = 0
     for seed in range(3000):
+        if not seed % 250:  # a rank has only so many kinds
+            out, path = world.producer_and_ring()
+            reader = RingReader(np.memmap(path))
+            reader.next()
         random, text = Random(seed), bytearray(good.encode())
         for _ in range(random.randint(1, 2) if seed else 0):
             at = random.randrange(len(text))
@@ -102,7 +104,7 @@ def test_wrong_declarations_and_puts_are_refused_and_leave_no_trace(world):
     ]:
         with pytest.raises(ValueError, match=words):
             out.put(1, kind="k", **fields)
-    out.declare("vast", tile=(2,), halo=1 << 50)
+    out.declare("vast", tile=(2,), edge="repeat", halo=1 << 50)
     with pytest.raises(ValueError, match="1 GiB"):
         out.put(1, kind="vast", x=np.ones((4, 0)))
     out.put(1, kind="k", x=mesh)
@@ -121,3 +123,14 @@ def test_a_paired_step_is_copied_only_if_it_is_kept_or_awaited(world):
         out.put(step, kind="k", x=np.ones((8, 8)))
         copied.append(reader.next()[1].first_chunk >= 0)
     assert copied == [False, True, False, True, False, False]
+
+
+def test_a_mesh_whose_declaration_failed_does_not_go_in_as_rows(world):
+    """A C program may not look at a call's status."""
+    out = world.producer()
+    with pytest.raises(ValueError, match="`halo`"):
+        out.declare("k", tile=(2, 2), halo=1)
+    with pytest.raises(ValueError, match="Correct the declaration of the kind 'k'"):
+        out.put(0, "k", u=np.ones((4, 6)))
+    out.declare("k", tile=(2, 2))
+    assert out.put(0, "k", u=np.ones((4, 6))).offered == 6

@@ -57,12 +57,12 @@ def sent_by(drain):
             span = outgoing.span
             values = 10 * span.put.step + Permutation(0, span.put).indices(span.lo, span.hi)
             assert outgoing.parts[0].view("i8").tolist() == values.tolist()
-            outgoing.put.answered(outgoing, 5, 1, taken=True)
+            outgoing.put.answered(outgoing, 5, taken=True)
     return drain()
 
 
 def test_a_put_that_is_interrupted_anywhere_harms_no_other():
-    for calls in range(330):
+    for calls in count():
         rank, buffer = make_rank(MB, slots=16)
         drain, rows, offered = Drain(buffer), [], Counter()
         for step in range(30):
@@ -84,7 +84,9 @@ def test_a_put_that_is_interrupted_anywhere_harms_no_other():
         assert len(steps) == len(set(steps)) and set(range(12, 30)) <= set(steps), calls
         assert 3 * len({8, *steps}) + tallied == 90 and (8 in steps or not offered[8]), calls
         assert RankClosed(0, rank.incarnation, "finished") in rows and not rank.writer.extents.in_use, calls
-    assert offered[8]  # so every place has been tried
+        if offered[8]:  # so every place has been tried
+            break
+    assert calls > 100
 
 
 def test_threads_may_share_a_producer(world):
@@ -191,7 +193,7 @@ def test_a_put_does_no_more_work_among_many_kinds_than_among_few():
         with at_each_call(lambda: next(calls)):
             for step, kind in np.ndindex(2, kinds):
                 header[ring.RELEASES] += 1  # as a feeder does that keeps pace
-                rank.put(step, str(kind), {"x": np.ones(1)})
+                rank.put(step, str(kind % 200), {"x": np.ones(1)})
         return next(calls) / kinds
 
     assert calls_a_put(400) < 2 * calls_a_put(4)

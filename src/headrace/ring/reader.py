@@ -2,7 +2,6 @@
 
 import math
 from collections import deque
-from collections.abc import Iterator
 from functools import partial
 from itertools import takewhile
 from typing import Any, NamedTuple
@@ -108,6 +107,10 @@ class RingReader:
         return place, entry
 
     @property
+    def last_published(self) -> int:
+        return self._header[ring.PUBLISHED]
+
+    @property
     def last_serial(self) -> int:
         """That has been read."""
         return self._read
@@ -124,13 +127,6 @@ class RingReader:
             self.damaged = True
             return None
         return found[0].decode(errors="replace"), found[1]
-
-    def schemas(self) -> Iterator[bytes]:
-        """Those of all the kinds that have been put so far."""
-        at = 0
-        while found := self._name_at(at):
-            yield found[1]
-            at += ring.NAME_HEAD.size + sum(map(len, found))
 
     def _name_at(self, at: int) -> tuple[bytes, bytes] | None:
         names, start = self._ring.names, at + ring.NAME_HEAD.size
@@ -239,24 +235,12 @@ class RingReader:
         self._ring.header_floats[ring.KEEP_RATE] = keep_rate
         self._header[ring.STOPPED] = int(stopped)
 
-    def is_recorded(self, place: Place) -> bool:
-        return self._ring.get(place.slot, ring.RECORDED) == place.serial
-
-    def counted_in(self, place: Place) -> tuple[tuple[int, int], ...]:
-        """The first and the latest feeder that counted a put not yet recorded, each with its event batch."""
-        marks = []
-        for words in ring.COUNTED_IN:
-            feeder, batch = (-self._ring.get(place.slot, word) for word in words)
-            if not (0 < feeder <= 1 << 62 and 0 < batch <= 1 << 62):
-                break
-            marks.append((feeder, batch))
-        return tuple(marks)
-
-    def mark_counted_in(self, place: Place, feeder: int, batch: int) -> None:
-        first, latest = ring.COUNTED_IN
-        self._ring.set(place.slot, latest[1], 0)  # so that dying here pairs no feeder with another's batch
-        for word, value in zip(latest if self.counted_in(place) else first, (feeder, batch), strict=True):
-            self._ring.set(place.slot, word, -value)
+    def claim_count(self, place: Place) -> bool:
+        """Whether no feeder has counted this put yet. The caller then does."""
+        if abs(self._ring.get(place.slot, ring.RECORDED)) == place.serial:
+            return False
+        self._ring.set(place.slot, ring.RECORDED, -place.serial)
+        return True
 
     def mark_recorded(self, place: Place) -> None:
         self._ring.set(place.slot, ring.RECORDED, place.serial)

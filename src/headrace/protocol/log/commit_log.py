@@ -21,22 +21,28 @@ from itertools import islice
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from headrace.core import migrations
 from headrace.core.columns import checksum
+from headrace.core.config import TrainingSettings
 from headrace.core.layout import Layout
 from headrace.core.records import (
     Commit,
     CommitPointer,
+    DecidedVersion,
     Entry,
     Evaluated,
     EventBatch,
     FileRef,
+    KeptCheckpoint,
     PartialSum,
+    Phase,
     PhaseChange,
     Receipts,
     Segment,
     Version,
 )
 from headrace.protocol.effects import FileReceipts, Then
+from headrace.protocol.log.checkpoint_history import CheckpointHistory
 from headrace.protocol.log.commit_log_events import (
     Append,
     AwaitCopies,
@@ -68,7 +74,6 @@ from headrace.protocol.log.commit_log_events import (
     TermEnded,
 )
 from headrace.protocol.log.log_state import LogState
-from headrace.protocol.log.losses import with_unfiled_ways
 from headrace.protocol.log.peers import Learn, PointerCopied
 from headrace.protocol.log.swap import (
     POINTER_KEY,
@@ -114,14 +119,17 @@ class _Filing:
     last_start: int
     log_state: dict[str, bytes]  # the keys in etcd that have changed since the segment before
     archived: list[str]  # the keys of its versions
+    history: tuple[KeptCheckpoint, ...]
 
 
 class CommitLog:
-    def __init__(self, contents: Contents, now: float) -> None:
+    def __init__(self, contents: Contents, settings: TrainingSettings, now: float) -> None:
         """`contents` is etcd as the swap that began this term left it."""
         self._revision, keys = contents
-        self.pointer = msgpack.decode(keys[POINTER_KEY], type=CommitPointer)
+        self.pointer = migrations.decode(keys[POINTER_KEY], CommitPointer)
         self.log_state = LogState.unpack(keys)
+        scores = self.log_state.scores.values()
+        self.history = CheckpointHistory(self.pointer, self.log_state.used_by_commit, scores, settings)
         self._rank_order = RankOrder(self.log_state)
         self.published: PublishedState | None = None
         self.phase, self.swapped_at, self.timing = SwapPhase.IDLE, now, SwapTiming()
@@ -153,7 +161,7 @@ class CommitLog:
         self._timer_is_set = False
         versions = sorted(key for key in keys if key.startswith(VERSION_PREFIX))
         for key in versions:
-            self._append(msgpack.decode(keys[key], type=Version))
+            self._append(migrations.decode(keys[key], DecidedVersion).version)
         self._unarchived = len(versions)  # in etcd, and in no segment that is named
         self._asked_to_file = self._unarchived >= MAX_UNARCHIVED_VERSIONS // 4
 
@@ -257,7 +265,12 @@ class CommitLog:
         self._entries.append(entry)
         self._news.append(entry)
         self.log_state.enter(entry)
+        if isinstance(entry, Commit):
+            self.history.add(entry, self.log_state.used_by_commit)
+        for score in entry.scores if isinstance(entry, EventBatch) else ():
+            self.history.note_score(score)
         if isinstance(entry, Version):
+            self.history.note_version(entry.decision)
             self._fresh.append(sum(partial.fresh for partial in entry.partials))
         if isinstance(entry, Version) and entry.decision.base_state:
             self.states[entry.decision.version - 1] = entry.decision.base_state
@@ -306,7 +319,8 @@ class CommitLog:
         attendance = log_state.attendance.at_close(*ending) if log_state.closed else b""
         before, self._packed_log_state = self._packed_log_state, log_state.pack()
         changed = {key: value for key, value in self._packed_log_state.items() if value != before.get(key)}
-        self._filing = _Filing(file, entries, attendance, log_state.starts.highest, changed, archived)
+        last_start, history = log_state.starts.highest, self.history.kept()
+        self._filing = _Filing(file, entries, attendance, last_start, changed, archived, history)
         self._unpublished = self._snapshot()
         return [StoreSegment(file, data)]
 
@@ -334,8 +348,7 @@ class CommitLog:
         return self._file_segment(wall)
 
     def _decide(self, change: Decide, now: float, wall: float) -> list[LogEffect]:
-        durable = self.published.event_batches if self.published else {}
-        version = replace(change.version, partials=with_unfiled_ways(change.version.partials, durable))
+        version = change.version
         effects = self._file_receipts(version.partials, wall)
         if not _receipts_fit_in_etcd(version.partials):
             version = replace(version, partials=[replace(each, receipt=b"") for each in version.partials])
@@ -376,7 +389,8 @@ class CommitLog:
             match change:
                 case Decide(version, state):
                     pointer = replace(pointer, decision=version.decision, state=state)
-                    puts[_version_key(version)] = msgpack.encode(self._proposed)
+                    assert self._proposed is not None
+                    puts[_version_key(version)] = msgpack.encode(DecidedVersion(self._proposed))
                 case RecordDigest(version, state):
                     pointer = _with_state(pointer, version, state)
                 case NameArchive(archive):
@@ -448,5 +462,12 @@ def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:
             pointer = replace(pointer, commit=entry)
             pointer = _with_state(pointer, entry.file.number, entry.state)
         elif isinstance(entry, PhaseChange):
-            pointer = replace(pointer, phase=entry.phase)
-    return replace(pointer, segment=filing.file, attendance=filing.attendance, last_start=filing.last_start)
+            closes = pointer.closes + (entry.phase is Phase.CLOSED)
+            pointer = replace(pointer, phase=entry.phase, closes=closes)
+    return replace(
+        pointer,
+        segment=filing.file,
+        attendance=filing.attendance,
+        last_start=filing.last_start,
+        history=filing.history,
+    )
