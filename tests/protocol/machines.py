@@ -54,7 +54,7 @@ class Trainer:
     """A replica's machine over a model that is only a number: its digest, which each update raises by one."""
 
     def __init__(self, version: int = 1) -> None:
-        self.state, self.now, self._batches = STATE, 0.0, 0
+        self.state, self.now, self._batches, self._copy = STATE, 0.0, 0, 0
         self.machine = ReplicaMachine(1, "trainer", self.state)
         self.sent: list[Message] = []
         self.step(Load(version, STATE, 0, 0))
@@ -72,13 +72,15 @@ class Trainer:
             case ev.WriteGradient():
                 effects += self.step(ev.GradientWritten(finite=True, stands=True))
             case ev.ApplyUpdate(update):
+                if ev.KeepCopy() in effects:
+                    self._copy = self.state
                 self.state += 1
                 effects += self.step(ev.UpdateApplied(update, self.state, refused=False))
             case ev.RepeatUpdate(update):
                 self.state = update.decision.base_state + 1
                 effects += self.step(ev.UpdateRepeated(update, self.state))
             case ev.PutCopyBack(why, has_copy) as job:
-                self.state = self.machine.decision.base_state if has_copy else self.state
+                self.state = self._copy if has_copy else self.state
                 effects += self.step(ev.CopyPutBack(job, self.state, error=why))
         return effects
 

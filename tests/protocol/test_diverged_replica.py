@@ -47,8 +47,8 @@ def test_nor_does_a_trainer_skip_a_version_that_happens_to_have_its_state():
 
 
 def test_it_cannot_win_a_new_leaders_vote_once_the_digest_is_on_record():
-    dissenter = status(2, working=0, ballots=[Ballot(WRONG, is_repeated=True)])
-    assert Leader(2).at(0.5, sealed(1), dissenter) == ("SUMMING", [1])
+    dissenters = [status(n, working=0, ballots=[Ballot(WRONG, is_repeated=True)]) for n in (2, 3)]
+    assert Leader(3).at(0.5, sealed(1), *dissenters) == ("SUMMING", [1])
 
 
 def test_a_snapshot_that_it_saved_before_the_vote_is_not_given_to_a_joiner():

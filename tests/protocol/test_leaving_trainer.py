@@ -1,12 +1,28 @@
 """A trainer that leaves waits for its version to be committed, unless no such commit can come (I18)."""
 
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
 
-from headrace.core.messages import Committed, Dismiss, Gradient, Keep, Leave, LeaveAnswer, Load, WantSnapshot
+from headrace.core.messages import (
+    Committed,
+    Dismiss,
+    Gradient,
+    Keep,
+    Leave,
+    LeaveAnswer,
+    Load,
+    Reached,
+    Update,
+    WantSnapshot,
+)
+from headrace.core.messages.rounds import Leaver
+from headrace.core.records import Decision
+from headrace.protocol.recovery.leavers import Leavers
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine
+from tests.protocol.rig import status
 from tests.protocol.script import story
 
 STATE = 7
@@ -88,3 +104,37 @@ def test_a_joiner_that_heard_of_a_later_commit_before_it_loaded_need_not_ask_the
     for event in Committed(12, restore), ev.DigestRead(Keep(7, STATE), STATE), ev.Leaving():
         machine.step(event, 0.0)
     assert machine.departure.is_known_saved == is_sure
+
+
+def test_a_later_update_does_not_touch_the_model_of_one_that_is_leaving():
+    machine = holding(3)
+    for event in ev.UserCodeRan(), ev.Leaving():
+        machine.step(event, 0.0)
+    assert machine.step(Update(Decision(4, STATE), 0, newest=4), 0.0) == [Reached(3, STATE, answers=True)]
+
+
+@pytest.mark.parametrize(
+    ("version", "state", "fate"),
+    [
+        (1, 101, "unknown"),
+        (2, 102, "saved"),
+        (3, 103, "undone"),
+        (4, 104, "undone"),
+        (5, 102, "saved"),
+        (6, 106, "saved"),
+        (6, 666, "outvoted"),
+        (8, 108, None),
+    ],
+)
+def test_the_leaders_answer_where_version_5_restores_2_and_7_is_committed(version, state, fate):
+    states = {each: 100 + each for each in range(9)} | {5: 102}
+    commit = SimpleNamespace(file=SimpleNamespace(number=7), state=107)
+    commit_log = SimpleNamespace(
+        log_state=SimpleNamespace(restore=(5, 2)),
+        published=SimpleNamespace(pointer=SimpleNamespace(commit=commit)),
+        states=states,
+        digest_on_record=states.get,
+    )
+    leavers = Leavers(commit_log, has_looked=lambda since: True)
+    leavers.survey([status(1, leavers=(Leaver(9, version, state),))], False, 0.0)
+    assert leavers.answers == ({9: LeaveAnswer(version, state, fate)} if fate else {})

@@ -1,8 +1,9 @@
 """The user's loop changes what its hooks have already sent, or the weights themselves (I3, I6, I7, C1)."""
 
 from headrace.core.chunks import WHOLE
-from headrace.core.messages import Gradient, Reached, Save, Withdrawn
+from headrace.core.messages import Gradient, Reached, Save, Saved, Withdrawn
 from headrace.protocol.effects import Stream
+from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.round.partial_sums import DraftOpened, DraftWritten, PartialSums
 from tests.protocol.machines import Trainer
@@ -33,7 +34,7 @@ def test_a_gradient_from_weights_that_changed_under_it_is_not_submitted():
     trainer.state += 100
     trainer.submits()
     assert not any(isinstance(message, Gradient) for message in trainer.sent)
-    assert trainer.machine.outcome.status == "refused"
+    assert trainer.machine.outcome == Outcome("refused", 1, None)
 
 
 def test_weights_that_have_changed_are_not_built_on():
@@ -49,3 +50,4 @@ def test_nor_are_they_saved():
     trainer.step(ev.UserCodeRan())
     trainer.state += 100
     assert trainer.step(Save(False, WHOLE, 0, 1000))[-1] == ev.RaiseError("changed")
+    assert trainer.step(Save(False, WHOLE, 0, 1000)) == [Saved(-1, STATE + 100, 0, None)]

@@ -5,7 +5,7 @@ The simulator fails any story in which a wrong step goes on record.
 
 import pytest
 
-from headrace.core.messages import Answer, Repeat
+from headrace.core.messages import Answer, GoBack, Repeat
 from headrace.core.records import Phase
 from headrace.protocol.recovery.restores import EVENLY_SPLIT
 from tests.protocol.script import KEEPERS, Run, story
@@ -140,11 +140,15 @@ def test_a_deadline_that_finds_the_peers_frozen_undoes_nothing(meanwhile):
 
 
 def test_the_copy_is_saved_if_the_update_that_it_would_repeat_is_lost():
-    """(I20)"""
+    """(I20) The restore waits for it, though its trainer is slow to put it back."""
     with story(homes=(0, 0), lost_after_s=1.0) as run:
         version = freeze_the_peers_before_an_update(run)
         run.kill("trainer-1")
+        going_back = run.hold(GoBack)
         run.restart("stager-0")
+        run.until("the vote is abandoned", lambda: going_back.caught, 10)
+        run.wait(0.5)
+        going_back.release()
         run.train(3, within_s=10)
         assert run.restores == [version - 1]
         run.close_and_audit()
