@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from headrace.trainer.loop.loader import Loader
     from headrace.trainer.loop.trainer import Trainer
     from headrace.trainer.optimizer.progress import ProgressLR
+    from headrace.trainer.saved_samples import SavedSamples
     from headrace.trainer.state.normalization import RunningNorm
     from headrace.watch.overview import overview
 
@@ -33,6 +34,7 @@ __all__ = [
     "Ragged",
     "RunningNorm",
     "SampleId",
+    "SavedSamples",
     "Trainer",
     "overview",
     "status",
@@ -51,6 +53,7 @@ _HOMES = {
     "Ragged": "core.columns",
     "RunningNorm": "trainer.state.normalization",
     "SampleId": "core.samples",
+    "SavedSamples": "trainer.saved_samples",
     "Trainer": "trainer.loop.trainer",
     "overview": "watch.overview",
     "status": "client.client",

@@ -6,8 +6,8 @@ from unittest.mock import patch
 import pytest
 
 from headrace.core.messages import EvalBatch, EvalLoss, Gradient
+from headrace.stager.samples.blocks import Draw
 from headrace.stager.samples.eval_buffer import EvalBuffer
-from headrace.stager.samples.replay_buffer import Draw
 from tests.protocol.script import story
 from tests.simulator.training import TrainingLoop
 
@@ -20,7 +20,7 @@ def samples_in(parts):
 
 def the_oldest(buffer, size):
     """In place of a random draw, which would seldom have the same sample twice."""
-    return [Draw(block, 0, len(block.span), False) for block in buffer._pool.blocks[:4]]
+    return [Draw(block, 0, len(block.span), False) for block in buffer.reservoir.blocks[:4]]
 
 
 @contextmanager

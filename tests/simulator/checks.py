@@ -342,8 +342,12 @@ class Checks:
                 *truth.computed.get(evaluation.version, ()),
             }:
                 yield f"an evaluation of version {evaluation.version} was taken with other weights"
-        for version, loss, samples, _ in self.ledger.held_out_losses():
+        for version, loss, samples, _, covered in self.ledger.held_out_losses():
             # A score may die with its stager, so only the bounds are known unless all are there.
+            parts = [part for each in truth.evaluations if each.version == version for part in each.parts]
+            within = [part for part in parts if any(a <= part.span.put.step <= b for a, b in covered)]
+            if sum(len(part.span) for part in within) < min(samples, sum(len(part.span) for part in parts)):
+                yield f"the loss of version {version} is from other steps than it says"
             losses, sizes = zip(*evaluations.pop(version, [(np.nan, 0)]), strict=True)
             if not (samples <= sum(sizes) and min(losses) - 1e-9 <= loss <= max(losses) + 1e-9):
                 yield f"the loss of version {version} is not from its evaluations"

@@ -36,6 +36,9 @@ BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
 BUSY = range(700_000, 800_000)  # in these seeds, trainers are busy for up to minutes: see busy.py
 HOLDING_OUT_FROM = 1_000_000  # seeds from here on hold samples out, and evaluate
+CARRYING = range(
+    1_500_000, 1_600_000
+)  # these are all resumed, with faults in the save and load: see saved.py
 CUTTING_FROM = 2_000_000  # and from here on, ranks put whole arrays
 WINDOWS_FROM = 2_500_000  # and from here to the next, samples have several targets
 MISSING_FROM = 3_000_000  # and from here on, most rounds have a miss, and faults are aimed at their phases
@@ -189,6 +192,12 @@ def draw(seed: int) -> Scenario:
         rewrite_share=streaming((0.0, 0.0, 0.05, 0.5)),
         threads=streaming((False, True)),
     )
+    if seed in CARRYING:
+        staging = replace(config.staging, carry_over_mb=pick((4, 16, 1024)) * 1024 / MB, carry_over_s=3.0)
+        ending = "stop" if ending == "amid_faults" else ending
+        scenario = dataclasses.replace(
+            scenario, config=replace(config, staging=staging), ending=ending, resumed=True
+        )
     if seed >= MISSING_FROM:
         scenario = _with_misses(scenario, Random(f"missing {seed}"))
         if calm:  # a put has at least 2 samples, and misses halve the intake: the load must be light even so

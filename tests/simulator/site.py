@@ -21,6 +21,7 @@ from tests.simulator.meshes import MeshLoop
 from tests.simulator.model import model_spec
 from tests.simulator.network import Network
 from tests.simulator.replicas import check_swap
+from tests.simulator.saved import SavedDisks
 from tests.simulator.scenario import Scenario
 from tests.simulator.simulation import Doorstep, RankLoop
 from tests.simulator.storage import Consensus, Disk, Platter, Store
@@ -58,6 +59,7 @@ class Site:
         self.network = Network(world, scenario.latency_s)
         self.platters = [Platter() for _ in range(keepers)]
         self.truth = Truth(world, model_spec(scenario.witnesses, scenario.dtype), self.platters)
+        self.saved = SavedDisks(self._config.run.seed, lambda: self.truth.pointer, self.truth.counts)
         self.consensus = Consensus(self.network, keepers, self._swapped)
         if check_invariants:
             self.network.invariants = invariants = Invariants(keepers, self.truth.spec.elements)
@@ -146,7 +148,10 @@ class Site:
         memory, anywhere = Memory(), f"{process.machine}:0"
         process.on_exit.append(memory.abandon)
         count = partial(self._count_trainers, process.machine)
-        stager = Stager(process, memory, self._config, partial(self._end, process), count_trainers=count)
+        disk = self.saved.folder(process.machine), partial(self.saved.in_thread, process)
+        stager = Stager(
+            process, memory, self._config, partial(self._end, process), *disk, count_trainers=count
+        )
         self.world.say(f"is {stager.view.me}")
         listen = partial(self.network.listen, process, anywhere)
         self._doors[process.machine] = listen(stager.trainers, 256), memory.data

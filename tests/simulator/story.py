@@ -19,7 +19,7 @@ from tests.simulator.checks import Checks
 from tests.simulator.faults import Faults
 from tests.simulator.network import End
 from tests.simulator.phases import watch_phases
-from tests.simulator.scenario import BUSY, Scenario, draw
+from tests.simulator.scenario import BUSY, CARRYING, Scenario, draw
 from tests.simulator.site import Site
 from tests.simulator.world import Broken, World
 
@@ -48,6 +48,8 @@ def simulate(
     world.say(str(scenario))
     site = Site(world, scenario, check_invariants)
     faults = Faults(site, seed)
+    if seed in CARRYING and not scenario.calm:
+        site.saved.be_faulty()
 
     def show(end: End, message: object) -> None:
         if messages and messages[0] <= world.now <= messages[1]:
@@ -60,6 +62,7 @@ def simulate(
             _play(site, faults, result)
             if scenario.resumed:
                 world.say("RESUME")
+                site.saved.damage_some()
                 site.resume()
                 _play(site, faults, result)
             checks = Checks(site)

@@ -28,7 +28,12 @@ def a_block_is_held_out_and_buffered_too(patch):
 
 def scores_are_pooled_without_their_weights(patch):
     def pooled(self, other):
-        return Evaluated(self.version, self.samples + other.samples, (self.loss + other.loss) / 2)
+        return Evaluated(
+            self.version,
+            self.samples + other.samples,
+            (self.loss + other.loss) / 2,
+            steps=self.steps + other.steps,
+        )
 
     patch.setattr(Evaluated, "pooled", pooled)
 

@@ -105,7 +105,7 @@ def test_a_stream_that_pauses_gets_only_so_many_passes_over_the_reservoir():
     with slow_run(max_replays=20) as (world, site):
         for post in site.of("stager"):
             world.run(0.5)
-            post.program._shuffler.buffer._reservoir.capacity = 8 * 1100
+            post.program._shuffler.buffer.reservoir.capacity = 8 * 1100
         world.run(10)
         site.posts["rank-0"].program._put_step = lambda count: None
         world.run(2)

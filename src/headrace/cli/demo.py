@@ -18,6 +18,7 @@ import headrace
 from headrace.cli import report
 from headrace.cli.follow import follow
 from headrace.client.exits import EXITS_FILE, LOCK_FILE, STOP_FILE
+from headrace.core.eras import describe_steps
 from headrace.core.errors import HeadraceError
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP
 from headrace.launch.children import THREAD_VARIABLES
@@ -125,7 +126,7 @@ def _show_result(ledger: "headrace.Ledger", directory: Path, console: Console) -
         first, last = scores[0], scores[-1]
         console.print(
             f"Held-out loss during the run: {first.loss:.4f} at version {first.version}, "
-            f"{last.loss:.4f} at version {last.version}."
+            f"{last.loss:.4f} at version {last.version}, on steps {describe_steps(last.steps)}."
         )
     model, _, _ = surrogate.build(SEED, rounds=1)
     untrained = evaluate.score(model, SEED)

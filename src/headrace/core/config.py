@@ -100,6 +100,11 @@ class StagingSettings(Section, frozen=True):
     # that favours early steps (0.68 of the first was used, and 0.01 of the last). Turn it on to train on all
     # of a run that fits in memory. See journal/fair-over-time.md.
     stock: Literal["steps", "memory"] = "steps"  # what limits the unseen samples under overload
+    carry_over_mb: Annotated[float, Meta(ge=0, le=1e9)] = (
+        256.0  # that each stager saves at a close; 0 for none
+    )
+    carry_over_s: Annotated[float, Meta(ge=1, le=1e6)] = 30.0
+    carry_over_dir: Annotated[str, Meta(pattern=r"^[^\x00]*$")] = ""  # in place of the run's own directory
 
     def __post_init__(self) -> None:
         _check_memory(self.memory_mb)

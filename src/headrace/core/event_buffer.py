@@ -8,6 +8,7 @@ from collections import Counter, defaultdict, deque
 
 from msgspec import msgpack
 
+from headrace.core.eras import Kept, Recollection
 from headrace.core.records import (
     NOT_BLOCKED,
     Batches,
@@ -52,6 +53,9 @@ class EventBuffer:
         self.open_batch = 1  # the number that rows written now will have
         self.durable = 0  # every event batch up to this one is in the ledger
         self.signed_off = False
+        self.recollection: Recollection | None = None  # these three are for the open event batch too
+        self.troubles: list[str] = []
+        self._kept: dict[int, Kept] = {}
         self._rows: list[Row] = []
         self._passing: dict[Span, int] = {}  # with the hop
         self._puts: dict[tuple[int, int], Put] = {}
@@ -123,6 +127,13 @@ class EventBuffer:
         self._puts[rank, step] = rank, step, offered + more_offered, kept + more_kept, worst_ms
         self._unexcused = max(self._unexcused, (min(max(0.0, unexcused_ms), MAX_BLOCKED_MS), step, rank))
 
+    def note_kept(self, era: int, steps: list[int], held_out: int = 0) -> None:
+        """Samples of these steps have been used, or so many have been held out."""
+        if steps:
+            kept = self._kept.setdefault(era, Kept(era, (steps[0], steps[0])))
+            kept.steps = min(kept.steps[0], *steps), max(kept.steps[1], *steps)
+            kept.held_out += held_out
+
     def note_unasked(self, rank: int) -> None:
         """It ended before it was told of a stop. Call it beside the RankClosed row."""
         self._unasked.add(rank)
@@ -142,7 +153,8 @@ class EventBuffer:
         if not self._waiting:
             self._progress_at = now
         has_news = self._rows or ((self._handoffs or self._sightings) and not self.signed_off)
-        new = self._close_batch() if has_news else None
+        tells_of_past = (self._kept or self.recollection or self.troubles) and not self.signed_off
+        new = self._close_batch() if has_news or tells_of_past else None
         if now - self._progress_at > self._resend_after_s:
             self._resend_after_s = min(2 * self._resend_after_s, LAST_RESEND_S)
             self.resend(now)
@@ -208,6 +220,9 @@ class EventBuffer:
             finished_ranks=[rank for rank, done in finished.items() if done],
             last=self.signed_off,
             scores=tuple(scores),
+            kept=tuple(self._kept.values()),
+            recollection=self.recollection,
+            troubles=tuple(self.troubles),
             relayed=tuple(relayed),
             puts=tuple(self._puts.values()),
             failed_ranks=tuple(sorted(failed)),
@@ -226,6 +241,7 @@ class EventBuffer:
         self._waiting.append((batch.number, encoded))
         self._waiting_bytes += len(encoded) + BATCH_OVERHEAD_BYTES
         self._rows, self._puts, self.counts = [], {}, Counter()
+        self._kept, self.recollection, self.troubles = {}, None, []
         self._unexcused = NOT_BLOCKED
         self._unasked.clear()
         self._sightings.clear()

@@ -16,6 +16,7 @@ from msgspec import Struct
 
 from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally
 from headrace.core.checksums import seal_json, unseal_json
+from headrace.core.eras import Kept, Recollection, Steps, united
 from headrace.core.measures import Maxima, Measures
 from headrace.core.samples import MAX_COUNT, PutId, Span
 
@@ -102,13 +103,16 @@ class Evaluated(Record):
     loss: float
     state: int = 0  # the digest of the replica that was scored; 0 in older runs
     is_unchecked: bool = False  # its stager never heard the digest on record, to compare the two
+    steps: tuple[Steps, ...] = ()  # the stretches of the run that the samples were drawn from
 
     def pooled(self, other: "Evaluated") -> "Evaluated":
         """With another for the same version."""
         samples = self.samples + other.samples
         mine, theirs = self.samples / max(1, samples), other.samples / max(1, samples)
         loss = mine * self.loss + theirs * other.loss
-        return Evaluated(self.version, min(samples, MAX_COUNT), loss, self.state)
+        return Evaluated(
+            self.version, min(samples, MAX_COUNT), loss, self.state, steps=united(self.steps + other.steps)
+        )
 
 
 class RankOpened(Record):
@@ -295,6 +299,9 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     unordered_ranks: tuple[Int31, ...] = ()  # of those: another start, with better news, may be the later
     settled_at: LeaderTime | None = None
     doubled_ranks: tuple[Int31, ...] = ()  # one start was heard of while another had no ending on record
+    kept: tuple[Kept, ...] = ()
+    recollection: Recollection | None = None
+    troubles: tuple[Name, ...] = ()  # sentences about a save or a load of samples that went wrong
 
     @property
     def memory_bytes(self) -> int:

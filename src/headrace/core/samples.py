@@ -84,6 +84,23 @@ class Span(Struct, frozen=True, array_like=True, gc=False):
         return self.hi - self.lo
 
 
+class SampleSet:
+    """Spans that may overlap, each sample of which counts once."""
+
+    def __init__(self) -> None:
+        self._ranges: defaultdict[PutId, list[tuple[int, int]]] = defaultdict(list)
+
+    def add(self, span: Span) -> list[tuple[int, int]]:
+        """Returns the ranges of priorities that are new."""
+        known, new, lo = self._ranges[span.put], [], span.lo
+        for start, stop in [*sorted(known), (span.hi, span.hi)]:
+            if lo < (hi := min(start, span.hi)):
+                new.append((lo, hi))
+            lo = max(lo, stop)
+        known += new
+        return new
+
+
 class Permutation:
     """One put's draw. It uses only integers and xxh3, so that a client in C can repeat it."""
 

@@ -93,6 +93,7 @@ class Broadcaster(Receiver):
         weights_may_change: bool,
         admission: Admission,
         checked: dict[int, bool],
+        carry_over_s: float,
     ) -> None:
         commit_log, membership, rounds = self._commit_log, self._membership, self._rounds
         published = commit_log.published
@@ -112,6 +113,12 @@ class Broadcaster(Receiver):
         laggards = find_laggards(statuses) if last_samples else set()
         handovers = self._handovers.update(statuses, admission.stocks, laggards, now)
         wanted = admission.demand_weights(statuses)
+        undo_at = commit_log.log_state.stop_undo_at
+        past = commit_log.log_state.past.for_stagers(
+            sum(status.trainers > 0 for status in statuses.values()),
+            carry_over_s,
+            carry_over_s if undo_at is None else undo_at - self._host.wall(),
+        )
         self._dismiss(self.links.keys() - membership.seen.keys())
         for g, group in enumerate(rounds.layout.groups):
             members = [member.id for member in group]
@@ -163,6 +170,7 @@ class Broadcaster(Receiver):
                 checkpoint=latest.file if latest and any(status.blank for status in heard) else None,
                 burst_bytes=admission.burst_bytes,
                 stocking=admission.stocking(members),
+                past=past,
                 restore=commit_log.log_state.restore,
                 overruling=overruling if commit and overruling[0] <= commit.file.number else (0, 0),
                 handovers={member: handovers[member] for member in members if member in handovers},

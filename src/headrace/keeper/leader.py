@@ -490,6 +490,7 @@ class Leader:
                 checkpoints.weights_may_change,
                 self._admission,
                 self._checked,
+                self._config.staging.carry_over_s,
             )
 
     def _answer(self, link: Link, with_history: bool) -> None:

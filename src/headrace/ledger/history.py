@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from headrace.core import records
+from headrace.core.eras import Steps
 from headrace.ledger.facts import Facts
 from headrace.ledger.fold import Summary
 
@@ -43,6 +44,9 @@ class HeldOutLoss(NamedTuple):
     loss: float  # the mean over all trainers' evaluations at that version
     samples: int
     survives: bool
+    steps: tuple[
+        Steps, ...
+    ]  # the stretches that the samples were drawn from; empty in an older release's run
 
 
 class Survivors:
@@ -142,7 +146,7 @@ class History:
 
     def held_out_losses(self) -> list[HeldOutLoss]:
         return [
-            HeldOutLoss(version, score.loss, score.samples, version in self.surviving)
+            HeldOutLoss(version, score.loss, score.samples, version in self.surviving, score.steps)
             for version, score in sorted(self.scores.items())
             if version <= self.latest  # an event batch can be filed ahead of its version
         ]

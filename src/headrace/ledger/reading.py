@@ -54,7 +54,7 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
         metrics_history.blocks.note_unexcused((row.blocked_ms, row.step, row.rank))
     if exact or _is_small(source, segments):
         ledger = Ledger.of(source)
-        status = _status_of_ledger(ledger)
+        status = _status_of_ledger(ledger) | _status_of_the_past(entries)
         status["members"] = describe_members(run.config, rank_states(ledger.summary))
         return Reading(_status_of_pointer(pointer) | status, metrics_history, time, ledger)
     if log_state := _recall_log_state(entries):
@@ -95,8 +95,15 @@ def _recall_log_state(entries: list[Entry]) -> LogState | None:
         log_state = LogState.unpack(packed)
         for entry in entries[since:]:
             log_state.enter(entry)
+        log_state.review_past()
         return log_state
     return None
+
+
+def _status_of_the_past(entries: list[Entry]) -> dict[str, Any]:
+    """Only the log state has this. If none has been filed yet, the entries are all that there are."""
+    log_state = _recall_log_state([SavedMetrics(b"", LogState().pack()), *entries])
+    return (log_state or LogState()).past.figures()
 
 
 def _status_of_pointer(pointer: CommitPointer) -> dict[str, Any]:
@@ -123,6 +130,7 @@ def _status_of_ledger(ledger: Ledger) -> dict[str, Any]:
         "metrics": metrics,
         "held_out_loss": scores[-1].loss if scores else None,
         "held_out_version": scores[-1].version if scores else -1,
+        "held_out_steps": [list(steps) for steps in scores[-1].steps] if scores else [],
         "samples": ledger.totals(),
         "skipped_steps": sum(skip.steps for skip in ledger.skipped_steps()),
         "max_block_ms": ledger.max_block_ms(),

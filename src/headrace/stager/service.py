@@ -3,13 +3,17 @@
 import logging
 import os
 import sys
+import threading
+from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 from headrace.client.close_detector import CloseDetector
 from headrace.core.privacy import SAFE_PATH
 from headrace.core.run import Run, check_settled, node_name, rack_name
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
 from headrace.stager.stager import Stager
+from headrace.storage.sample_files import Folder
 from headrace.transport.host import RealHost, own_address
 from headrace.transport.logs import start_logging
 from headrace.transport.machine import node_bytes
@@ -32,7 +36,20 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
         endings.append(expelled)
         world.stop()
 
-    stager = Stager(world, arena, run.config, end, node_bytes(), partial(count_trainers, run, node))
+    def on_disk_thread(work: Callable[[], Any], done: Callable[[Any], None]) -> None:
+        # Not one of the loop's workers: a disk that hangs must not hold up the exit.
+        threading.Thread(target=lambda: world.loop.post(partial(done, work())), daemon=True).start()
+
+    stager = Stager(
+        world,
+        arena,
+        run.config,
+        end,
+        Folder(run),
+        on_disk_thread,
+        node_bytes(),
+        partial(count_trainers, run, node),
+    )
     ip = own_address(run, host)
     world.listen_as(RoleNames(run, "stager", node), stager.trainers, limit=SEATS, share_fd=arena.fd)
     address = world.listen(f"{ip}:0", stager, limit=MAX_PEER_LINKS)

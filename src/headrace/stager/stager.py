@@ -21,11 +21,14 @@ from headrace.protocol.replica.session_events import Ticked
 from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
 from headrace.stager.control import Uplink
 from headrace.stager.metrics import IntakeMeter, MetricsSampler
+from headrace.stager.past.carry_over import CarryOver
+from headrace.stager.past.files import InThread
 from headrace.stager.samples.shuffle import Shuffler
 from headrace.stager.training.catch_up import DonorLinks, JoinerLinks, UpdateLinks
 from headrace.stager.training.reducer import Reducer
 from headrace.stager.training.trainers import Trainers
 from headrace.stager.view import TICK_S, View
+from headrace.storage.sample_files import Folder
 
 EVENTS_EVERY_S = 0.25  # between two sendings of event batches
 FAREWELL_S = 0.3  # for a relay to pass the last assignment on
@@ -40,7 +43,8 @@ class Stager(Receiver):
     """Listens for feeders, stagers and keepers; `trainers` listens for trainers. Then call `start`.
 
     `on_end` is called once: with True if the stager was declared lost, when the process must start afresh
-    with new memory and a new id, and with False when the run has closed.
+    with new memory and a new id, and with False when the run has closed. `on_disk_thread` runs the calls
+    to `folder`, which may hang for good.
     """
 
     def __init__(
@@ -49,12 +53,16 @@ class Stager(Receiver):
         memory: Memory,
         config: Config,
         on_end: Callable[[bool], None],
+        folder: Folder,
+        on_disk_thread: InThread,
         node_bytes: int = USUAL_NODE_BYTES,
         count_trainers: Callable[[], int] = lambda: 0,
     ) -> None:
         self.view = view = View(host, memory, config, new_id(host.random), self._changed, node_bytes)
         self._on_end = on_end
         self._shuffler = Shuffler(view, lambda: self.trainers.serve_batches())
+        reservoirs = self._shuffler.buffer.reservoir, self._shuffler.eval_buffer.reservoir
+        self._carry_over = CarryOver(view, reservoirs, folder, on_disk_thread)
         self._log = UpdateLog()
         self._reducer = Reducer(
             view, lambda *update: self._updates.add(*update), self._on_mean, self._send_status
@@ -100,6 +108,8 @@ class Stager(Receiver):
                 self._reducer.links.accept(link, message.sender)
             case "catch_up":
                 link.receiver = self._donor
+            case "past":
+                link.receiver = self._carry_over.giver
             case "assignments":
                 self._uplink.accept_keeper(link)
             case "reports":
@@ -110,6 +120,7 @@ class Stager(Receiver):
         self._trace(before.trace if before else 0, assignment)
         view.adopt(assignment, layout)
         view.event_buffer.confirm(assignment.durable.get(view.me, 0), view.clock())
+        self._carry_over.follow(assignment.past)
         self.trainers.judge_gradients()
         if before and assignment.restore != before.restore:
             self._updates.clear()
@@ -128,10 +139,13 @@ class Stager(Receiver):
         self._joiner.on_assignment()
         if view.closing and not view.event_buffer.signed_off:
             self._shuffler.close()
+            self._carry_over.save()
             # The ledger takes nothing after the close, which waits for this.
-            if not any(map(self._shuffler.eval_buffer.awaits_score, self.trainers.sessions.values())):
+            is_scoring = any(map(self._shuffler.eval_buffer.awaits_score, self.trainers.sessions.values()))
+            if self._carry_over.may_sign_off and not is_scoring:
                 view.event_buffer.sign_off()
         if assignment.phase is Phase.CLOSED:
+            self._carry_over.tidy()
             view.host.after(FAREWELL_S, lambda: self._end(False))
         if before is None or (assignment.term, assignment.heartbeat) != (before.term, before.heartbeat):
             self._changed()
@@ -177,6 +191,7 @@ class Stager(Receiver):
         self._reducer.links.tick()
         self.trainers.tick()
         self._donor.step(Ticked())
+        self._carry_over.tick(has_trainers=bool(self.trainers.sessions))
         if not view.closing:
             self._shuffler.tick(idle=not self.trainers.active())
         self._intake.tick(view.clock(), len(self.trainers.active()), buffer.used_bytes, buffer.ready_bytes)
@@ -274,7 +289,7 @@ class Stager(Receiver):
             fill=self._peak_fill + self._overflow,
             demand_weight=demand_weight(sum(session.scale for session in active), max(0.0, 1 - fill)),
             payload=buffer.payload,
-            seen=buffer.seen,
+            seen=buffer.seen or int(self._carry_over.is_loading),
             grain=buffer.grain,
             batch_s=min(filter(None, map(trainers.server.batcher.full_s, active)), default=0.0),
             lateness=trainers.submissions.lateness,
@@ -289,7 +304,9 @@ class Stager(Receiver):
         self._updates.fetch(status.lacks)
 
     def _end(self, expelled: bool) -> None:
-        if not self._ended:
+        if self._carry_over.is_tidying:
+            self.view.host.after(TICK_S, lambda: self._end(expelled))
+        elif not self._ended:
             self._ended = True
             if not expelled:
                 self.trainers.dismiss_all()  # I16: no trainer is left waiting on a closed run

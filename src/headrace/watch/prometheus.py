@@ -62,6 +62,8 @@ def _figures(seen: Overview) -> Iterator[Metric]:
     yield _gauges(
         "metric", "The latest value of each of the loop's own metrics.", "name", seen.get("metrics", {})
     )
+    forgotten = {use: lost["samples"] for use, lost in seen.get("forgotten", {}).items()}
+    yield _gauges("samples_forgotten", "Samples for which nothing stands any more.", "no_longer", forgotten)
     yield _gauges("trainers", "Trainers, by state.", "state", seen["trainer_states"])
     yield _gauges("trainer_time_ratio", "Where trainers' time goes.", "activity", seen["time_shares"])
     fills = {name: fill["mean"] for name, fill in seen["buffers"].items()}

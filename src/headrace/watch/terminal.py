@@ -10,6 +10,7 @@ from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
+from headrace.core.eras import describe_steps
 from headrace.watch.overview import Overview
 from headrace.watch.panels import duration
 
@@ -137,6 +138,8 @@ def _versions(seen: Overview) -> str:
         return "no version yet"
     losses = {"loss": seen["loss"], "held-out loss": seen.get("held_out_loss")}
     known = "".join(f", {name} {loss:.4g}" for name, loss in losses.items() if loss is not None)
+    if steps := seen.get("held_out_steps"):
+        known += f" on steps {describe_steps(steps)}"
     return f"version {seen['version']:,} (committed {seen['committed']:,}){known}"
 
 

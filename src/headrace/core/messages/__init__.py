@@ -16,6 +16,7 @@ from headrace.core.messages.samples import (
     Taken,
     demand_weight,
 )
+from headrace.core.messages.past import PastBlock, PastSent, WantPast
 from headrace.core.messages.relay import (
     Farewell,
     FeederJoin,
@@ -141,6 +142,8 @@ __all__ = [
     "NewLayout",
     "Outvoted",
     "Part",
+    "PastBlock",
+    "PastSent",
     "Plan",
     "Present",
     "Probe",
@@ -167,6 +170,7 @@ __all__ = [
     "WantChunk",
     "WantEvalBatch",
     "WantFile",
+    "WantPast",
     "WantSlices",
     "WantSnapshot",
     "WantTrace",

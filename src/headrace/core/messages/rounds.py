@@ -3,6 +3,7 @@
 from msgspec import Struct, field
 
 from headrace.core.bounds import Amount, Int31, Name, Natural, Seconds, Weight
+from headrace.core.eras import Past
 from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.samples import Stocking
@@ -85,6 +86,7 @@ class Assignment(Message):
     laggards: tuple[int, ...] = ()  # those that must hand their samples on, though they have trainers
     burst_bytes: Amount = 0.0  # a stager's share of a step, if all of it were kept
     stocking: Stocking = Stocking()
+    past: Past = Past()
     cutoff: bool = False  # the round waits no longer: seal what has been submitted, without the rest
     closes_in_s: Seconds | None = None  # a gradient that takes longer than this will miss the round
     batch_s: Seconds = 0.0  # how long a batch should take, so that all finish together; 0 for any time

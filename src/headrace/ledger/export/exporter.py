@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from headrace.core.eras import describe_steps
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
 from headrace.core.samples import Permutation
@@ -152,7 +153,7 @@ def _add_versions(tables: dict[str, Table], ledger: Ledger, chosen: Selection) -
         version, time, restores, survives, state, loss, parts, metrics = described
         if version in chosen.versions:
             score = history.scores.get(version)
-            held_out = (score.loss, score.samples) if score else (None, None)
+            held_out = (score.loss, score.samples, describe_steps(score.steps)) if score else (None,) * 3
             versions.extend([(version, _micros(time), restores, survives, _digest(state), loss, *held_out)])
             contributions.extend((version, *part) for part in parts)
             tables["metrics"].extend((version, *metric) for metric in metrics.items())

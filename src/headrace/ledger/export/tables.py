@@ -23,7 +23,7 @@ COLUMNS = {
     },
     "versions": {
         "version": _INT, "time": _TIME, "restores": _INT, "survives": _FLAG, "digest": _TEXT, "loss": _REAL,
-        "held_out_loss": _REAL, "held_out_samples": _INT,
+        "held_out_loss": _REAL, "held_out_samples": _INT, "held_out_steps": _TEXT,
     },
     "contributions": {"version": _INT, "trainer": _INT, "number": _INT, "samples": _INT, "loss": _REAL},
     "metrics": {"version": _INT, "name": _TEXT, "value": _REAL},

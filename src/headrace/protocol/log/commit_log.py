@@ -309,6 +309,7 @@ class CommitLog:
         log_state = self.log_state
         entries, self._entries, self._unfiled_bytes = self._entries, [], 0
         log_state.segments += 1
+        log_state.review_past()
         if log_state.segments % 100 == 0:
             log_state.forget_the_long_gone()
         data = msgpack.encode(Segment(log_state.segments, self.pointer.segment, wall, entries))

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.core.ensemble import RankStates
+from headrace.core.eras import Recollection
 from headrace.core.layout import Layout
 from headrace.core.measures import keep_latest
 from headrace.core.messages.rounds import FORGOTTEN
@@ -41,6 +42,7 @@ from headrace.core.records import (
 )
 from headrace.protocol.log.late_votes import LateVoter
 from headrace.protocol.log.losses import LOST, Balance, LinkId
+from headrace.protocol.log.past import Chronicle
 
 # Attendance: which ranks have ended and which trainers have trained, for launchers that wait for their
 # processes. Every node of a job needs it at the close, and none can afford to read the ledger for it. So the
@@ -134,6 +136,7 @@ class Account(Struct, array_like=True, gc=False):
     term: int = 0  # in which it was first heard of
     # As `ahead`, for samples that a stager has passed on, or used, before its own count of them was filed.
     passed_on: list[PassedOn] = field(default_factory=list)
+    recollection: Recollection | None = None  # a stager's latest
 
     @property
     def live(self) -> bool:
@@ -171,6 +174,7 @@ class LogState(Struct):
     stop_patience_s: float | None = None
     stop_deadline: float | None = None  # a time of day
     scores: dict[int, Evaluated] = field(default_factory=dict)  # of the last two versions evaluated
+    past: Chronicle = field(default_factory=Chronicle)
     streams: dict[int, tuple[int, int]] = field(default_factory=dict)  # by bridge rank: (stream, step due)
     attendance: Attendance = field(default_factory=Attendance)
     applied_at: dict[int, float] = field(default_factory=dict)  # by trainer: the time of its last_applied
@@ -230,6 +234,8 @@ class LogState(Struct):
             "metrics": dict(self.metrics),
             "held_out_loss": score.loss if score else None,
             "held_out_version": score.version if score else -1,
+            "held_out_steps": [list(steps) for steps in score.steps] if score else [],
+            **self.past.figures(),
             "samples": samples | {"in_flight": max(0, in_flight), "dropped": dropped},
             "skipped_steps": counts.get("skipped_steps", 0),
         }
@@ -293,7 +299,44 @@ class LogState(Struct):
             log_state.attendance = msgpack.decode(keys[ATTENDANCE_KEY], type=Attendance)
         return log_state
 
+    def review_past(self) -> None:
+        """Works out what is forgotten. That takes a pass over all stagers, so not every entry does it."""
+        if not self.past.is_reviewed and self.phase in (Phase.RUNNING, Phase.DRAINING):
+            self.past.review(
+                [each.recollection for each in self.accounts.values() if each.is_stager and each.live]
+            )
+
+    def _enter_in_past(self, entry: Entry) -> None:
+        """Comes before the entry changes anything else."""
+        past, is_training = self.past, self.phase in (Phase.RUNNING, Phase.DRAINING)
+        if not past.eras:
+            past.begin(self.counts.get("used", 0), self.counts.get("held_out", 0), self.furthest_step)
+        match entry:
+            case EventBatch():
+                past.enter_batch(entry)
+                account = self.accounts[entry.writer]
+                account.recollection = entry.recollection or account.recollection
+                if entry.trainers and is_training:
+                    past.begin_era(self.term)
+            case Joined(stager, "stager", _) if is_training:
+                past.origin = past.origin or stager
+                past.begin_era(self.term)
+            case Lost(process) if is_training and self.accounts[process].is_stager:
+                past.begin_era(self.term)
+            case Version(decision, partials) if decision.restores is None:
+                past.count_version(decision.version, sum(partial.fresh for partial in partials))
+            case Version(decision):
+                past.count_version(decision.version, -sum(samples for _, samples in self.uncommitted))
+            case PhaseChange(Phase.CLOSING):
+                self.review_past()
+                past.closing = [id for id, each in self.accounts.items() if each.is_stager and each.live]
+            case PhaseChange(Phase.CLOSED):
+                past.close_job([self.accounts.get(id, Account(True)).recollection for id in past.closing])
+            case PhaseChange(Phase.RUNNING) if self.closed:
+                past.open_job(self.term)
+
     def enter(self, entry: Entry) -> None:
+        self._enter_in_past(entry)
         match entry:
             case EventBatch():
                 self._enter_batch(entry)

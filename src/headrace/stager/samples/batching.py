@@ -15,7 +15,8 @@ from headrace.core.records import PassedOn
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import BatchServed, ServedBatch
 from headrace.stager.samples import deaths
-from headrace.stager.samples.replay_buffer import MOST_OPEN, Draw, ReplayBuffer, fits, lay_out
+from headrace.stager.samples.blocks import Draw, fits, lay_out
+from headrace.stager.samples.replay_buffer import MOST_OPEN, ReplayBuffer
 from headrace.stager.view import View
 
 log = logging.getLogger(__name__)

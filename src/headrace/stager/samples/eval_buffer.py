@@ -1,8 +1,8 @@
 """The held-out samples that a stager keeps, and its side of an evaluation: samples out, and a loss back.
 
 They never enter the replay buffer, which is all that batches are drawn from and blocks are handed on from.
-Their fate is final as they arrive. Those with the lowest random keys stay, which is a uniform draw from
-the whole run; letting one go is not a drop.
+Their fate is final as they arrive. A uniform draw from the whole run stays (reservoir.py), and
+letting one go is not a drop.
 
 One may kill whoever evaluates it (deaths.py). Those that two trainers have died with count in no score until
 each has had a *trial*: an evaluation of that sample alone, after the real one. One that a third trainer dies
@@ -13,19 +13,20 @@ A replica may have gone wrong without knowing it yet, so its score waits for the
 
 import logging
 import math
-from itertools import accumulate
 from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
 from headrace.core.columns import Columns
+from headrace.core.eras import Steps, Use
 from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, WantEvalBatch
 from headrace.core.messages.samples import Death
 from headrace.core.records import Evaluated, HeldOut
 from headrace.core.samples import MAX_COUNT, Holdout, Span
 from headrace.protocol.replica.session import TrainerSession
 from headrace.stager.samples import deaths
-from headrace.stager.samples.replay_buffer import BlockPool, Draw, StoredBlock, fits, lay_out
+from headrace.stager.samples.blocks import Draw, StoredBlock, lay_out
+from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.view import View
 
 MOST_PARTS = 64  # of an evaluation; each costs a little Python at both ends
@@ -38,9 +39,10 @@ log = logging.getLogger(__name__)
 class EvalBuffer:
     def __init__(self, view: View) -> None:
         self._view, self._holdout = view, Holdout(view.config)
-        self._pool = BlockPool(view.budget.held_out_bytes, lambda block: block.luck)
+        self.reservoir = Reservoir(Use.EVALUATION, view.budget.held_out_bytes, view.host.random)
         # The samples that each trainer may be reading, the version that they are for, and since when.
         self._lent: WeakKeyDictionary[TrainerSession, tuple[int, list[Draw], float]] = WeakKeyDictionary()
+        self._covered: WeakKeyDictionary[TrainerSession, tuple[Steps, ...]] = WeakKeyDictionary()  # by those
         self._has_suspects = False
         self._scores: list[Evaluated] = []  # of the latest version, until its digest is on record
         self._digests: dict[int, int] = {}  # on record, by version
@@ -73,7 +75,7 @@ class EvalBuffer:
         patience_s = max(self._view.config.run.lost_after_s, 3 * session.speed.compute_s)
         return session.version == version and self._view.clock() < lent_at + patience_s
 
-    def claim(self, span: Span, columns: Columns) -> bool:
+    def claim(self, span: Span, columns: Columns, chance: float = 1.0) -> bool:
         """Take the block if it is held out, and say whether it was."""
         if span.put not in self._holdout:
             return False
@@ -81,9 +83,13 @@ class EvalBuffer:
         view.event_buffer.write(HeldOut(span))
         view.event_buffer.counts["held_out"] += len(span)
         view.event_buffer.counts["holding"] -= len(span)
-        self._pool.add(StoredBlock(span, columns, 0, 0.0, 0.0, view.host.random.random(), []))
-        for block in self._pool.overflow():
-            self._pool.remove(block)
+        era = self.reservoir.eras[-1].number
+        view.event_buffer.note_kept(era, [span.put.step], held_out=len(span))
+        block = StoredBlock(
+            span, columns, 0, 0.0, 0.0, view.host.random.random(), [], used=1, stands_for=1 / chance
+        )
+        self.reservoir.note_seen(block, 0, len(span), era)
+        self.reservoir.shrink()
         return True
 
     def answer(
@@ -101,7 +107,9 @@ class EvalBuffer:
                 draws[0].block.deaths = deaths.without(draws[0].block.deaths, draws[0].lo, draws[0].hi)
             elif math.isfinite(message.loss):
                 samples = sum(len(draw.span) for draw in draws)
-                self._scores.append(Evaluated(version, samples, message.loss, session.state))
+                self._scores.append(
+                    Evaluated(version, samples, message.loss, session.state, steps=self._covered[session])
+                )
                 self._write_scores()
         if view.closing:
             return None
@@ -113,6 +121,7 @@ class EvalBuffer:
         if not (draws := scored or self._next_trial()):
             return None
         self._lent[session] = version, draws, view.clock()
+        self._covered[session] = self.reservoir.steps()
         return EvalBatch(version, BatchRef(NO_BATCH, *lay_out(draws, view.memory, schemas)))
 
     def note_death(self, session: TrainerSession) -> None:
@@ -135,7 +144,7 @@ class EvalBuffer:
         if not self._has_suspects:
             return []
         lent = [draw.block for _, draws, _ in self._lent.values() for draw in draws if draw.is_apart]
-        for block in self._pool.blocks:
+        for block in self.reservoir.blocks:
             if block.deaths and not any(block is each for each in lent):
                 for lo, _, count in deaths.counts(block.deaths, 0, len(block.span)):
                     if deaths.SERVED_APART <= count < deaths.FATAL:
@@ -145,22 +154,7 @@ class EvalBuffer:
 
     def draw(self, size: int) -> list[Draw]:
         """Up to this many samples, each with about the same chance, and none of them twice."""
-        blocks, random = self._pool.blocks, self._view.host.random
-        schemas: dict[str, bytes] = {}
-        chosen = [s for s in random.sample(blocks, min(len(blocks), MOST_PARTS)) if fits(s, schemas)]
-        ends = list(accumulate(len(block.span) for block in chosen))
-        if not ends:
-            return []
-        # Each block gives in proportion to its size, rounded up or down at the right odds.
-        size, dither, drawn, draws = min(size, ends[-1]), random.randrange(ends[-1]), 0, []
-        for block, end in zip(chosen, ends, strict=True):
-            if count := (end * size + dither) // ends[-1] - drawn:
-                drawn, whole = drawn + count, len(block.span)
-                start = random.randrange(whole) if count < whole else 0
-                draws.append(Draw(block, start, min(whole, start + count), False))
-                if start + count > whole:
-                    draws.append(Draw(block, 0, start + count - whole, False))
-        return draws
+        return self.reservoir.draw(size, MOST_PARTS, {})
 
 
 def _unsuspected(draws: list[Draw]) -> list[Draw]:

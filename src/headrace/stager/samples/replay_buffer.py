@@ -2,17 +2,14 @@
 
 Both hold whole blocks. When the unseen part is full, or is thinned, the blocks with the worst priorities go
 (see sampling.py), and are reported.
-The reservoir keeps the blocks with the lowest random keys, which is a uniform draw from the
-whole run. A batch takes a few samples from each of many blocks, in proportion to their sizes: a block
-may have one sample or thousands, and it is the samples that must have equal chances.
+The reservoir is a uniform draw from the whole run (reservoir.py). A batch takes a few samples from each of
+many blocks, in proportion to their sizes: a block may have one sample or thousands, and it is the samples
+that must have equal chances.
 """
 
-import heapq
-from array import array
-from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field, replace
+from collections.abc import Callable
+from dataclasses import replace
 from math import log2
 from random import Random
 from statistics import median_low
@@ -21,191 +18,20 @@ import numpy as np
 
 from headrace.core.columns import Columns
 from headrace.core.config import Config
-from headrace.core.host import Memory
+from headrace.core.eras import Use
 from headrace.core.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
-from headrace.core.messages import Part
 from headrace.core.messages.samples import Death
 from headrace.core.records import Batches, Reason
 from headrace.core.samples import Span
 from headrace.stager.samples import deaths
+from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, fits
+from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import DrawOrder, Sieve, Thresholds, threshold_for
 
 MIX = 16  # blocks that each half of a batch is drawn from
 MOST_OPEN = 4 * MIX  # blocks that are open, which means being drawn from, if many of them are small
 HURRIED = 4  # an open block that is overdue gives this many times its share
 OPEN_GRACE = 1.5  # times the wait after which other blocks join the backlog
-MOST_WEIGHED = 8192  # blocks of the reservoir that compete for one batch, which bounds the work
-BLOCK_OVERHEAD_BYTES = 1024  # our own objects, so that tiny blocks are bounded too
-
-
-@dataclass(slots=True, eq=False)
-class StoredBlock:
-    """A block in the buffer. Its ranges count from the block's start; a served range is in neither list."""
-
-    span: Span
-    columns: Columns
-    hop: int
-    born: float
-    priority: float  # see sampling.py
-    luck: float  # its random key in the reservoir
-    unseen: list[tuple[int, int]]
-    seen: list[tuple[int, int]] = field(default_factory=list)
-    used_in: int = 0  # the last version that took fresh samples from it
-    chance: float = 1.0  # that each of its samples had of getting here
-    weight: float = 1.0  # in the drop policy
-    thinnings: int = 0  # how many the buffer had had when it came
-    # For the chance of a replayed sample: how many were used, and the sum of the inverses of their chances.
-    used: int = 0
-    stands_for: float = 0.0
-    counted_in: Batches = ()  # see Block
-    deaths: tuple[Death, ...] = ()
-
-    def bytes_of(self, samples: int) -> float:
-        """The bytes of this many samples, if they are of the block's mean size."""
-        return len(self.columns.data) * samples / len(self.span)
-
-    @property
-    def nbytes(self) -> int:
-        return len(self.columns.data) + BLOCK_OVERHEAD_BYTES
-
-
-@dataclass(slots=True)
-class Draw:
-    block: StoredBlock
-    lo: int
-    hi: int
-    fresh: bool
-    fresh_chance: float = 1.0
-    is_apart: bool = False  # from any other that may have killed: see deaths.py
-
-    @property
-    def chance(self) -> float:
-        """The chance that each of these samples had of being kept until its first use."""
-        block = self.block
-        return block.used / block.stands_for if block.used and not self.fresh else self.fresh_chance
-
-    @property
-    def span(self) -> Span:
-        whole = self.block.span
-        return Span(whole.put, whole.lo + self.lo, whole.lo + self.hi)
-
-    @property
-    def nbytes(self) -> int:
-        return sum(stop - start for start, stop in self.block.columns.extents(self.lo, self.hi))
-
-
-def lay_out(
-    draws: list[Draw], memory: Memory, known: dict[str, bytes]
-) -> tuple[list[Part], dict[str, bytes]]:
-    """Where a trainer finds these samples, and the schemas of their kinds among the `known` ones."""
-    parts, schemas = [], dict(known)
-    for draw in draws:
-        columns = draw.block.columns
-        at = memory.locate(columns.data) if len(columns.data) else 0
-        extents = [(at + start, at + stop) for start, stop in columns.extents(draw.lo, draw.hi)]
-        parts.append(Part(draw.span, draw.fresh, extents, draw.chance))
-        schemas[draw.block.span.put.kind] = columns.schema
-    return parts, schemas
-
-
-class BlockPool:
-    """Blocks up to a number of bytes, to pick from at random and to evict by a key, highest first."""
-
-    def __init__(self, capacity: float, key: Callable[[StoredBlock], float]) -> None:
-        self.capacity, self.nbytes = capacity, 0
-        self.squares = 0  # of the blocks' bytes, summed
-        self.blocks: list[StoredBlock] = []
-        self._key = key
-        self._place: dict[float, int] = {}  # each block's index, by its luck, which is unique
-        self._heap: list[tuple[float, float]] = []  # may name blocks that have gone
-
-    def __contains__(self, block: StoredBlock) -> bool:
-        return block.luck in self._place
-
-    def add(self, block: StoredBlock) -> None:
-        self._place[block.luck] = len(self.blocks)
-        self.blocks.append(block)
-        self.nbytes += block.nbytes
-        self.squares += block.nbytes**2
-        heapq.heappush(self._heap, (-self._key(block), block.luck))
-        if len(self._heap) > 2 * len(self.blocks) + 64:
-            self._heap = sorted((-self._key(kept), kept.luck) for kept in self.blocks)
-
-    def remove(self, block: StoredBlock) -> None:
-        place, last = self._place.pop(block.luck), self.blocks.pop()
-        self.nbytes -= block.nbytes
-        self.squares -= block.nbytes**2
-        if last is not block:
-            self.blocks[place], self._place[last.luck] = last, place
-
-    def overflow(self) -> Iterator[StoredBlock]:
-        """The blocks that must go, each to be removed before the next is named. One always fits."""
-        while self.nbytes > self.capacity and len(self.blocks) > 1:
-            _, luck = heapq.heappop(self._heap)
-            if luck in self._place:
-                yield self.blocks[self._place[luck]]
-
-
-class Reservoir(BlockPool):
-    """The blocks that have seen samples. Those samples, laid end to end, make a circle to draw from."""
-
-    def __init__(self, capacity: float) -> None:
-        super().__init__(capacity, lambda block: block.luck)
-        self._counts = array("q")  # of seen samples, in the order of `blocks`
-        self._ranks = array("H")  # likewise. Sixteen bits are sorted in linear time.
-        self.samples = 0  # the counts' sum
-
-    def note_seen(self, block: StoredBlock, lo: int, hi: int) -> None:
-        if block not in self:  # what was seen of it before has been let go
-            block.seen = []
-            self.add(block)
-            self._counts.append(0)
-            self._ranks.append(block.span.put.rank % (1 << 16))
-        self._counts[self._place[block.luck]] += hi - lo
-        self.samples += hi - lo
-        if block.seen and block.seen[-1][1] == lo:
-            lo = block.seen.pop()[0]
-        block.seen.append((lo, hi))
-
-    def remove(self, block: StoredBlock) -> None:
-        self.samples -= self._counts[self._place[block.luck]]
-        for column in self._counts, self._ranks:
-            column[self._place[block.luck]] = column[-1]
-            column.pop()
-        super().remove(block)
-
-    def draw(self, wanted: int, schemas: dict[str, bytes], random: Random) -> list[Draw]:
-        """Cut the circle into equal arcs and take some, so that each sample has the same chance.
-
-        The circle is in order of rank, and the arcs are evenly spaced, so that each batch has the whole mix.
-        """
-        if not wanted or not self.blocks:
-            return []
-        stride = -(-len(self.blocks) // max(MOST_WEIGHED, 2 * wanted))
-        first = random.randrange(stride)
-        order = np.frombuffer(self._ranks, np.uint16)[first::stride].argsort(kind="stable")
-        ends = np.frombuffer(self._counts, np.int64)[first::stride][order].cumsum().data
-        total, each = ends[-1], -(-wanted // MIX)
-        turn, arcs = random.randrange(total), range(0, total, each)
-        needed = -(-wanted // each)
-        spaced = [arcs[number * len(arcs) // needed] for number in range(needed)]
-        spares = random.sample(arcs, min(len(arcs), 3 * MIX))  # in case of misfits
-        draws = []
-        for at in dict.fromkeys(spaced + spares):
-            stop = min(at + each, total)
-            while wanted and at < stop:
-                point = (at + turn) % total
-                place = bisect_right(ends, point)
-                block = self.blocks[first + int(order[place]) * stride]
-                lo, hi = _run_from(block.seen, ends[place] - point)
-                count = min(hi - lo, stop - at, wanted)
-                at += count
-                if fits(block, schemas):
-                    draws.append(Draw(block, lo, lo + count, False))
-                    wanted -= count
-            if not wanted:
-                break
-        return draws
 
 
 class ReplayBuffer:
@@ -217,7 +43,8 @@ class ReplayBuffer:
         self._backlog_after_s = 0.0
         self._thresholds, self._sievings = Thresholds(), 0
         self._first_steps: dict[int, int] = {}  # by rank: the first that came here
-        self._reservoir = Reservoir(usual.reservoir_bytes)
+        self.reservoir = Reservoir(Use.REPLAY, usual.reservoir_bytes, random)
+        self._replays_owed = 0  # for batches whose schemas the reservoir's samples did not fit
         # The blocks that are being drawn from, with their sizes. They are few, so that few are half used.
         self._open: dict[StoredBlock, int] = {}
         self.ready = 0  # unseen samples that can be drawn
@@ -234,7 +61,7 @@ class ReplayBuffer:
 
     @property
     def nbytes(self) -> int:
-        return self._unseen.nbytes + self._reservoir.nbytes
+        return self._unseen.nbytes + self.reservoir.nbytes
 
     @property
     def fill(self) -> float:
@@ -262,11 +89,11 @@ class ReplayBuffer:
     @property
     def seen(self) -> int:
         """The samples in the reservoir."""
-        return self._reservoir.samples
+        return self.reservoir.samples
 
     @property
     def reservoir_fill(self) -> float:
-        return self._reservoir.nbytes / self._reservoir.capacity
+        return self.reservoir.nbytes / self.reservoir.capacity
 
     def add(
         self,
@@ -291,10 +118,9 @@ class ReplayBuffer:
         self._add_unseen(block)
 
     def resize(self, unseen_bytes: float, reservoir_bytes: float) -> None:
-        self._unseen.capacity, self._reservoir.capacity = unseen_bytes, reservoir_bytes
+        self._unseen.capacity, self.reservoir.capacity = unseen_bytes, reservoir_bytes
         self._evict_overflow()
-        for block in self._reservoir.overflow():
-            self._reservoir.remove(block)
+        self.reservoir.shrink()
 
     def hurry(self, born_before: float) -> None:
         """From now on, samples that were put before this time are drawn ahead of the others."""
@@ -378,39 +204,47 @@ class ReplayBuffer:
                 self._evict(block)
 
     def fresh_in(self, size: int) -> int:
-        """How many of a batch's samples should be fresh."""
-        return max(1, size - round(size * self._config.training.replay_share))
+        """How many fresh samples must wait for a batch of this size to be whole."""
+        return size - int(size * self._config.training.replay_share)
 
     def draw(self, size: int, fill: bool = False) -> list[Draw]:
         """A batch, in which each kind has a single schema.
 
+        Its replays are `replay_share` of it, rounded up or down at the right odds.
         If fresh samples are short it is smaller, or with `fill` has replayed ones in their place.
         """
         schemas: dict[str, bytes] = {}
-        wanted = self.fresh_in(size)
-        draws = self._draw_fresh(wanted, schemas)
-        fresh = _count(draws)
-        replayed = size - fresh if fill else (size - wanted) * fresh // wanted
-        draws += self._reservoir.draw(replayed, schemas, self._random)
+        share = self._config.training.replay_share
+        replays = min(size, self._rounded(size * share) + self._replays_owed)
+        if replays == size > self.seen:  # a batch with nothing fresh must at least be whole
+            replays -= 1
+        draws = self._draw_fresh(size - replays, schemas)
+        if (fresh := _count(draws)) < size - replays:
+            replays = size - fresh if fill else min(size - fresh, self._rounded(fresh * share / (1 - share)))
+        draws += self.reservoir.draw(replays, MIX, schemas)
+        self._replays_owed = min(replays, self.seen) - (_count(draws) - fresh)
         # While there is little to replay the batch is short, but not of one sample: BatchNorm refuses that.
         return draws + self._draw_fresh(max(0, min(2, size) - _count(draws)), schemas)
 
+    def _rounded(self, number: float) -> int:
+        return int(number + self._random.random() if number % 1 else number)
+
     def mark_used(self, draws: list[Draw], version: int) -> None:
+        era = self.reservoir.era_of(version)
         for draw in self._settle(draws):
             block, count = draw.block, draw.hi - draw.lo
+            if self._config.training.replay_share:
+                self.reservoir.note_seen(block, draw.lo, draw.hi, era)
             block.used_in, block.used = version, block.used + count
             block.stands_for += count / draw.chance
             self.used += count
             self.used_bytes += block.bytes_of(count)
-            if self._config.training.replay_share:
-                self._reservoir.note_seen(draw.block, draw.lo, draw.hi)
-        for block in self._reservoir.overflow():
-            self._reservoir.remove(block)
+        self.reservoir.shrink()
 
     def forget_used_after(self, version: int) -> None:
         """Forget the samples that were used after this version, which the ledger now calls rolled back."""
-        for block in [block for block in self._reservoir.blocks if block.used_in > version]:
-            self._reservoir.remove(block)
+        for block in [block for block in self.reservoir.blocks if block.used_in > version]:
+            self.reservoir.remove(block)
 
     def give_back(self, draws: list[Draw]) -> None:
         for draw in self._settle(draws):
@@ -426,7 +260,7 @@ class ReplayBuffer:
         """Draw exactly what was given back a moment ago. False if those samples are no longer to be had."""
         block = draw.block
         if not draw.fresh:
-            return block in self._reservoir and any(lo <= draw.lo and draw.hi <= hi for lo, hi in block.seen)
+            return block in self.reservoir and any(lo <= draw.lo and draw.hi <= hi for lo, hi in block.seen)
         if (draw.lo, draw.hi) not in block.unseen:
             return False
         block.unseen.remove((draw.lo, draw.hi))
@@ -454,8 +288,8 @@ class ReplayBuffer:
                 continue
             if draw.fresh and block in self._unseen:
                 self._drop_fatal(block)
-            elif not draw.fresh and block in self._reservoir:
-                self._reservoir.remove(block)
+            elif not draw.fresh and block in self.reservoir:
+                self.reservoir.remove(block)
 
     def _drop_fatal(self, block: StoredBlock) -> None:
         ranges, block.unseen = block.unseen, []
@@ -566,23 +400,9 @@ class ReplayBuffer:
         return Draw(block, lo, stop, True, self._chance(block))
 
 
-def _run_from(ranges: list[tuple[int, int]], before_end: int) -> tuple[int, int]:
-    """From the sample that is this far before the end of them all, to the end of its own range."""
-    for lo, hi in reversed(ranges):
-        if before_end <= hi - lo:
-            break
-        before_end -= hi - lo
-    return hi - before_end, hi
-
-
 def _unseen_in(block: StoredBlock) -> int:
     return sum(hi - lo for lo, hi in block.unseen)
 
 
 def _count(draws: list[Draw]) -> int:
     return sum(draw.hi - draw.lo for draw in draws)
-
-
-def fits(block: StoredBlock, schemas: dict[str, bytes]) -> bool:
-    """Whether the block can join a batch with these schemas: ranks may disagree about a kind's shapes."""
-    return schemas.setdefault(block.span.put.kind, block.columns.schema) == block.columns.schema

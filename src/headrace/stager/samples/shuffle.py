@@ -26,9 +26,10 @@ from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Hello, Message,
 from headrace.core.records import Batches, Doubted, Held, Reason
 from headrace.core.samples import MAX_COUNT, Span
 from headrace.stager.samples import deaths
+from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, Draw
 from headrace.stager.samples.eval_buffer import EvalBuffer
 from headrace.stager.samples.gate import Gate
-from headrace.stager.samples.replay_buffer import BLOCK_OVERHEAD_BYTES, Draw, ReplayBuffer
+from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.transit import Transit
 from headrace.stager.view import View
 
@@ -380,7 +381,7 @@ class Shuffler:
     def _keep(self, arrival: Arrival) -> None:
         block, event_buffer = arrival.block, self._view.event_buffer
         event_buffer.write(Held(block.span, block.hop, self._view.me))
-        if not self.eval_buffer.claim(block.span, arrival.columns):
+        if not self.eval_buffer.claim(block.span, arrival.columns, block.chance):
             counted_in = arrival.inlet.counted_in(block)
             self.buffer.add(
                 block.span, arrival.columns, block.hop, arrival.born, block.chance, counted_in, block.deaths

@@ -269,6 +269,8 @@ class Trainers(Receiver):
                     self._gate.open()
                 case ev.MarkUsed(draws, version):
                     self._buffer.mark_used(draws, version)
+                    steps = [draw.block.span.put.step for draw in draws if draw.fresh]
+                    view.event_buffer.note_kept(self._buffer.reservoir.era_of(version), steps)
                 case ev.ReturnSamples(draws):
                     self._buffer.give_back(draws)
                 case ev.DiscardSamples(draws, reason):

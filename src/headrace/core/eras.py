@@ -1,0 +1,104 @@
+"""Eras: the stretches of a run in which the same stagers and trainers took part.
+
+All samples of one era have had the same chance to stay in a reservoir, through every save, load, copy and
+lost node since. So whatever a stager holds of an era is a fair draw from it, and needs no weight of its own.
+The leader counts each era's samples (protocol/log/past.py), and a stager draws from the eras in proportion
+to those counts (stager/samples/reservoir.py). That is uniform over the whole run. See journal/carry-over.md.
+"""
+
+from bisect import bisect_right
+from collections.abc import Iterable, Mapping, Sequence
+from enum import IntEnum
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct
+
+from headrace.core.bounds import Natural, Seconds
+
+Steps = tuple[int, int]  # the first and the last
+MOST_RANGES = 256  # of steps, in one score
+
+
+class Use(IntEnum):
+    """What a kept sample is for. It indexes the pairs below."""
+
+    REPLAY = 0
+    EVALUATION = 1
+
+
+class Era(Struct, frozen=True, array_like=True, gc=False):
+    number: Natural = 0  # it also stands for the numbers up to the next era's, which were merged into it
+    first_version: Natural = 0
+    samples: tuple[Natural, Natural] = (0, 0)  # used in surviving versions, and held out
+    steps: Steps | None = None  # of those samples
+    forgotten: tuple[bool, bool] = (False, False)  # no stager has any of them
+
+
+class Past(Struct, frozen=True, array_like=True):
+    """What the leader tells the stagers of the run so far."""
+
+    eras: tuple[Era, ...] = (Era(),)  # the last is open, and still grows
+    origin: Natural = 0  # tells this run's saved files from those of another in the same place
+    job: Natural = 0  # how often the run has been resumed
+    saved_job: int = -1  # the latest at whose close every stager saved all that it meant to
+    consumers: Natural = 1  # the stagers among which new samples are shared
+    save_s: Seconds = 0.0  # while the run closes: how long a save may take
+
+
+class Kept(Struct, array_like=True, gc=False):
+    """Samples of one era that a stager has used or held out since its last event batch."""
+
+    era: Natural
+    steps: Steps
+    held_out: Annotated[int, Meta(ge=0, le=1 << 48)] = 0  # the used ones are counted by their versions
+
+
+class Recollection(Struct, frozen=True, array_like=True, gc=False):
+    """What a stager has of the past. It sends one when it has loaded the last save, and at each change."""
+
+    open_era: Natural  # it speaks only of earlier ones
+    lacks: tuple[tuple[Natural, ...], tuple[Natural, ...]]  # eras of which it has nothing, by use
+    # The last close's files that it can see: the least of their writers, which names the disk, and how many.
+    found: tuple[Natural, Natural] = (0, 0)
+    has_file: bool = False  # it has written one at this close
+    is_saved: bool = False  # with all that it meant to, so that it needs no older file
+
+
+def place_of(eras: Sequence[Era], number: int) -> int:
+    """The index of the era that has this number, or that it was merged into."""
+    return max(0, bisect_right(eras, number, key=lambda era: era.number) - 1)
+
+
+def spanning(first: Steps | None, second: Steps | None) -> Steps | None:
+    return (min(first[0], second[0]), max(first[1], second[1])) if first and second else first or second
+
+
+def united(ranges: Iterable[Steps]) -> tuple[Steps, ...]:
+    """In order, with those that overlap or adjoin made one."""
+    joined: list[Steps] = []
+    for first, last in sorted(ranges):
+        if joined and first <= joined[-1][1] + 1:
+            joined[-1] = joined[-1][0], max(last, joined[-1][1])
+        else:
+            joined.append((first, last))
+    return tuple(joined[-MOST_RANGES:])
+
+
+def stretches(eras: Iterable[tuple[bool, Steps | None]]) -> tuple[Steps, ...]:
+    """The steps of each unbroken run of eras that are marked True."""
+    runs: list[Steps | None] = [None]
+    for is_marked, steps in eras:
+        runs.append(spanning(runs.pop(), steps) if is_marked else None)
+    return united(filter(None, runs))
+
+
+def describe_steps(ranges: Iterable[Sequence[int]]) -> str:
+    return ", ".join(f"{first} to {last}" if last > first else str(first) for first, last in ranges)
+
+
+def describe_forgotten(status: Mapping[str, Any]) -> list[str]:
+    """A phrase for each use of which some samples are lost, from what `headrace.status` gives."""
+    return [
+        f"{lost['samples']:,} samples of steps {describe_steps(lost['steps']) or 'unknown'} are no longer {use}"
+        for use, lost in status.get("forgotten", {}).items()
+    ]

@@ -1,0 +1,40 @@
+"""Samples that were used or held out earlier, as they go to a stager that lacks them, or into a file."""
+
+from msgspec import Struct
+
+from headrace.core.bounds import Amount, Chance, Natural
+from headrace.core.eras import Use
+from headrace.core.messages.base import Cargo, Message
+from headrace.core.samples import Span
+
+# For each use, by era: how many of the era's samples a draw stands for. See stager/samples/reservoir.py.
+StandsFor = tuple[dict[Natural, Amount], dict[Natural, Amount]]
+
+
+class Label(Struct, frozen=True, array_like=True):
+    """All that is known of some kept samples, but for their schema and their bytes."""
+
+    span: Span
+    use: Use
+    era: Natural
+    used_in: Natural  # the last version that took any of them, or 0 if they are held out
+    chance: Chance  # that each had of being kept until then
+
+
+class WantPast(Message):
+    """Asks for a copy of a fair draw from these eras. It is refused if the two differ on `restore`."""
+
+    eras: tuple[list[Natural], list[Natural]]  # for each use
+    nbytes: tuple[Amount, Amount]
+    restore: tuple[int, int]  # as in Assignment
+
+
+class PastBlock(Cargo):
+    label: Label
+    schema: bytes
+
+
+class PastSent(Message):
+    """Ends the answer to `WantPast`."""
+
+    stands_for: StandsFor

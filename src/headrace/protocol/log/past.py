@@ -1,0 +1,161 @@
+"""The leader's record of the run's eras (core/eras.py): how many samples each had, and which are forgotten.
+
+It is part of the log state, so it is a fold of the ledger's entries, and outlives leaders and jobs.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from headrace.core.eras import Era, Past, Recollection, Use, place_of, spanning, stretches
+from headrace.core.records import EventBatch
+
+USUAL_ERAS = 32  # beyond so many, the smallest neighbours that have fared alike are merged
+MOST_ERAS = 256  # and beyond so many, any neighbours. That takes over a hundred crashes of everything.
+MOST_TROUBLES = 8
+LEAST_SAVE_S = 5.0  # even past a stop's deadline, which launchers set well before their own
+
+
+class Chronicle(Struct, array_like=True):
+    eras: list[Era] = field(default_factory=list)
+    begun_in: list[tuple[int, int]] = field(default_factory=list)  # each one's job and term
+    origin: int = 0  # these three are as in Past
+    job: int = 0
+    saved_job: int = -1
+    next_version: int = 0
+    is_reviewed: bool = True  # no stager has spoken or gone since the last `review`
+    closing: list[int] = field(default_factory=list)  # during a close: the stagers that it began with
+    files: int = 0  # that stagers wrote at the last close
+    files_found: int | None = None  # the most of those that this job's stagers have seen
+    troubles: list[tuple[int, str]] = field(default_factory=list)  # each with its job
+
+    def for_stagers(self, consumers: int, most_s: float, left_s: float) -> Past:
+        """`most_s` is the setting for a save, and `left_s` the time until a stop's deadline."""
+        save_s = min(most_s, max(LEAST_SAVE_S, left_s))
+        return Past(tuple(self.eras) or (Era(),), self.origin, self.job, self.saved_job, consumers, save_s)
+
+    def figures(self) -> dict[str, Any]:
+        """Under the keys of `headrace.status`."""
+        forgotten = {
+            name: {
+                "samples": sum(era.samples[use] for era in self.eras if era.forgotten[use]),
+                "steps": [
+                    list(steps)
+                    for steps in stretches((e.forgotten[use], e.steps) for e in self.eras if e.samples[use])
+                ],
+            }
+            for name, use in (("replayed", Use.REPLAY), ("evaluated", Use.EVALUATION))
+            if any(era.forgotten[use] for era in self.eras)
+        }
+        troubles = [*(text for _, text in self.troubles), *self._missing_files()]
+        return {"forgotten": forgotten, "carry_over_errors": troubles}
+
+    def _missing_files(self) -> list[str]:
+        if self.files_found is None or self.files_found >= self.files:
+            return []
+        return [
+            f"No stager found {self.files - self.files_found} of the {self.files} file(s) of saved samples."
+        ]
+
+    def begin(self, used: int, held_out: int, last_step: int) -> None:
+        """The figures are those so far, which are 0 unless an older release began the run."""
+        self.eras = [Era(samples=(used, held_out), steps=(0, last_step) if used or held_out else None)]
+        self.begun_in = [(0, 0)]
+
+    def begin_era(self, term: int) -> None:
+        """Call it when stagers or trainers come or go."""
+        self.is_reviewed = False
+        if not any(self.eras[-1].samples):
+            self.eras[-1], self.begun_in[-1] = replace(self.eras[-1], steps=None), (self.job, term)
+            return
+        self.eras.append(Era(self.eras[-1].number + 1, self.next_version))
+        self.begun_in.append((self.job, term))
+        if len(self.eras) > USUAL_ERAS:
+            self._merge_two(term)
+
+    def _merge_two(self, term: int) -> None:
+        """An era is forgotten whole or not at all, so two that may differ in that stay apart.
+
+        They may if only one is in a save, or if a change of leader parts them, which may have been a crash.
+        """
+
+        def cost(at: int) -> tuple[bool, int]:
+            pair = self.eras[at : at + 2]
+            lives = {(max(job, self.saved_job), its == term) for job, its in self.begun_in[at : at + 2]}
+            fates = [{era.forgotten[use] for era in pair if era.samples[use]} for use in Use]
+            return max(len(lives), *map(len, fates)) > 1, sum(sum(era.samples) for era in pair)
+
+        at = min(range(len(self.eras) - 2), key=cost)
+        if cost(at)[0] and len(self.eras) <= MOST_ERAS:
+            return
+        first, second = self.eras[at], self.eras.pop(at + 1)
+        del self.begun_in[at]
+        self.eras[at] = replace(
+            first,
+            samples=(first.samples[0] + second.samples[0], first.samples[1] + second.samples[1]),
+            steps=spanning(first.steps, second.steps),
+            forgotten=(first.forgotten[0] or second.forgotten[0], first.forgotten[1] or second.forgotten[1]),
+        )
+
+    def count_version(self, version: int, used: int) -> None:
+        """`used` is negative for a restore, which undoes the latest samples."""
+        self.next_version = version + 1
+        for at in reversed(range(len(self.eras))):
+            era = self.eras[at]
+            left = max(0, era.samples[Use.REPLAY] + used)
+            forgotten = era.forgotten[Use.REPLAY] and left > 0, era.forgotten[Use.EVALUATION]
+            self.eras[at] = replace(era, samples=(left, era.samples[Use.EVALUATION]), forgotten=forgotten)
+            if not (used := used + era.samples[Use.REPLAY] - left):
+                return
+
+    def enter_batch(self, batch: EventBatch) -> None:
+        self.is_reviewed &= batch.recollection is None
+        for kept in batch.kept:
+            era = self.eras[at := place_of(self.eras, kept.era)]
+            samples = era.samples[Use.REPLAY], era.samples[Use.EVALUATION] + kept.held_out
+            self.eras[at] = replace(era, samples=samples, steps=spanning(era.steps, kept.steps))
+        for text in batch.troubles:
+            self._note_trouble(text)
+
+    def _note_trouble(self, text: str) -> None:
+        others = [each for each in self.troubles if each[1] != text]
+        self.troubles = [*others, (self.job, text)][-MOST_TROUBLES:]
+
+    def review(self, live: Sequence[Recollection | None]) -> None:
+        """Works out what is forgotten. None is a live stager that has yet to say what it has."""
+        self.is_reviewed, reports = True, {each for each in live if each}
+        all_heard = bool(reports) and all(live)
+        for at, era in enumerate(self.eras[:-1]):
+            informed = [each for each in reports if era.number < each.open_era]
+            is_sure = all_heard and len(informed) == len(reports)
+            replay, evaluation = (
+                era.samples[use] > 0
+                and (is_sure or era.forgotten[use])
+                and all(era.number in each.lacks[use] for each in informed)
+                for use in Use
+            )
+            self.eras[at] = replace(era, forgotten=(replay, evaluation))
+        if all_heard:
+            by_disk = dict(sorted(each.found for each in reports))
+            self.files_found = max(self.files_found or 0, sum(by_disk.values()))
+
+    def close_job(self, present: Sequence[Recollection | None]) -> None:
+        """With the last word of each stager that was there as the close began."""
+        for text in self._missing_files():
+            self._note_trouble(text)
+        self.files, self.files_found = sum(each.has_file for each in present if each), None
+        self.closing = []
+        if unsaved := sum(not (each and each.is_saved) for each in present):
+            if any(any(era.samples) for era in self.eras):
+                self._note_trouble(
+                    f"{unsaved} of {len(present)} stager(s) made no whole save of their samples."
+                )
+        elif self.files:
+            self.saved_job = self.job
+
+    def open_job(self, term: int) -> None:
+        self.troubles = [each for each in self.troubles if each[0] == self.job]
+        self.job += 1
+        self.begin_era(term)

@@ -1,0 +1,1 @@
+"""How a stager comes by samples from before its time: from the last save, and from other stagers."""

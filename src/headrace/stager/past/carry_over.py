@@ -1,0 +1,125 @@
+"""A stager's dealings with the run's past, in their order.
+
+1. At its first assignment it loads its share of the last save.
+2. It then asks other stagers for what it still lacks, and tells the leader what it has.
+3. Once the run is closing, which is after the last commit, it saves. It signs off only then, or when the
+   time for that is up.
+4. Once the run has closed, it deletes the files that the new save replaces.
+"""
+
+import logging
+
+from headrace.core.eras import Past, Recollection, Use
+from headrace.core.records import Phase
+from headrace.stager.past.choices import Reservoirs
+from headrace.stager.past.files import DiskTask, InThread, SampleFiles, Script
+from headrace.stager.past.heir import uses_of
+from headrace.stager.past.sharing import Asker, Giver
+from headrace.stager.view import View
+from headrace.storage.sample_files import Folder
+
+log = logging.getLogger(__name__)
+
+LOADING_SHARE = 0.25  # of the time for a save, for a load that the close has overtaken
+TIDY_S = 2.0
+LONGEST_TROUBLE = 1024
+
+
+class CarryOver:
+    def __init__(
+        self,
+        view: View,
+        reservoirs: Reservoirs,
+        folder: Folder,
+        in_thread: InThread,
+    ) -> None:
+        self._view, self._reservoirs, self._in_thread = view, reservoirs, in_thread
+        self._files, self._where = SampleFiles(view, reservoirs, folder, self._complain), folder.path
+        self._asker, self.giver = Asker(view, reservoirs), Giver(view, reservoirs)
+        self._past: Past | None = None
+        self._load: DiskTask | None = None
+        self._save: DiskTask | None = None
+        self._tidy: DiskTask | None = None
+        self._closing: tuple[float, float] | None = None  # since when, and the time for a save
+        self._tidy_until = 0.0
+        self._told: Recollection | None = None
+        self.may_sign_off = False
+
+    @property
+    def is_loading(self) -> bool:
+        return self._load is not None and not self._load.is_over
+
+    @property
+    def is_tidying(self) -> bool:
+        return self._tidy is not None and not self._tidy.is_over and self._view.host.now() < self._tidy_until
+
+    def follow(self, past: Past) -> None:
+        """Call it with each assignment, before any sample is marked as used."""
+        before, self._past = self._past, past
+        for reservoir in self._reservoirs:
+            reservoir.follow(past.eras, past.consumers or len(self._view.members))
+        if before is None and past.job and not self._view.closing:
+            self._load = self._start(self._files.load(past))
+        if before and before.eras[-1].number != past.eras[-1].number:
+            self._asker.start_afresh()
+
+    def tick(self, has_trainers: bool) -> None:
+        view = self._view
+        self.giver.tick()
+        if self._load and view.clock() > self._load.moved_at + view.config.staging.carry_over_s:
+            self._give_up(self._load, "load")
+        if self._past and not self.is_loading:
+            self._asker.tick(has_trainers)
+            self._tell(self._past)
+
+    def save(self) -> None:
+        """Call it with each assignment of a run that is closing, until `may_sign_off`."""
+        view, past, now = self._view, self._past, self._view.host.now()
+        assert past is not None and view.assignment is not None
+        saves = view.config.staging.carry_over_mb > 0
+        if self.may_sign_off or view.assignment.phase is Phase.CLOSED:
+            return
+        since, save_s = self._closing = self._closing or (now, past.save_s)
+        if self._load and self.is_loading and saves:
+            if now < since + LOADING_SHARE * save_s:
+                return
+            self._give_up(self._load, "load")
+        if self._save is None and saves and any(reservoir.samples for reservoir in self._reservoirs):
+            self._save = self._start(self._files.save(past, since + save_s - now))
+        if self._save and now >= since + save_s:
+            self._give_up(self._save, "save")
+        if self._save is None or self._save.is_over:
+            self.may_sign_off = True
+            self._tell(past)
+
+    def tidy(self) -> None:
+        """Call it once the run has closed."""
+        view = self._view
+        if self._past and view.config.staging.carry_over_mb and self._tidy is None:
+            self._tidy, self._tidy_until = self._start(self._files.tidy(self._past)), view.host.now() + TIDY_S
+
+    def _start(self, script: Script) -> DiskTask:
+        return DiskTask(script, self._in_thread, self._view.clock)
+
+    def _give_up(self, task: DiskTask, verb: str) -> None:
+        if not task.is_over:
+            task.is_over = True
+            self._complain(f"There was no time to {verb} the samples in {self._where}: see to that disk.")
+
+    def _tell(self, past: Past) -> None:
+        files, open_era, uses = self._files, past.eras[-1].number, uses_of(self._view)
+        used, held_out = (
+            tuple(era for era in each.lacks() if era != open_era) if each.use in uses else ()
+            for each in self._reservoirs
+        )
+        # A job that replays nothing has not loaded the used samples, so it does not replace their files.
+        has_all = not past.job or (files.is_loaded and (Use.REPLAY in uses or not files.has_used))
+        has_all |= not self._view.config.staging.carry_over_mb  # it means to save nothing
+        is_saved = self.may_sign_off and has_all and (self._save is None or files.is_whole)
+        recollection = Recollection(open_era, (used, held_out), files.found, files.has_file, is_saved)
+        if recollection != self._told:
+            self._view.event_buffer.recollection = self._told = recollection
+
+    def _complain(self, sentence: str) -> None:
+        log.warning("%s", sentence)
+        self._view.event_buffer.troubles.append(sentence[-LONGEST_TROUBLE:])

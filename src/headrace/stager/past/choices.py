@@ -1,0 +1,105 @@
+"""What is chosen when samples are handed on: which of them, which files to read, and which to delete."""
+
+from collections.abc import Container, Iterable, Iterator, Sequence
+from random import Random
+
+import numpy as np
+
+from headrace.core.bounds import LEAST_CHANCE
+from headrace.core.eras import Past, Use
+from headrace.core.messages.past import Label, StandsFor
+from headrace.stager.samples import deaths
+from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, Draw, StoredBlock
+from headrace.stager.samples.reservoir import Reservoir
+from headrace.stager.samples.sampling import Sieve, threshold_for
+from headrace.storage.sample_files import FileName, Piece
+
+LABEL_BYTES = 200  # for the one or two pieces of a block
+SLICES = 4096  # a few samples from each of so many blocks show more steps than a few whole blocks would
+LEAST_SLICE_BYTES = 10 * LABEL_BYTES
+HELD_OUT_SHARE = 0.25  # of a file, unless the used samples leave more
+FILLED = 0.95  # of a file's bound, since a draw's bytes vary
+SPARE_FILES = 8  # that a stager tries beyond its own share, if those lacked some era
+
+Reservoirs = tuple[Reservoir, Reservoir]  # by use
+Choice = tuple[StoredBlock, Use, Sieve]  # of a block, and of the share of it that goes
+
+
+def divide_file(reservoirs: Reservoirs, most_bytes: float) -> tuple[float, float]:
+    """The bytes for each use."""
+    room, (used, held_out) = FILLED * most_bytes, (reservoir.nbytes for reservoir in reservoirs)
+    for_held_out = min(held_out, max(HELD_OUT_SHARE * room, room - used))
+    return room - for_held_out, for_held_out
+
+
+def fair_draw(
+    reservoirs: Reservoirs, eras: Sequence[Container[int]], nbytes: Sequence[float], random: Random
+) -> tuple[Iterator[Piece], StandsFor]:
+    """About so many bytes from these eras, for each use. Any first part of the pieces is a fair draw too."""
+    choices: list[Choice] = []
+    stands_for: StandsFor = {}, {}
+    for use, reservoir in zip(Use, reservoirs, strict=True):
+        places = [at for at, era in enumerate(reservoir.eras) if era.number in eras[use]]
+        stands_for[use].update({reservoir.eras[at].number: reservoir.strata[at].stands_for for at in places})
+        choices += _choose(
+            reservoir, [at for at in places if reservoir.strata[at].samples], nbytes[use], random
+        )
+    random.shuffle(choices)
+    return _pieces(choices), stands_for
+
+
+def _choose(reservoir: Reservoir, places: list[int], nbytes: float, random: Random) -> Iterator[Choice]:
+    """Thins most the eras of which most is left, so that all come as near as they can to one share."""
+    if not places:
+        return
+    strata = [reservoir.strata[at] for at in places]
+    sizes = np.array([s.nbytes - (BLOCK_OVERHEAD_BYTES - LABEL_BYTES) * len(s.blocks) for s in strata], float)
+    left = np.array([reservoir.strata[at].samples / reservoir.weight(at) for at in places])
+    shares = np.minimum(1, threshold_for(nbytes, sizes, left) / left).tolist()
+    slice_bytes = max(LEAST_SLICE_BYTES, nbytes / SLICES)
+    for stratum, size, share in zip(strata, sizes.tolist(), shares, strict=True):
+        due = min(len(stratum.blocks), share * max(len(stratum.blocks), size / slice_bytes))
+        mean_bytes = max(1.0, size / len(stratum.blocks) - LABEL_BYTES)
+        if count := int(due + random.random()):
+            sieve = Sieve(min(1.0, (share * size / due - LABEL_BYTES + 1) / mean_bytes), random)
+            yield from ((block, reservoir.use, sieve) for block in random.sample(stratum.blocks, count))
+
+
+def _pieces(choices: list[Choice]) -> Iterator[Piece]:
+    """Samples that may have killed trainers stay behind, since the record of that does not travel."""
+    while choices:
+        block, use, sieve = choices.pop()
+        ranges = [
+            through
+            for seen in block.seen
+            for through in (sieve.split(*seen)[0] if sieve.share < 1 else [seen])
+        ]
+        era, used_in = block.era, block.used_in
+        for lo, hi, count in (each for whole in ranges for each in deaths.counts(block.deaths, *whole)):
+            if count < deaths.SERVED_APART:
+                draw = Draw(block, lo, hi, False)
+                label = Label(draw.span, use, era, used_in, min(1.0, max(LEAST_CHANCE, draw.chance)))
+                yield Piece(label, block.columns.schema, block.columns.cut(lo, hi))
+
+
+def files_to_read(
+    names: Iterable[FileName], past: Past, place: int, stagers: int
+) -> Iterator[tuple[list[FileName], list[FileName]]]:
+    """For each earlier job, the latest first: this stager's share of its files, and some spares.
+
+    Nothing is agreed, as stagers come one by one and may see different disks. A file that two read, or
+    none, changes no weight. Neighbours overlap by one, so that a sample outlives either.
+    """
+    ours = sorted(n for n in names if n.is_finished and n.origin == past.origin and n.job < past.job)
+    for job in sorted({name.job for name in ours}, reverse=True):
+        files = [name for name in ours if name.job == job]
+        first, count = place * len(files) // stagers, -(-len(files) // stagers) + 1
+        files = files[first:] + files[:first]
+        yield files[:count], files[count : count + SPARE_FILES]
+
+
+def obsolete(names: Iterable[FileName], past: Past) -> list[FileName]:
+    """What to delete after a close. The last whole save stays, and the two latest attempts since."""
+    ours = [name for name in names if name.origin == past.origin and name.job <= past.job]
+    later = sorted({name.job for name in ours if name.is_finished and name.job > past.saved_job})
+    return [name for name in ours if not name.is_finished or name.job not in (past.saved_job, *later[-2:])]

@@ -1,0 +1,141 @@
+"""Gives a stager that has restarted or joined its share of the past, as copies from a few others.
+
+It asks one at a time, in random order, and each sends at a pace that leaves room for rounds. Nothing waits
+for it, and no fate depends on it: these samples have been used or held out already.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from headrace.core.columns import Bytes, Columns, checksum
+from headrace.core.config import MB
+from headrace.core.files import SILENCE_S, Standstill
+from headrace.core.host import Link, Receiver
+from headrace.core.messages import Message, PastBlock, PastSent, WantPast
+from headrace.core.messages.past import StandsFor
+from headrace.stager.past.choices import Reservoirs, fair_draw
+from headrace.stager.past.heir import Heir, is_in_need
+from headrace.stager.view import View
+from headrace.storage.sample_files import Piece
+
+GIVERS = 4  # each fills this part of the asker's room
+MOST_BYTES, MOST_BLOCKS = 256 * MB, 16384  # from one giver, for each use
+TICK_BYTES, TICK_BLOCKS = 4 * MB, 256
+MOST_ASKERS = 2  # that one stager serves at a time
+PAUSES_S = (1.0, 2.0, 4.0, 8.0, 16.0, 32.0, 600.0)  # after each time that all have been asked in vain
+
+
+def _restore(view: View) -> tuple[int, int]:
+    return view.assignment.restore if view.assignment else (0, 0)
+
+
+class Asker(Receiver):
+    def __init__(self, view: View, reservoirs: Reservoirs) -> None:
+        self._view, self._reservoirs = view, reservoirs
+        self._heir: Heir | None = None  # while it goes round the others
+        self._unasked: list[int] = []
+        self._givers = 0  # that are still to be heard in this round
+        self._link: tuple[Link, Standstill] | None = None
+        self._restore = (0, 0)  # as it asked
+        self._rounds, self._ask_at = 0, 0.0
+
+    def tick(self, has_trainers: bool) -> None:
+        view = self._view
+        if self._link and (view.closing or self._link[1].too_long()):
+            self.on_down(self._link[0])
+        if self._link or view.closing:
+            return
+        if self._heir is None and has_trainers and view.clock() >= self._ask_at:
+            if not is_in_need(view, self._reservoirs, of_forgotten=False):
+                return
+            self._heir, self._unasked = Heir(view, self._reservoirs), sorted(view.members.keys() - {view.me})
+            self._givers = GIVERS
+            view.host.random.shuffle(self._unasked)
+        if self._heir:
+            self._ask_next(self._heir)
+
+    def start_afresh(self) -> None:
+        """Call it when stagers or trainers have come or gone."""
+        self._rounds, self._ask_at = 0, min(self._ask_at, self._view.clock() + PAUSES_S[0])
+
+    def _ask_next(self, heir: Heir) -> None:
+        view = self._view
+        self._unasked = [peer for peer in self._unasked if peer in view.members]
+        if not self._unasked or (self._givers <= 0 and not is_in_need(view, self._reservoirs, False)):
+            self._heir, self._ask_at = None, view.clock() + PAUSES_S[min(self._rounds, len(PAUSES_S) - 1)]
+            self._rounds += 1
+            return
+        link, self._restore = view.dial(self._unasked.pop(), "past", self), _restore(view)
+        used, held_out = (each.capacity / min(GIVERS, len(view.members) - 1) for each in self._reservoirs)
+        link.send(WantPast(heir.eras, (used, held_out), self._restore))
+        self._link = link, Standstill(link, view.clock, SILENCE_S)
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        # After a restore, what is on its way may have been rolled back.
+        if self._heir is None or self._restore != _restore(self._view) or self._view.closing:
+            return self.on_down(link)
+        if isinstance(message, PastBlock):
+            try:
+                columns = Columns(message.schema, len(message.label.span), payload)
+            except ValueError:
+                return self.on_down(link)
+            return self._heir.take(message.label, columns)
+        if isinstance(message, PastSent):
+            self._heir.credit(message.stands_for)
+            self._givers -= any(any(each.values()) for each in message.stands_for)
+        self.on_down(link)
+
+    def on_down(self, link: Link) -> None:
+        link.close()
+        self._link = None
+
+
+@dataclass(slots=True)
+class Gift:
+    pieces: Iterator[Piece]
+    stands_for: StandsFor
+    restore: tuple[int, int]
+    standstill: Standstill
+
+
+class Giver(Receiver):
+    def __init__(self, view: View, reservoirs: Reservoirs) -> None:
+        self._view, self._reservoirs = view, reservoirs
+        self._gifts: dict[Link, Gift] = {}
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        view = self._view
+        if not isinstance(message, WantPast) or len(self._gifts) >= MOST_ASKERS:
+            return self.on_down(link)
+        if message.restore != _restore(view):  # one of the two still has samples that were rolled back
+            return self.on_down(link)
+        nbytes = [
+            min(
+                asked, MOST_BYTES, MOST_BLOCKS * each.nbytes / max(1, sum(len(s.blocks) for s in each.strata))
+            )
+            for asked, each in zip(message.nbytes, self._reservoirs, strict=True)
+        ]
+        pieces, stands_for = fair_draw(self._reservoirs, message.eras, nbytes, view.host.random)
+        self._gifts[link] = Gift(pieces, stands_for, message.restore, Standstill(link, view.clock, SILENCE_S))
+        self._send(link, self._gifts[link])
+
+    def on_down(self, link: Link) -> None:
+        link.close()
+        self._gifts.pop(link, None)
+
+    def tick(self) -> None:
+        for link, gift in list(self._gifts.items()):
+            if gift.restore != _restore(self._view) or (gift.standstill.too_long() and link.backlog):
+                self.on_down(link)
+            elif not link.backlog:
+                self._send(link, gift)
+
+    def _send(self, link: Link, gift: Gift) -> None:
+        nbytes = 0
+        for count, (label, schema, parts) in enumerate(gift.pieces, 1):
+            link.send(PastBlock(checksum(*parts), label, schema), *parts)
+            nbytes += sum(map(len, parts))
+            if nbytes >= TICK_BYTES or count >= TICK_BLOCKS:
+                return
+        link.send(PastSent(gift.stands_for))  # the asker hangs up
+        del self._gifts[link]

@@ -1,0 +1,132 @@
+"""Blocks as a stager keeps them, the ranges that are drawn from them, and a pool of them bounded in bytes."""
+
+import heapq
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+from headrace.core.columns import Columns
+from headrace.core.host import Memory
+from headrace.core.messages import Part
+from headrace.core.messages.samples import Death
+from headrace.core.records import Batches
+from headrace.core.samples import Span
+
+BLOCK_OVERHEAD_BYTES = 1024  # our own objects, so that tiny blocks are bounded too
+
+
+@dataclass(slots=True, eq=False)
+class StoredBlock:
+    """A block in the buffer. Its ranges count from the block's start; a served range is in neither list."""
+
+    span: Span
+    columns: Columns
+    hop: int
+    born: float
+    priority: float  # see sampling.py
+    luck: float  # its random key in the reservoir
+    unseen: list[tuple[int, int]]
+    seen: list[tuple[int, int]] = field(default_factory=list)
+    used_in: int = 0  # the last version that took fresh samples from it
+    era: int = 0  # in which its `seen` samples were used or held out
+    chance: float = 1.0  # that each of its samples had of getting here
+    weight: float = 1.0  # in the drop policy
+    thinnings: int = 0  # how many the buffer had had when it came
+    # For the chance of a replayed sample: how many were used, and the sum of the inverses of their chances.
+    used: int = 0
+    stands_for: float = 0.0
+    counted_in: Batches = ()  # see Block
+    deaths: tuple[Death, ...] = ()
+
+    def bytes_of(self, samples: int) -> float:
+        """The bytes of this many samples, if they are of the block's mean size."""
+        return len(self.columns.data) * samples / len(self.span)
+
+    @property
+    def nbytes(self) -> int:
+        return len(self.columns.data) + BLOCK_OVERHEAD_BYTES
+
+
+@dataclass(slots=True)
+class Draw:
+    block: StoredBlock
+    lo: int
+    hi: int
+    fresh: bool
+    fresh_chance: float = 1.0
+    is_apart: bool = False  # from any other that may have killed: see deaths.py
+
+    @property
+    def chance(self) -> float:
+        """The chance that each of these samples had of being kept until its first use."""
+        block = self.block
+        return block.used / block.stands_for if block.used and not self.fresh else self.fresh_chance
+
+    @property
+    def span(self) -> Span:
+        whole = self.block.span
+        return Span(whole.put, whole.lo + self.lo, whole.lo + self.hi)
+
+    @property
+    def nbytes(self) -> int:
+        return sum(stop - start for start, stop in self.block.columns.extents(self.lo, self.hi))
+
+
+def lay_out(
+    draws: list[Draw], memory: Memory, known: dict[str, bytes]
+) -> tuple[list[Part], dict[str, bytes]]:
+    """Where a trainer finds these samples, and the schemas of their kinds among the `known` ones."""
+    parts, schemas = [], dict(known)
+    for draw in draws:
+        columns = draw.block.columns
+        at = memory.locate(columns.data) if len(columns.data) else 0
+        extents = [(at + start, at + stop) for start, stop in columns.extents(draw.lo, draw.hi)]
+        parts.append(Part(draw.span, draw.fresh, extents, draw.chance))
+        schemas[draw.block.span.put.kind] = columns.schema
+    return parts, schemas
+
+
+class BlockPool:
+    """Blocks up to a number of bytes, to pick from at random and to evict by a key, highest first."""
+
+    def __init__(self, capacity: float, key: Callable[[StoredBlock], float]) -> None:
+        self.capacity, self.nbytes = capacity, 0
+        self.squares = 0  # of the blocks' bytes, summed
+        self.blocks: list[StoredBlock] = []
+        self._key = key
+        self._place: dict[float, int] = {}  # each block's index, by its luck, which is unique
+        self._heap: list[tuple[float, float]] = []  # may name blocks that have gone
+
+    def __contains__(self, block: StoredBlock) -> bool:
+        return block.luck in self._place
+
+    def add(self, block: StoredBlock) -> None:
+        self._place[block.luck] = len(self.blocks)
+        self.blocks.append(block)
+        self.nbytes += block.nbytes
+        self.squares += block.nbytes**2
+        heapq.heappush(self._heap, (-self._key(block), block.luck))
+        if len(self._heap) > 2 * len(self.blocks) + 64:
+            self._heap = sorted((-self._key(kept), kept.luck) for kept in self.blocks)
+
+    def remove(self, block: StoredBlock) -> None:
+        place, last = self._place.pop(block.luck), self.blocks.pop()
+        self.nbytes -= block.nbytes
+        self.squares -= block.nbytes**2
+        if last is not block:
+            self.blocks[place], self._place[last.luck] = last, place
+
+    def overflow(self) -> Iterator[StoredBlock]:
+        """The blocks that must go, each to be removed before the next is named. One always fits."""
+        while self.nbytes > self.capacity and len(self.blocks) > 1:
+            yield self.worst()
+
+    def worst(self) -> StoredBlock:
+        """The block with the highest key. There must be one."""
+        while (luck := self._heap[0][1]) not in self._place:
+            heapq.heappop(self._heap)
+        return self.blocks[self._place[luck]]
+
+
+def fits(block: StoredBlock, schemas: dict[str, bytes]) -> bool:
+    """Whether the block can join a batch with these schemas: ranks may disagree about a kind's shapes."""
+    return schemas.setdefault(block.span.put.kind, block.columns.schema) == block.columns.schema

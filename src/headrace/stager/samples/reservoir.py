@@ -1,0 +1,242 @@
+"""A reservoir: a bounded, uniform draw from all samples of the run that were used, or all that were held out.
+
+It has a *stratum* for each era (core/eras.py). A draw takes from the strata in proportion to the samples
+that their eras had, however many of them are here. So it is uniform also when some eras come from a small
+save, or from another stager. Room is shared in the same proportion, as far as there are samples to fill it.
+
+The open era's stratum keeps the blocks with the lowest random keys, as they still arrive.
+"""
+
+from array import array
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import replace
+from itertools import accumulate
+from random import Random
+
+import numpy as np
+
+from headrace.core.eras import Era, Steps, Use, place_of, spanning, stretches
+from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
+
+MOST_WEIGHED = 8192  # blocks that compete for one batch, which bounds the work
+FAIR_SHARE = 0.25  # of an even share of an era. A stager that has had less of it asks others for theirs.
+SMALL_ERA = 0.05  # of the run. That no sample of a smaller one is left may be chance, and is no loss.
+
+
+class Stratum(BlockPool):
+    """The blocks of one era. Their `seen` samples, laid end to end, make a circle to draw from."""
+
+    def __init__(self) -> None:
+        super().__init__(0, lambda block: block.luck)
+        self._counts = array("q")  # of seen samples, in the order of `blocks`
+        self._ranks = array("H")  # likewise. Sixteen bits are sorted in linear time.
+        self.samples = 0  # the counts' sum
+        # About how many of the era's samples this is a draw from, if each stager had as many as this one.
+        self.stands_for = 0.0
+        self.steps: Steps | None = None  # of the blocks that have come
+        self.rounding: float | None = None  # uniform, once it is closed: it may be due a fraction of a block
+
+    def add(self, block: StoredBlock) -> None:
+        super().add(block)
+        self._counts.append(sum(hi - lo for lo, hi in block.seen))
+        self._ranks.append(block.span.put.rank % (1 << 16))
+        self.samples += self._counts[-1]
+        self.steps = spanning(self.steps, (block.span.put.step, block.span.put.step))
+
+    def note_seen(self, block: StoredBlock, lo: int, hi: int) -> None:
+        if block not in self:  # what was seen of it before has been let go
+            block.seen = []
+            self.add(block)
+        self._counts[self._place[block.luck]] += hi - lo
+        self.samples += hi - lo
+        if block.seen and block.seen[-1][1] == lo:
+            lo = block.seen.pop()[0]
+        block.seen.append((lo, hi))
+
+    def remove(self, block: StoredBlock) -> None:
+        self.samples -= self._counts[self._place[block.luck]]
+        for column in self._counts, self._ranks:
+            column[self._place[block.luck]] = column[-1]
+            column.pop()
+        super().remove(block)
+
+    def draw(
+        self, wanted: int, each: int, most_weighed: int, schemas: dict[str, bytes], random: Random
+    ) -> list[Draw]:
+        """Cut the circle into arcs of `each` samples and take some, so that each sample has the same chance.
+
+        The circle is in order of rank, and the arcs are evenly spaced, so that each batch has the whole mix.
+        """
+        stride = -(-len(self.blocks) // max(most_weighed, 2 * wanted))
+        first = random.randrange(stride)
+        order = np.frombuffer(self._ranks, np.uint16)[first::stride].argsort(kind="stable")
+        ends = np.frombuffer(self._counts, np.int64)[first::stride][order].cumsum().data
+        total = ends[-1]
+        turn, arcs = random.randrange(total), range(0, total, each)
+        needed = -(-wanted // each)
+        spaced = [arcs[number * len(arcs) // needed] for number in range(needed)]
+        spares = random.sample(arcs, min(len(arcs), 3 * max(needed, 4)))  # in case of misfits
+        draws = []
+        for at in dict.fromkeys(spaced + spares):
+            stop = min(at + each, total)
+            while wanted and at < stop:
+                point = (at + turn) % total
+                place = bisect_right(ends, point)
+                block = self.blocks[first + int(order[place]) * stride]
+                lo, hi = _run_from(block.seen, ends[place] - point)
+                count = min(hi - lo, stop - at, wanted)
+                at += count
+                if fits(block, schemas):
+                    draws.append(Draw(block, lo, lo + count, False))
+                    wanted -= count
+            if not wanted:
+                break
+        return draws
+
+
+class Reservoir:
+    def __init__(self, use: Use, capacity: float, random: Random) -> None:
+        self.use, self.capacity, self._random = use, capacity, random
+        self.eras: Sequence[Era] = (Era(),)
+        self.strata = [Stratum()]  # one for each era
+        self._consumers = 1
+        self.nbytes = self.samples = 0  # the strata's sums
+
+    def __contains__(self, block: StoredBlock) -> bool:
+        return block in self.stratum(block.era)
+
+    @property
+    def blocks(self) -> list[StoredBlock]:
+        return [block for stratum in self.strata for block in stratum.blocks]
+
+    def stratum(self, era: int) -> Stratum:
+        return self.strata[place_of(self.eras, era)]
+
+    def era_of(self, version: int) -> int:
+        return next((era.number for era in reversed(self.eras) if era.first_version <= version), 0)
+
+    def follow(self, eras: Sequence[Era], consumers: int) -> None:
+        """Takes the leader's latest counts. It may have begun eras, and merged others."""
+        before, self.eras, self._consumers = self.eras, eras, max(1, consumers)
+        if [era.number for era in before] == [era.number for era in eras]:
+            return
+        parts: list[list[Stratum]] = [[] for _ in eras]
+        for era, stratum in zip(before, self.strata, strict=True):
+            parts[at := place_of(eras, era.number)].append(stratum)
+            # A number that a fallen leader gave may be given again, so no block keeps one that has gone.
+            for block in stratum.blocks if eras[at].number != era.number else ():
+                block.era = eras[at].number
+        self.strata = [_merged(each) for each in parts]
+
+    def note_seen(self, block: StoredBlock, lo: int, hi: int, era: int) -> None:
+        """These samples have just been used or held out. Call `shrink` afterwards."""
+        stratum = self.stratum(era)
+        if block not in stratum:
+            if block in self:  # what an earlier era saw of it stays there, as a block apart
+                self.remove(block)
+                self.add(replace(block, unseen=[], luck=self._random.random()))
+            self.nbytes += block.nbytes
+        block.era = era
+        stratum.note_seen(block, lo, hi)
+        stratum.stands_for += (hi - lo) * self._consumers
+        self.samples += hi - lo
+
+    def add(self, block: StoredBlock) -> None:
+        """A block of a closed era, with its `seen` ranges. Call `shrink` afterwards."""
+        self.stratum(block.era).add(block)
+        self.nbytes += block.nbytes
+        self.samples += sum(hi - lo for lo, hi in block.seen)
+
+    def remove(self, block: StoredBlock) -> None:
+        self.stratum(block.era).remove(block)
+        self.nbytes -= block.nbytes
+        self.samples -= sum(hi - lo for lo, hi in block.seen)
+
+    def shrink(self) -> None:
+        """Lets blocks go, from the era that has kept the largest share, until the rest fit or one is left."""
+        while self.nbytes > self.capacity:
+            held = [at for at, stratum in enumerate(self.strata) if stratum.blocks]
+            stratum = self.strata[max(held, key=self._kept_share)]
+            if len(held) == len(stratum.blocks) == 1:
+                return
+            is_open = stratum is self.strata[-1]
+            self.remove(stratum.worst() if is_open else self._random.choice(stratum.blocks))
+
+    def _kept_share(self, at: int) -> float:
+        stratum = self.strata[at]
+        if stratum is self.strata[-1]:
+            return stratum.worst().luck
+        if stratum.rounding is None:
+            stratum.rounding = self._random.random()
+        samples = stratum.samples * (1 - stratum.rounding / len(stratum.blocks))
+        return samples * self._consumers / self.weight(at)
+
+    def weight(self, at: int) -> int:
+        """The samples of the era at this index. The leader's count of held-out ones is a moment behind."""
+        return max(self.eras[at].samples[self.use], self.strata[at].samples)
+
+    def draw(self, wanted: int, parts: int, schemas: dict[str, bytes]) -> list[Draw]:
+        """Up to `wanted` different samples, from about `parts` places, each of the run's as likely as any."""
+        draws: list[Draw] = []
+        each = -(-wanted // parts)
+        for at, count in self._share_out(min(wanted, self.samples), each).items():
+            draws += self.strata[at].draw(count, each, MOST_WEIGHED * count // wanted, schemas, self._random)
+        return draws
+
+    def _share_out(self, wanted: int, each: int) -> Counter[int]:
+        """How many samples each stratum gives: `each` for every one of some evenly spaced points."""
+        counts: Counter[int] = Counter()
+        while wanted:
+            able = [at for at, stratum in enumerate(self.strata) if stratum.samples > counts[at]]
+            ends, points = list(accumulate(map(self.weight, able))), -(-wanted // each)
+            turn = self._random.random() if len(able) > 1 else 0.0
+            for point in range(points):
+                at = able[bisect_right(ends, (turn + point / points) % 1 * ends[-1], hi=len(ends) - 1)]
+                count = min(each, wanted, self.strata[at].samples - counts[at])
+                counts[at] += count
+                wanted -= count
+        return counts
+
+    def thin_eras(self) -> list[Era]:
+        """The closed eras of which it has not had a fair share."""
+        closed = zip(self.eras[:-1], self.strata, strict=False)
+        return [era for era, stratum in closed if stratum.stands_for < FAIR_SHARE * era.samples[self.use]]
+
+    def lacks(self) -> tuple[int, ...]:
+        """The eras that had samples, and for which nothing here stands."""
+        small = SMALL_ERA * sum(era.samples[self.use] for era in self.eras)
+        return tuple(
+            era.number
+            for era, stratum in zip(self.eras, self.strata, strict=True)
+            if not stratum.samples and era.samples[self.use] > (small if stratum.stands_for else 0)
+        )
+
+    def steps(self) -> tuple[Steps, ...]:
+        """The stretches of the run from which `draw` draws."""
+        lacks = self.lacks()
+        return stretches(
+            (era.number not in lacks, spanning(era.steps, stratum.steps))
+            for era, stratum in zip(self.eras, self.strata, strict=True)
+            if era.samples[self.use] or stratum.samples or not any(era.forgotten)
+        )
+
+
+def _merged(strata: list[Stratum]) -> Stratum:
+    largest = max(strata, key=lambda stratum: len(stratum.blocks), default=None) or Stratum()
+    for other in strata:
+        if other is not largest:
+            largest.stands_for += other.stands_for
+            for block in other.blocks:
+                largest.add(block)
+    return largest
+
+
+def _run_from(ranges: list[tuple[int, int]], before_end: int) -> tuple[int, int]:
+    """From the sample that is this far before the end of them all, to the end of its own range."""
+    for lo, hi in reversed(ranges):
+        if before_end <= hi - lo:
+            break
+        before_end -= hi - lo
+    return hi - before_end, hi

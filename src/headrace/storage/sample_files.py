@@ -1,0 +1,170 @@
+"""The files in which stagers save samples at a close: their names, their format, and the folder for them.
+
+A file is a run of frames: a `FileHead`, a `SavedBlock` for each block, and a `FileEnd`. A frame is its length
+and checksum, and then MessagePack. A block's columns follow its frame, with a checksum of their own. Blocks
+are in random order, so what comes before a cut or a damaged frame is still a fair draw.
+"""
+
+import os
+import re
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+from typing import IO, NamedTuple
+
+import msgspec
+import numpy as np
+
+from headrace.core.bounds import Natural
+from headrace.core.columns import Bytes, Columns, checksum
+from headrace.core.eras import Era
+from headrace.core.errors import HeadraceError
+from headrace.core.messages.past import Label, StandsFor
+from headrace.core.privacy import make_private
+from headrace.core.run import Run
+
+PREFIX = struct.Struct("<IQ")
+MOST_FRAME_BYTES = 64 << 20
+END_BYTES = 32
+NAME = re.compile(r"([0-9a-f]{16})-([0-9]{6,})-([0-9a-f]{16})\.(samples|partial)")
+
+
+class FileName(NamedTuple):
+    origin: int  # as in Past
+    job: int
+    stager: int
+    is_finished: bool = True
+
+    def __str__(self) -> str:
+        suffix = "samples" if self.is_finished else "partial"
+        return f"{self.origin:016x}-{self.job:06d}-{self.stager:016x}.{suffix}"
+
+
+class FileHead(msgspec.Struct, tag=True):
+    eras: tuple[Era, ...]
+    stands_for: StandsFor
+
+
+class SavedBlock(msgspec.Struct, array_like=True, tag=True):
+    label: Label
+    schema: bytes | Natural  # itself the first time, and then its place among the file's
+    nbytes: Natural
+    check: int
+
+
+class FileEnd(msgspec.Struct, array_like=True, tag=True):
+    is_whole: bool  # False if time ran out
+
+
+class Piece(NamedTuple):
+    """Kept samples on their way out."""
+
+    label: Label
+    schema: bytes
+    parts: list[Bytes]
+
+
+class Folder:
+    """Where a run's files lie, as this machine sees it. Any call may block, or raise OSError."""
+
+    def __init__(self, run: Run) -> None:
+        elsewhere = run.config.staging.carry_over_dir
+        self.path = run.directory / (
+            Path(elsewhere, f"run-{run.config.run.id}") if elsewhere else "carry-over"
+        )
+
+    def names(self) -> list[FileName]:
+        found = map(NAME.fullmatch, os.listdir(self.path)) if self.path.exists() else ()
+        return sorted(
+            FileName(int(m[1], 16), int(m[2]), int(m[3], 16), m[4] == "samples") for m in found if m
+        )
+
+    def open(self, name: FileName) -> IO[bytes]:
+        return (self.path / str(name)).open("rb")
+
+    def create(self, name: FileName) -> IO[bytes]:
+        try:
+            make_private(self.path)
+        except HeadraceError as error:
+            raise OSError(str(error).removesuffix(".")) from None
+        return open(self.path / str(name), "xb", opener=lambda path, flags: os.open(path, flags, 0o600))
+
+    def finish(self, name: FileName, file: IO[bytes]) -> None:
+        """Syncs a file that `create` gave, and only then gives it the name under which it is read."""
+        file.flush()
+        os.fsync(file)
+        (self.path / str(name)).rename(self.path / str(name._replace(is_finished=True)))
+        for directory in self.path, self.path.parent:
+            descriptor = os.open(directory, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+
+    def remove(self, name: FileName) -> None:
+        (self.path / str(name)).unlink(missing_ok=True)
+
+
+class SampleWriter:
+    """Writes a file of at most `most_bytes`. What would not fit is left out."""
+
+    def __init__(self, file: IO[bytes], head: FileHead, most_bytes: float) -> None:
+        self._file, self._room_bytes = file, most_bytes - END_BYTES
+        self._schemas: dict[bytes, int] = {}
+        if not self._write(head):
+            raise OSError("staging.carry_over_mb is too small for any sample")
+
+    def add(self, piece: Piece) -> None:
+        schema, nbytes = self._schemas.get(piece.schema, piece.schema), sum(map(len, piece.parts))
+        if self._write(SavedBlock(piece.label, schema, nbytes, checksum(*piece.parts)), *piece.parts):
+            self._schemas.setdefault(piece.schema, len(self._schemas))
+
+    def end(self, is_whole: bool) -> None:
+        self._room_bytes += END_BYTES
+        self._write(FileEnd(is_whole))
+
+    def _write(self, frame: msgspec.Struct, *parts: Bytes) -> bool:
+        encoded = msgspec.msgpack.encode(frame)
+        if (nbytes := PREFIX.size + len(encoded) + sum(map(len, parts))) > self._room_bytes:
+            return False
+        self._room_bytes -= nbytes
+        self._file.write(PREFIX.pack(len(encoded), checksum(encoded)) + encoded)
+        for part in parts:
+            self._file.write(part.data)
+        return True
+
+
+class SampleReader:
+    """Yields a file's sound blocks, each with the offset of its columns. Then it says what was wrong."""
+
+    def __init__(self, file: IO[bytes]) -> None:
+        self._file = file
+        self.head: FileHead | None = None
+        self.is_damaged = False
+        self.is_whole = False  # nothing is damaged, and its writer had time for all
+
+    def __iter__(self) -> Iterator[tuple[Label, Columns, int]]:
+        schemas: list[bytes] = []
+        try:
+            self.head = msgspec.msgpack.decode(self._frame(), type=FileHead)
+            while isinstance(frame := _decode(self._frame()), SavedBlock):
+                if isinstance(frame.schema, bytes):
+                    schemas.append(frame.schema)
+                schema = schemas[-1 if isinstance(frame.schema, bytes) else frame.schema]
+                offset, data = self._file.tell(), np.frombuffer(self._file.read(frame.nbytes), np.uint8)
+                if checksum(data) == frame.check:
+                    yield frame.label, Columns(schema, len(frame.label.span), data), offset
+                else:
+                    self.is_damaged = True
+            self.is_whole = frame.is_whole and not self.is_damaged
+        except (ValueError, IndexError, struct.error, msgspec.MsgspecError):
+            self.is_damaged = True
+
+    def _frame(self) -> bytes:
+        nbytes, check = PREFIX.unpack(self._file.read(PREFIX.size))
+        if checksum(encoded := self._file.read(min(nbytes, MOST_FRAME_BYTES))) != check:
+            raise ValueError("a frame does not match its checksum")
+        return encoded
+
+
+_decode = msgspec.msgpack.Decoder(SavedBlock | FileEnd).decode

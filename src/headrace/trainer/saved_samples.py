@@ -1,0 +1,129 @@
+"""The samples that stagers saved at a run's last close, as a PyTorch dataset."""
+
+import os
+from bisect import bisect_right
+from collections import Counter
+from functools import lru_cache
+from itertools import accumulate
+from pathlib import Path
+from typing import Any, NamedTuple
+from warnings import warn
+
+import numpy as np
+import torch
+
+from headrace.core.columns import LENGTH, Columns, parse_schema
+from headrace.core.eras import Era, Use, place_of, stretches
+from headrace.core.errors import HeadraceError
+from headrace.core.messages.past import Label
+from headrace.core.run import Run
+from headrace.core.samples import Permutation, SampleId, SampleSet
+from headrace.storage.sample_files import Folder, SampleReader
+from headrace.trainer.batch import Placement
+
+
+class SavedSpan(NamedTuple):
+    """The samples of one block that no earlier file had: those with the priorities lo..hi-1."""
+
+    label: Label
+    lo: int
+    hi: int
+    schema: bytes
+    path: Path
+    offset: int
+    nbytes: int
+
+
+class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
+    """What the stagers saved at the run's last close: a fair draw from the stream, for work offline.
+
+    An item is a dictionary of one sample's fields, as tensors, with `"@id"`, its `SampleId`, and `"@chance"`,
+    the probability that it had of being here. A mean weighted by the inverse of that is the mean of all that
+    was put in `steps`. A ragged field is the tensor of that sample's rows, and a tile has `"@position"`.
+
+    Opening it reads the files once, to check them, and warns of any that is damaged. Items are read from the
+    files, which the run's next close replaces.
+
+    Args:
+        run_dir: The run's directory. The default is `HEADRACE_RUN`.
+        kind: Only samples of this kind. PyTorch's own `collate_fn` needs that, if kinds differ in fields.
+        held_out: The held-out samples, in place of those that were trained on. The two are never mixed.
+
+    Attributes:
+        steps (tuple[tuple[int, int], ...]): The first and last step of each stretch that it is drawn from.
+    """
+
+    def __init__(
+        self,
+        run_dir: str | os.PathLike[str] | None = None,
+        *,
+        kind: str | None = None,
+        held_out: bool = False,
+    ) -> None:
+        run, use = Run.open(run_dir), Use.EVALUATION if held_out else Use.REPLAY
+        folder, self._seed = Folder(run), run.config.run.seed
+        try:
+            eras, saved = _survey(folder, use)
+        except OSError as error:
+            raise HeadraceError(f"Cannot read the samples in {folder.path} ({error.strerror}).") from None
+        found: Counter[int] = Counter()
+        for each in saved:
+            found[place_of(eras, each.label.era)] += each.hi - each.lo
+        # Within an era, every sample had the same chance to be saved.
+        self._eras = eras
+        self._shares = {at: count / max(count, eras[at].samples[use]) for at, count in found.items()}
+        self.steps = stretches((at in found, era.steps) for at, era in enumerate(eras) if era.samples[use])
+        self._saved = [each for each in saved if kind in (None, each.label.span.put.kind)]
+        self._ends = list(accumulate(each.hi - each.lo for each in self._saved))
+        if saved and not self._saved:
+            kinds = sorted({each.label.span.put.kind for each in saved})
+            raise ValueError(f"No sample of the kind {kind!r} was saved: use one of {kinds}.")
+
+    def __len__(self) -> int:
+        return self._ends[-1] if self._ends else 0
+
+    def __getitem__(self, index: int) -> dict[str, Any]:
+        index = range(len(self))[index]
+        saved = self._saved[at := bisect_right(self._ends, index)]
+        span, priority = saved.label.span, saved.hi - (self._ends[at] - index)
+        put, fields, row = span.put, parse_schema(saved.schema), priority - span.lo
+        columns = iter(_columns(saved).cut(row, row + 1))
+        rows = {field.name: next(columns).view(LENGTH).tolist() for field in fields if field.ragged}
+        item: dict[str, Any] = {}
+        for field, column in zip(fields, columns, strict=True):
+            array = np.ndarray((*rows.get(field.name, ()), *field.shape), field.dtype, column.copy())
+            item[field.name] = Placement().tensor(array)
+        number = put.first + Permutation(self._seed, put).index(priority)
+        item["@id"] = SampleId(put.rank, put.incarnation, put.step, put.kind, number)
+        item["@chance"] = saved.label.chance * self._shares[place_of(self._eras, saved.label.era)]
+        return item
+
+
+def _survey(folder: Folder, use: Use) -> tuple[tuple[Era, ...], list[SavedSpan]]:
+    """The eras as the latest file has them, and each saved sample once."""
+    names = [name for name in folder.names() if name.is_finished]
+    newest = max(names, key=lambda name: (folder.path / str(name)).stat().st_mtime, default=None)
+    eras: tuple[Era, ...] = ()
+    known, saved = SampleSet(), []
+    for name in reversed([name for name in names if newest and name.origin == newest.origin]):
+        path = folder.path / str(name)
+        with folder.open(name) as file:
+            for label, columns, offset in (reader := SampleReader(file)):
+                for lo, hi in known.add(label.span) if label.use is use else ():
+                    saved.append(SavedSpan(label, lo, hi, columns.schema, path, offset, len(columns.data)))
+        eras = eras or (reader.head.eras if reader.head else ())
+        if reader.is_damaged:
+            warn(f"{path} is damaged: only its sound samples are read.", stacklevel=3)
+    if not eras:
+        raise HeadraceError(
+            f"{folder.path} has no saved samples: stagers write them as a run closes, unless "
+            "staging.carry_over_mb is 0. If they ran on other machines, copy their files here."
+        )
+    return eras, saved
+
+
+@lru_cache(maxsize=1)
+def _columns(saved: SavedSpan) -> Columns:
+    """Mapped, so that only the pages of the samples that are asked for are read."""
+    data = np.memmap(saved.path, np.uint8, "r")[saved.offset : saved.offset + saved.nbytes]
+    return Columns(saved.schema, len(saved.label.span), np.asarray(data))
