@@ -79,7 +79,7 @@ class Folder:
 
 
 class SavedDisks:
-    """One folder for all machines, or one for each. Its draws are its own, so a seed keeps its other faults."""
+    """One folder for all machines, or one for each. It draws apart, so a seed keeps its other faults."""
 
     def __init__(self, seed: int, pointer: Callable, counts) -> None:
         self._random, self._pointer, self._counts = Random(f"saved {seed}"), pointer, counts

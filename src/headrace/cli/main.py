@@ -378,7 +378,7 @@ def audit(
 
     collect_garbage_rarely()
     ledger, console = headrace.Ledger.open(run_dir, at_hand=at_hand), _console()
-    held = report.audit(ledger, console)
+    held = report.audit(ledger, console, headrace.status(run_dir))
     if sample:
         report.tell_fate(ledger, sample, kind, console)
     if not held:

@@ -14,7 +14,7 @@ from collections import defaultdict
 from msgspec import Struct
 from msgspec.structs import replace
 
-from headrace.core.config import LEAST_MEMORY_MB, Config
+from headrace.core.config import MB, LEAST_MEMORY_MB, Config
 from headrace.core.layout import MAX_SLICE_BYTES, Layout, Member, ModelSpec, Routes, arrange
 from headrace.core.memory_budget import Budget, Models, divide_trainer_node, ring_bytes
 from headrace.feeder.sender import LINKS_A_STAGER
@@ -75,6 +75,7 @@ class Prediction(Struct):
     slices: int
     sockets: dict[str, int]
     memory_mb: dict[str, int]
+    carry_over_mb: int  # that all stagers together save at a close, once their buffers are full
     model_copies: float
     peak_model_copies: float
     round_ms: float
@@ -129,6 +130,7 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
         memory_mb=_memory_mb(
             config, job, models, budget, min(ring, max(MIN_CAPACITY_BYTES, STEPS_OF_ROOM * kept / ranks))
         ),
+        carry_over_mb=round(job.trainers * _saved_bytes(config, budget) / 1e6),
         model_copies=round(_calm_bytes(models) / (4 * job.parameters), 1),
         peak_model_copies=round(models.nbytes / (4 * job.parameters), 1),
         round_ms=round(1000 * round_s, 1),
@@ -152,6 +154,7 @@ def describe(prediction: Prediction) -> str:
         "layout": f"{p.groups} group(s) of up to {p.width}; {p.slices} slice(s)",
         "sockets": ", ".join(f"{role} {count}" for role, count in p.sockets.items()),
         "memory": ", ".join(f"{node} node {mb:,} MB" for node, mb in p.memory_mb.items()),
+        "carry-over": f"up to {p.carry_over_mb:,} MB of samples saved at a close (staging.carry_over_mb)",
         "model": f"{p.model_copies:g} copies on a trainer node beside the plain loop's and the log; "
         f"up to {p.peak_model_copies:g} around a checkpoint",
         "round": f"{p.round_ms:,.0f} ms after the backward pass, so a version every {p.cycle_ms:,.0f} ms",
@@ -266,6 +269,12 @@ def _sockets(config: Config, job: Job, routes: Routes, stages: tuple[Stage, Stag
     }
     looped = {role: LOOP_SOCKETS + sum(own.values()) for role, own in links.items()}
     return {"rank": 1, "trainer": 1, "etcd": 2 + 10 * (keepers - 1) + 2 * keepers} | looped
+
+
+def _saved_bytes(config: Config, budget: Budget) -> float:
+    training = config.training
+    kept = budget.reservoir_bytes * (training.replay_share > 0) + budget.held_out_bytes * training.holds_out
+    return min(config.staging.carry_over_mb * MB, kept)
 
 
 def _calm_bytes(models: Models) -> float:

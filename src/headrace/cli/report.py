@@ -1,14 +1,16 @@
 """Prints the results of `headrace audit` and `headrace ledger fate`. The checks are in `ledger/`."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from statistics import fmean
+from typing import Any
 
 from rich.console import Console
 from rich.padding import Padding
 from rich.table import Column, Table
 
 import headrace
+from headrace.core.eras import describe_forgotten, describe_steps
 from headrace.core.errors import HeadraceError
 from headrace.ledger.fates import ANY_RANK
 
@@ -17,8 +19,8 @@ SHARES = ("asked", "kept", "used")
 BANDS = 6  # of ranks, and of steps, in the table of bias
 
 
-def audit(ledger: "headrace.Ledger", console: Console) -> bool:
-    """Print the audit, and return whether the promises held."""
+def audit(ledger: "headrace.Ledger", console: Console, status: Mapping[str, Any] | None = None) -> bool:
+    """Print the audit, and return whether the promises held. `status` says what has been forgotten."""
     tell_caveats(ledger, console)
     totals = ledger.totals()
     grid = Table.grid(padding=(0, 2))
@@ -47,6 +49,7 @@ def audit(ledger: "headrace.Ledger", console: Console) -> bool:
         f"The longest step blocked a rank for {ledger.max_block_ms():,.0f} ms; "
         f"less freezes and waits for a core, {ledger.max_block_ms(raw=False):,.0f} ms."
     )
+    _tell_of_the_past(status or {}, console)
     _tell_of_ranks(ledger, console)
     _tell_of_members(ledger, console)
     if totals["offered"]:
@@ -103,6 +106,17 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
     if not ledger.may_lack(rank, step):
         raise HeadraceError(f"The ledger has no sample {sample}: check the rank, step, index and kind.")
     console.print(f"{sample}: open; if it was offered, its record has not left its node")
+
+
+def _tell_of_the_past(status: Mapping[str, Any], console: Console) -> None:
+    if steps := status.get("held_out_steps"):
+        console.print(
+            f"The last held-out loss is {status['held_out_loss']:.4g}, on steps {describe_steps(steps)}."
+        )
+    for phrase in describe_forgotten(status):
+        console.print(f"Forgotten: {phrase}.", style="yellow")
+    for sentence in status.get("carry_over_errors", ()):
+        console.print(sentence, style="yellow", markup=False)
 
 
 def _tell_of_ranks(ledger: "headrace.Ledger", console: Console) -> None:

@@ -99,6 +99,6 @@ def describe_steps(ranges: Iterable[Sequence[int]]) -> str:
 def describe_forgotten(status: Mapping[str, Any]) -> list[str]:
     """A phrase for each use of which some samples are lost, from what `headrace.status` gives."""
     return [
-        f"{lost['samples']:,} samples of steps {describe_steps(lost['steps']) or 'unknown'} are no longer {use}"
+        f"{lost['samples']:,} samples of steps {describe_steps(lost['steps']) or '?'} are no longer {use}"
         for use, lost in status.get("forgotten", {}).items()
     ]

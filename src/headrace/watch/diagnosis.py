@@ -9,6 +9,7 @@ from statistics import median
 from typing import Any, Literal
 
 from headrace.client.exits import Exits
+from headrace.core.eras import describe_forgotten
 from headrace.core.records import Reason
 from headrace.core.run import Run
 from headrace.transport.keepers import Replies
@@ -293,6 +294,11 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         evidence = f"{plural(run.count('dropped/rolled_back'), 'sample')} undone when no replica was left"
         advice = "lower training.checkpoint_every_s to lose less"
         yield Finding("rolled_back", "rolled back", evidence, advice)
+    if forgotten := describe_forgotten(status):
+        advice = "the model may unlearn them, so have the simulation put those steps again if they matter"
+        yield Finding("forgotten", "steps forgotten", ", and ".join(forgotten), advice)
+    if errors := status.get("carry_over_errors"):
+        yield Finding("carry_over", "saved samples incomplete", " ".join(errors).rstrip("."), "")
     if fatal := run.count(f"dropped/{Reason.FATAL}"):
         evidence = f"{plural(fatal, 'sample')} dropped after three trainers died with each"
         advice = "see the trainers' logs, and find the samples with the reason `fatal` in the ledger"
