@@ -125,7 +125,7 @@ class RankClosed(Record):
 
     rank: int
     incarnation: int
-    how: Literal["finished", "aborted", "died", "rewound"]
+    how: Literal["finished", "aborted", "unknown", "died", "rewound"]
 
 
 class Started(Record):
@@ -143,7 +143,7 @@ class Ended(Record):
 
     rank: int
     incarnation: int
-    how: Literal["finished", "aborted"]
+    how: Literal["finished", "aborted", "unknown"]
 
 
 class Outlived(Record):
