@@ -7,6 +7,10 @@ Each ratio is a run's held-out loss in its worst radial region, over the offline
 
 A second run has a slow simulation, which offers a fifth of what the trainers could take. Its figures begin
 with `slow_`. Offline training gets the same samples, and as many rounds as the trainers had time for.
+
+Further runs are split into jobs, or lose their stagers (jobs.py). `requeue_loss_ratio` and `churn_loss_ratio`
+are their held-out losses in the worst third of the run, over one undisturbed job's. `reported_loss_error` is
+how far Headrace's own held-out loss is from the true one after those jobs, as a share of it.
 """
 
 import argparse
@@ -19,6 +23,7 @@ from pathlib import Path
 import torch
 
 import headrace
+from benchmarks.learning.jobs import compare_jobs
 from benchmarks.learning.offline import Stream, fit, shuffled, tied_to_space
 from benchmarks.learning.roles import Experiment, command, intake_counts, slowed
 from headrace.examples.turbulence.evaluate import Score, score
@@ -28,6 +33,7 @@ MOST_RATIO = 1.15
 LEAST_CONTROL_RATIO = 1.3
 LEAST_OVERLOAD = 2.9  # what the buffers hold at the end is used too, which takes a little off 3
 MOST_SLOW_LOAD = 0.22
+MOST_FOR_JOBS = {"requeue_loss_ratio": 1.1, "churn_loss_ratio": 1.1, "reported_loss_error": 0.1}
 STAGING = {"reservoir_mb": 16, "group_size": 4}
 
 
@@ -125,13 +131,14 @@ def main(argv: list[str]) -> dict:
             experiment, directory = Experiment(seed, options.steps), Path(options.keep or scratch)
             overloaded = compare(experiment, directory / f"seed-{seed}")
             runs.append(overloaded | compare_slow(slowed(experiment), directory / f"seed-{seed}-slow"))
+            runs[-1] |= compare_jobs(seed, options.steps, directory / f"seed-{seed}-jobs")
             print(runs[-1], file=sys.stderr)
     medians = {
         key: round(statistics.median(run[key] for run in runs), 3)
         for key, value in runs[0].items()
         if isinstance(value, float)
     }
-    promises_held = all(run["promises_held"] and run["slow_promises_held"] for run in runs)
+    promises_held = all(run[f"{part}promises_held"] for run in runs for part in ("", "slow_", "jobs_"))
     passed = (
         promises_held
         and medians["overload"] >= LEAST_OVERLOAD
@@ -139,6 +146,7 @@ def main(argv: list[str]) -> dict:
         and medians["control_loss_ratio"] >= LEAST_CONTROL_RATIO
         and medians["slow_worst_region_loss_ratio"] <= MOST_RATIO
         and medians["slow_load"] <= MOST_SLOW_LOAD
+        and all(medians[key] <= most for key, most in MOST_FOR_JOBS.items())
         and all(run["slow_used_share"] == 1 for run in runs)
     )
     return {**medians, "promises_held": promises_held, "passed": passed, "runs": runs}

@@ -300,6 +300,7 @@ def story(
     keepers: int = 3,
     max_age_s: float = 0.0,
     has_trained: bool = True,
+    staging: dict[str, float] | None = None,
     **sizes: Any,
 ) -> Iterator[Run]:
     """A run in which every trainer has had a gradient applied. `homes` has each trainer's stager.
@@ -308,7 +309,7 @@ def story(
     """
     config = Config(
         run=RunSettings(tuple(f"keeper-{n}:7400" for n in range(keepers)), lost_after_s=lost_after_s),
-        staging=StagingSettings(unseen_mb=0.25, reservoir_mb=0.25, group_size=group_size),
+        staging=StagingSettings(unseen_mb=0.25, reservoir_mb=0.25, group_size=group_size, **staging or {}),
         drops=DropSettings(max_age_s=max_age_s),
         training=TrainingSettings(
             checkpoint_every_s=checkpoint_every_s,

@@ -1,0 +1,95 @@
+"""Two jobs as real processes: what is saved, who may read it, and what the `Dataset` and the reports say."""
+
+import stat
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import headrace
+
+STEPS, COUNT, MARK = 30, 16, b"a sample's bytes"
+
+
+def simulate(first):
+    with headrace.Producer() as out:
+        for step in range(first, first + STEPS):
+            lengths, names = np.arange(COUNT) % 3, 100.0 * step + np.arange(COUNT)
+            rows = headrace.Ragged(np.repeat(names, lengths), np.append(0, lengths.cumsum()))
+            out.put(step, x=names[:, None], rows=rows, mark=np.tile(np.frombuffer(MARK, "u1"), (COUNT, 1)))
+
+
+def train(_):
+    import torch
+
+    model = torch.nn.Linear(1, 1, dtype=torch.float64)
+    optimizer = torch.optim.SGD(model.parameters(), 1e-6)
+    trainer = headrace.Trainer(model, optimizer, evaluate=lambda batch: batch["x"].mean())
+    for batch in trainer.batches(8):
+        (loss := model(batch["x"]).mean()).backward()
+        trainer.step(loss)
+
+
+def job(directory, number, nodes, **staging):
+    settings = {
+        "training": {"held_out_share": 0.2, "evaluate_every": 2},
+        "staging": {"stock": "memory", **staging},
+    }
+    roles = {"simulation": "simulate", "training": "train"}
+    commands = {role: [sys.executable, __file__, name, str(number * STEPS)] for role, name in roles.items()}
+    with headrace.LocalRun(directory, **commands, trainers=nodes, stagers=nodes, settings=settings) as run:
+        run.wait(120)
+    return headrace.status(directory)
+
+
+def files_with_samples(directory: Path):
+    return [path for path in directory.rglob("*") if path.is_file() and MARK in path.read_bytes()]
+
+
+def test_two_jobs_leave_one_private_save_of_every_sample_which_opens_as_a_dataset(tmp_path):
+    import torch
+
+    run, elsewhere = tmp_path / "run", tmp_path / "scratch"
+    job(run, 0, nodes=2, carry_over_dir=str(elsewhere))
+    status = job(run, 1, nodes=1, carry_over_dir=str(elsewhere))
+    assert status["held_out_steps"] == [[0, pytest.approx(2 * STEPS, abs=5)]]
+    assert (status["forgotten"], status["carry_over_errors"]) == ({}, [])
+    (file,) = files_with_samples(tmp_path)
+    assert file.parents[1] == elsewhere
+    assert [stat.S_IMODE(path.stat().st_mode) for path in (file, file.parent)] == [0o600, 0o700]
+
+    ledger = headrace.Ledger.open(run)
+    for state in "used", "held_out":
+        items = list(headrace.SavedSamples(run, held_out=state == "held_out"))
+        assert len({item["@id"] for item in items}) == len(items) == status["samples"][state]
+        for item in items:
+            name = 100.0 * item["@id"].step + item["@id"].index
+            assert (item["x"].tolist(), item["rows"].tolist()) == ([name], [name] * (item["@id"].index % 3))
+            assert ledger.fate(item["@id"]).state == state and item["@chance"] == 1
+
+    whole = headrace.SavedSamples(run)
+    assert len(next(iter(torch.utils.data.DataLoader(whole, 4, shuffle=True, collate_fn=list)))) == 4
+    file.write_bytes(file.read_bytes()[: file.stat().st_size // 2])
+    with pytest.warns(match="damaged"):
+        half = headrace.SavedSamples(run)
+    assert 0 < len(half) < len(whole)
+    assert sum(1 / item["@chance"] for item in half) == pytest.approx(len(whole), rel=0.1)
+
+
+def test_with_no_carry_over_no_sample_reaches_a_disk_and_every_report_says_what_is_forgotten(tmp_path):
+    job(run := tmp_path / "run", 0, nodes=1, carry_over_mb=0)
+    status = job(run, 1, nodes=1, carry_over_mb=0)
+    assert not files_with_samples(tmp_path) and not (run / "carry-over").exists()
+    assert status["held_out_steps"][0][0] >= STEPS
+    assert [lost["steps"] for lost in status["forgotten"].values()] == [[[0, STEPS - 1]]] * 2
+    for verb in "status", "audit":
+        said = subprocess.run([sys.executable, "-m", "headrace", verb, run], capture_output=True, text=True)
+        assert f"steps 0 to {STEPS - 1} are no longer replayed" in " ".join(said.stdout.split())
+    with pytest.raises(headrace.HeadraceError, match="no saved samples"):
+        headrace.SavedSamples(run)
+
+
+if __name__ == "__main__":
+    {"simulate": simulate, "train": train}[sys.argv[1]](int(sys.argv[2]))
