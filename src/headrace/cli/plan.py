@@ -14,7 +14,7 @@ from collections import defaultdict
 from msgspec import Struct
 from msgspec.structs import replace
 
-from headrace.core.config import MB, LEAST_MEMORY_MB, Config
+from headrace.core.config import LEAST_MEMORY_MB, MB, Config
 from headrace.core.layout import MAX_SLICE_BYTES, Layout, Member, ModelSpec, Routes, arrange
 from headrace.core.memory_budget import Budget, Models, divide_trainer_node, ring_bytes
 from headrace.feeder.sender import LINKS_A_STAGER
