@@ -22,6 +22,7 @@ nav:
           - Sizing a run: guides/sizing.md
           - Slurm: guides/slurm.md
           - Separate machines: guides/machines.md
+          - Runs of several jobs: guides/long-runs.md
           - Watching a run: watching.md
           - Ending, and the results: guides/results.md
           - Troubleshooting: troubleshooting.md
