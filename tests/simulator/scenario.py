@@ -36,9 +36,7 @@ BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
 BUSY = range(700_000, 800_000)  # in these seeds, trainers are busy for up to minutes: see busy.py
 HOLDING_OUT_FROM = 1_000_000  # seeds from here on hold samples out, and evaluate
-CARRYING = range(
-    1_500_000, 1_600_000
-)  # these are all resumed, with faults in the save and load: see saved.py
+CARRYING = range(1_500_000, 1_600_000)  # all resumed, with faults in the save and load: see saved.py
 CUTTING_FROM = 2_000_000  # and from here on, ranks put whole arrays
 WINDOWS_FROM = 2_500_000  # and from here to the next, samples have several targets
 MISSING_FROM = 3_000_000  # and from here on, most rounds have a miss, and faults are aimed at their phases

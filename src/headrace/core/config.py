@@ -100,9 +100,7 @@ class StagingSettings(Section, frozen=True):
     # that favours early steps (0.68 of the first was used, and 0.01 of the last). Turn it on to train on all
     # of a run that fits in memory. See journal/fair-over-time.md.
     stock: Literal["steps", "memory"] = "steps"  # what limits the unseen samples under overload
-    carry_over_mb: Annotated[float, Meta(ge=0, le=1e9)] = (
-        256.0  # that each stager saves at a close; 0 for none
-    )
+    carry_over_mb: Annotated[float, Meta(ge=0, le=1e9)] = 256.0  # each stager's save at a close
     carry_over_s: Annotated[float, Meta(ge=1, le=1e6)] = 30.0
     carry_over_dir: Annotated[str, Meta(pattern=r"^[^\x00]*$")] = ""  # in place of the run's own directory
 
