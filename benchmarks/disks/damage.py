@@ -28,7 +28,8 @@ IN_DIRECTORY = {
     "etcd-snapshot": "keeper-K/etcd/member/snap/*.snap",
 }
 BESIDE = {"reached": "reached-K.json", "exits": "exits.json", "settings": "run.toml", "secret": "secret"}
-KINDS = IN_DIRECTORY | BESIDE
+SAMPLES = "samples"  # what the stagers saved: no run may stop for these, and each must say what is wrong
+KINDS = IN_DIRECTORY | BESIDE | {SAMPLES: "carry-over/*.samples"}
 SHARED = ("settings", "secret")  # there is one for all keepers here, so three are no better off than one
 NEVER_READ = ("lock", "etcd.log", "etcd.log.1", "*.tmp", "*.partial", "compacting/*")
 DAMAGES = ("flipped", "torn", "short", "missing", "old", "foreign", "full")
@@ -61,7 +62,7 @@ def spoil(run: Path, kind: str, keeper: int, damage: str, donor: tuple[Path, int
         return pattern
     path = rng.choice([paths[-1], rng.choice(paths)])  # the latest matters most
     if damage in ("missing", "full"):
-        if (kind, damage) != ("directory", "full"):
+        if damage == "missing" or kind not in ("directory", SAMPLES):
             _remove(path)
         return str(path.relative_to(run))
     files = [file for file in sorted(path.rglob("*")) if file.is_file()] if path.is_dir() else [path]

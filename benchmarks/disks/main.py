@@ -4,6 +4,7 @@ It trains a closed run and a crashed one, with one keeper and with three. Each c
 starts its keepers in a random order with random delays. The run must go on from the last commit's exact
 state, and each keeper that then exits with 0 must have all of it. Only a lone keeper, or keepers whose shared
 run.toml or secret is damaged, may stop instead: with an error, and with every good file still there.
+Damage to the stagers' saved samples may stop no run, and `status` must report it.
 
 It needs root, since the copies have the same ports and so a network each, and for the full disks.
 """

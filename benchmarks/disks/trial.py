@@ -13,7 +13,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 import headrace
-from benchmarks.disks.damage import SHARED, full_disk, spoil
+from benchmarks.disks.damage import SAMPLES, SHARED, full_disk, spoil
 from benchmarks.disks.originals import Original, copy
 from headrace.client.close_detector import latest_pointer
 from headrace.core.archive import Manifest
@@ -65,13 +65,15 @@ class Trial:
         self._keepers = [f"keeper-{index}" for index in range(case.keepers)]
         pointer = latest_pointer(Run.open(original.directory))
         assert pointer and pointer.commit
-        self._commit, self._may_refuse = pointer.commit, case.keepers == 1 or case.kind in SHARED
+        self._commit = pointer.commit
+        self._may_refuse = (case.keepers == 1 and case.kind != SAMPLES) or case.kind in SHARED
 
     def perform(self) -> dict[str, str]:
         """Its `outcome` is "resumed", "refused", "violation" or, if there is no such file, "skipped"."""
         case, other = self._case, (self._victim + 1) % self._case.keepers
         copy(self._original.directory, self._directory)
-        donor = (self._stranger, 0) if self._may_refuse else (self._original.directory, other)
+        is_only_copy = self._may_refuse or case.kind == SAMPLES
+        donor = (self._stranger, 0) if is_only_copy else (self._original.directory, other)
         donor = (self._original.earlier, self._victim) if case.damage == "old" else donor
         if not (done := spoil(self._directory, case.kind, self._victim, case.damage, donor, self._rng)):
             return {"outcome": "skipped"}
@@ -80,7 +82,8 @@ class Trial:
             try:
                 with contextlib.ExitStack() as exits:
                     if case.damage == "full":
-                        (own := self._directory / self._keepers[self._victim]).mkdir(exist_ok=True)
+                        folder = "carry-over" if case.kind == SAMPLES else self._keepers[self._victim]
+                        (own := self._directory / folder).mkdir(exist_ok=True)
                         exits.enter_context(full_disk(own))
                     exits.callback(self._end_all)
                     self._resume()
@@ -100,8 +103,11 @@ class Trial:
         run = Run.open(self._directory)
         self._until("a keeper to lead", lambda: self._leads(run))
         commit = self._check_checkpoint(Source.with_records(run))
-        if self._case.trains:
+        is_spoilt = _saves(self._directory) != _saves(self._original.directory)
+        if self._case.trains or self._case.kind == SAMPLES:
             self._check_trainer(run, commit)
+        if is_spoilt:
+            self._until("the loss of samples to be reported", self._carry_over_errors)
         self._until("every keeper to be up", lambda: all(map(self._is_up, range(self._case.keepers))))
         headrace.stop(self._directory, 0, wait=False)
         self._until("the keepers to exit", lambda: self._have_exited(run))
@@ -112,6 +118,17 @@ class Trial:
                 raise Refusal(self._last_words(name))
             elif (name, self._case.damage) != (self._keepers[self._victim], "full"):
                 raise Violation(f"{name} was not mended: {self._last_words(name)}")
+        if (self._case.kind, self._case.damage) == (SAMPLES, "full"):
+            self._check_failed_save()
+
+    def _carry_over_errors(self) -> str:
+        return " ".join(headrace.status(self._directory)["carry_over_errors"])
+
+    def _check_failed_save(self) -> None:
+        if "No space left" not in (errors := self._carry_over_errors()):
+            raise Violation(f"a save found the disk full, and the status says {errors!r}")
+        if _saves(self._directory) != _saves(self._original.directory):
+            raise Violation("a save that failed has not left the last one as it was")
 
     def _leads(self, run: Run) -> bool:
         replies = ask(run, Ask(), 1.0)
@@ -224,6 +241,10 @@ class Trial:
                 raise Violation(f"waited in vain for {what}, and no error was given")
             time.sleep(0.25)
         return value
+
+
+def _saves(run: Path) -> dict[str, bytes]:
+    return {path.name: path.read_bytes() for path in run.glob("carry-over/*.samples")}
 
 
 def _is_replaced(path: Path, good: set[Path]) -> bool:

@@ -73,6 +73,10 @@ def tutorial_and_its_results(here):
     shell("".join(results.blocks("sh")) + "python ask.py", here)
     assert list((here / "tables").rglob("*.parquet"))
 
+    offline = Page("docs/guides/long-runs.md").block_with("SavedSamples")
+    (here / "offline.py").write_text(offline + "assert weights.min() >= 1 and steps.max() < 150")
+    assert "samples of steps ((0, 149),)" in shell("python offline.py", here)
+
 
 def tutorials_drill(here):
     TUTORIAL.save_files(here)
