@@ -10,4 +10,7 @@ namespace headrace_adios2 {
 // alone: a ghost cell is no correction of its neighbour.
 void settle_overlaps(Arrays &arrays, bool has_ghosts, Blocks &blocks);
 
+// Whether that has anything to do, for a variable that follows none.
+bool has_overlaps(const Written &variable, bool has_ghosts);
+
 } // namespace headrace_adios2

@@ -134,7 +134,7 @@ def test_a_paused_trainer_is_sent_a_bounded_run_of_updates_and_is_then_not_count
     session, run = session_at(0), run_at(9)
     while version := session.next_update(run):
         session.step(ev.UpdateAtHand(Decision(version), "vector", 0, 0), run, 100.0)
-    assert session.sent == BUDGET.backlog_updates
+    assert session.replica.sent == BUDGET.backlog_updates
     assert session.is_active(run, 104.0) and not session.is_active(run, 106.0)
     session.step(Reached(1, STATE, answers=True), run, 106.0)
     assert session.is_active(run, 106.0) and session.next_update(run) == 3
@@ -196,7 +196,7 @@ def test_a_hung_trainer_is_told_of_the_commit_that_saves_its_version_since_no_la
 
 
 def restored_at_1(version: int = 1, **fields: Any) -> ev.RunFacts:
-    return run_at(version, restore=(1, 0), checked={9: True}, **fields)
+    return run_at(version, restore=(1, 0), **fields)
 
 
 def is_dismissed(node: Node) -> bool:
@@ -215,7 +215,7 @@ def test_a_trainer_that_leaves_is_not_dismissed_before_its_gradient_is_judged(is
         node.step(message)
     if is_blank:
         node.step(Reached(-1, STATE + 1, False))
-    node.step(Leave())
+    node.step(Leave(1, STATE))
     assert not is_dismissed(node)
     node.assign(restored_at_1(2, used=[node.submissions.partials[0].id] * is_applied))
-    assert is_dismissed(node) == (is_blank or not is_applied)  # or it has a version to be committed
+    assert is_dismissed(node) == is_blank  # any other waits for the leader's answer

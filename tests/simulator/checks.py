@@ -71,12 +71,15 @@ class Checks:
         )
         doubted = {rank for rank, incarnation in open_from if not incarnation}
         named = {rank for rank, incarnation in heard if incarnation}
-        # Short of a lost feeder, a rank is in doubt only if it ran past its records or had a start with none.
+        # A rank is in doubt only if it ran past its records or had a start with none.
         lives = {*((put.rank, put.incarnation) for put in truth.puts), *self._noted_starts()}
         if not calm or self._site.scenario.ending != "finish":
             doubted -= {rank for rank, incarnation in {*open_from, *lives - heard} if incarnation}
-        if doubted and (calm or (doubted & named and not self._a_feeder_was_lost())):
-            yield f"no feeder was lost, yet ranks {sorted(doubted)} may have had starts that left no record"
+        if doubted and (calm or doubted & named):
+            yield f"ranks {sorted(doubted)} have open ranges, though all their starts are on record"
+        lacking = [row.node for row in ledger.nodes() if row.node and row.may_lack_starts]
+        if lacking and (calm or not self._a_feeder_was_lost()):
+            yield f"no feeder was lost, yet {lacking} may have had starts that left no record"
         for put_id, put in truth.puts.items():
             for fate, indices in self._fates[put_id]:
                 if fate.state == "open":
@@ -86,6 +89,7 @@ class Checks:
                     )
                     covered = open_from.get(life, np.inf) <= put_id.step
                     covered |= any_rank and put_id.rank not in named
+                    covered |= not life[1] and bool(lacking)
                     if not covered:
                         yield f"{put_id} is open, but in no open range"
                     if not self._may_be_open(put):
@@ -147,11 +151,6 @@ class Checks:
         if reason == "target_dropped":
             return any(not later.receipt.kept for later in put.targets)
         if reason == "held_out_overlap":
-            if self._pairs_outlast_a_stretch():  # so whatever shows a held-out pair's states gives way
-                holdout, after = Holdout(self._config), self._site.scenario.target_after
-                steps = [put_id.step - after, put_id.step + after * put.paired]
-                around = [PutId(put_id.rank, 0, step, put_id.kind, 0) for step in steps]
-                return put_id not in holdout and any(other in holdout for other in around)
             return put.paired and len(self._sides(put_id)) == 2
         if reason == "run_ended" and put.paired and not self._target_settled_before_the_stop(put_id):
             return self._truth.ended_in.get(put_id.incarnation) is not Phase.RUNNING  # or it is no_target
@@ -173,16 +172,10 @@ class Checks:
             return bool(self._config.drops.max_age_s)
         return reason in ("buffer_full", "run_ended", *NEED_A_FAULT)
 
-    def _pairs_outlast_a_stretch(self) -> bool:
-        scenario = self._site.scenario
-        return not scenario.targets and self._config.training.held_out_steps < 2 * (
-            scenario.target_after or 0
-        )
-
     def _sides(self, put_id: PutId) -> set[bool]:
-        """Whether each step of a window is held out. A pair that outlasts a stretch counts only its first."""
+        """Whether each step of a window is held out."""
         scenario, holdout = self._site.scenario, Holdout(self._config)
-        targets = 0 if self._pairs_outlast_a_stretch() else scenario.targets or 1
+        targets = scenario.targets or 1
         steps = [put_id.step + later * (scenario.target_after or 0) for later in range(targets + 1)]
         return {PutId(put_id.rank, put_id.incarnation, step, put_id.kind, 0) in holdout for step in steps}
 
@@ -205,19 +198,20 @@ class Checks:
         )
 
     def live_counts(self) -> Iterator[str]:
-        """The leader's running totals of losses end as the ledger's."""
+        """The leader's running totals end as the ledger's, or say that they cannot know."""
         log_state = LogState()
         for entry in self._entries:
             log_state.enter(entry)
         live, exact = log_state.figures()["samples"], self.ledger.totals()
         if live["in_flight"]:
             yield f"{live['in_flight']} samples stay in flight"
-        # Counts cannot place a sample if neither its offer nor its arrival was ever filed.
-        unoffered = exact["offered"] - exact["open"] - live["offered"] if self.ledger.open_ranges() else 0
-        for reason, most_missed in (("lost", max(0, unoffered)), ("link_lost", 0)):
+        for reason in ("lost", "link_lost"):
             shown, true = live["dropped"].get(reason, 0), exact["dropped"].get(reason, 0)
-            if not true - most_missed <= shown <= true:
+            if shown != true and (shown is not None or self._site.scenario.calm):
                 yield f"status has {shown} samples {reason}, and the ledger {true}"
+        at_least = log_state.figures()["at_least"]
+        if live["offered"] > exact["offered"] or (live["offered"] < exact["offered"] and not at_least):
+            yield f"status has {live['offered']} samples offered, and the ledger {exact['offered']}"
 
     def p2(self) -> Iterator[str]:
         """What the ledger calls used is what the final checkpoint was trained on, and no more or less."""
@@ -255,15 +249,12 @@ class Checks:
                 yield f"version {number} was built on other weights than version {number - 1}"
         for number, states in truth.computed.items():
             # If an optimizer goes wrong, nobody can know at once. Even then only one of the results may be
-            # built on, loaded or saved, and replicas.py has seen to it that it is not a minority's.
+            # built on, loaded or saved, and replicas.py has seen to it that it is the right one.
             glitch, named = truth.updates[number].before in truth.glitched, truth.states.get(number)
             if (len(states) > 1 and not glitch) or (named and named not in states):
                 yield f"trainers held different weights at version {number}"
             elif len(states) == 1:
                 (truth.states[number],) = states
-        for commit in (pointer.commit for pointer in truth.pointers):
-            if commit and commit.overrules:  # replicas.py has seen to it that this is a majority's
-                truth.states[commit.file.number] = commit.state
         for version in versions:
             if version.state and truth.states.get(version.version, version.state) != version.state:
                 yield f"the ledger has other weights for version {version.version} than its trainers had"

@@ -45,6 +45,7 @@ def audit(ledger: "headrace.Ledger", console: Console, status: Mapping[str, Any]
                 f"Open range: rank {rank}, from step {step} on, if it had a start that left no record."
             )
     console.print(f"{len(ranges) or 'No'} open range(s).")
+    _tell_of_nodes(ledger, console)
     console.print(
         f"The longest step blocked a rank for {ledger.max_block_ms():,.0f} ms; "
         f"less freezes and waits for a core, {ledger.max_block_ms(raw=False):,.0f} ms."
@@ -117,6 +118,17 @@ def _tell_of_the_past(status: Mapping[str, Any], console: Console) -> None:
         console.print(f"Forgotten: {phrase}.", style="yellow")
     for sentence in status.get("carry_over_errors", ()):
         console.print(sentence, style="yellow", markup=False)
+
+
+def _tell_of_nodes(ledger: "headrace.Ledger", console: Console) -> None:
+    *nodes, _ = ledger.nodes()
+    doubted = [row.node for row in nodes if row.may_lack_starts]
+    for node in doubted[:MOST_SHOWN]:
+        console.print(f"Starts on node {node} may be missing.")
+    if more := doubted[MOST_SHOWN:]:
+        console.print(f"So may those on {len(more):,} more: `headrace ledger export` lists them all.")
+    starts = len(ledger.summary.incarnations)
+    console.print(f"{starts:,} start(s) on {len(nodes):,} node(s) are on record; any other node: unknown.")
 
 
 def _tell_of_ranks(ledger: "headrace.Ledger", console: Console) -> None:

@@ -10,8 +10,8 @@ from collections.abc import Generator, Iterator, Sequence
 
 import numpy as np
 
+from headrace.core.columns import Array, Indices
 from headrace.feeder.slabs import take_rows
-from headrace.producer.gather import Array, Indices
 
 NO_ROW = -1
 IDS_AT_ONCE = 1 << 14

@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from headrace.client.exits import LAUNCHER_LOCK
 from headrace.core.config import Config, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
@@ -23,7 +24,6 @@ from headrace.transport.local import count_ours
 
 Settings = Mapping[str, Mapping[str, Any]]
 
-LAUNCHER_LOCK = "launcher.lock"
 NOTES = {
     "keepers": "1, 3 or 5 of host:port. Each keeper's etcd member takes the next two ports.",
     "id": "Tells this run from any other that has the same secret. Leave it as it is.",
@@ -54,8 +54,9 @@ NOTES = {
     "grace_ms": "The least that a round waits for a trainer that is late.",
     "wire_dtype": '"bfloat16" halves the bytes of gradients, and keeps 8 bits of their precision.',
     "held_out_share": "The share of the steps that is never trained on, and kept for evaluation.",
-    "held_out_steps": "Steps are held out in stretches of this many. Windows need ten times their span.",
+    "held_out_steps": "Steps are held out in stretches of this many. Give ten times a pair's span.",
     "held_out_members": "Such as [3, 7]: members of an ensemble that are held out whole.",
+    "held_out_draw": "Only for a run that an earlier release began, whose keepers then log what to set.",
     "evaluate_every": "Versions between two evaluations on held-out samples.",
     "leave_timeout_s": "How long a trainer that leaves waits for its commit, before it raises.",
     "max_replays": "Replays stand in for missing fresh samples, up to this many for each fresh one.",

@@ -13,6 +13,7 @@ from typing import TypeVar
 
 import msgspec
 
+from headrace.core import migrations
 from headrace.core.archive import Archive, Manifest
 from headrace.core.columns import checksum
 from headrace.core.config import MB
@@ -31,7 +32,7 @@ from headrace.core.records import (
     previous_in_start,
     previous_segment,
 )
-from headrace.core.run import Run, check_settled, draw_of, is_held
+from headrace.core.run import Run, check_settled, is_held
 from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
 from headrace.ring.overruns import read_overruns
@@ -123,14 +124,10 @@ class Source:
         self._disks = list(everyone)
         self._connections: dict[int, Connection] = {}
 
-    @property
-    def draw(self) -> str:
-        return draw_of(self._run)
-
     @staticmethod
-    def with_records(run: Run, at_hand: bool = False) -> "Source":
-        """Unless `at_hand`, it refuses the copy of a keeper that may have dropped out before the end."""
-        check_settled(run, only_to_read=True)
+    def with_records(run: Run, at_hand: bool = False, close: int | None = None) -> "Source":
+        """It refuses records that may not be the latest, unless `at_hand` or asked for that `close`."""
+        check_settled(run)
         check_directories(run)
         source = Source(run, await_keepers(run))
         if source.pointer is None:
@@ -138,18 +135,32 @@ class Source:
                 f"No keeper is in charge and {run.directory} holds no records: "
                 "start the run, or read it on a keeper's machine."
             )
-        if source.is_superseded and not at_hand:
+        if close is not None:
+            source._choose(close, source.pointer)
+        elif (doubts := source.doubts()) and not at_hand:
+            number = source.pointer.closes
             raise HeadraceError(
-                f"{SUPERSEDED}: put the later directories back, "
-                "or take what is here with --at-hand (in Python, at_hand=True)."
-            )
-        if source.may_be_behind and source.pointer.phase is not Phase.CLOSED and not at_hand:
-            raise HeadraceError(
-                f"{source._in_sight()}, and the run is not closed there, so the others may have later "
-                "records: read it on another keeper's machine, start the keepers, copy their directories "
-                "here, or take what is here with --at-hand (in Python, at_hand=True)."
+                f"{doubts[0]} Start the keepers, or copy their latest directories here, or "
+                + (
+                    f"read close {number}, which is the one here, with --close {number} (in Python, "
+                    f"close={number}). `headrace stop` prints each close's number."
+                    if source.pointer.phase is Phase.CLOSED
+                    else "take what is here with --at-hand (in Python, at_hand=True)."
+                )
             )
         return source
+
+    def _choose(self, close: int, latest: CommitPointer) -> None:
+        """What a close holds never changes, so nothing about it is in doubt."""
+        in_sight = [latest] if latest.close == close else pointers_on_disk(self._run)
+        if not (found := [pointer for pointer in in_sight if pointer.close == close]):
+            state = "is open" if latest.close is None else f"is at close {latest.close}"
+            raise HeadraceError(
+                f"Close {close} is not here, where the run {state}: leave --close out, or read the directory "
+                "of a keeper that has not run since that close."
+            )
+        self.pointer = max(found, key=lambda pointer: pointer.serial)
+        self.is_superseded = self.may_be_behind = self._is_unused = False
 
     def doubts(self) -> list[str]:
         """Why there may be later records than these."""
@@ -215,9 +226,7 @@ class Source:
         if not self.pointer or not self.pointer.archive:
             return None
         try:
-            return Archive(
-                msgspec.msgpack.decode(read(self.pointer.archive.manifest), type=Manifest), read, locate
-            )
+            return Archive(migrations.decode(read(self.pointer.archive.manifest), Manifest), read, locate)
         except msgspec.MsgspecError as error:
             raise _senseless(self.pointer.archive.manifest, error) from None
 
@@ -250,7 +259,7 @@ class Source:
     def overruns(self) -> list[Stalled]:
         return read_overruns(self._run.directory)
 
-    def traces(self) -> set[int]:
+    def traces(self) -> dict[int, str]:
         return traced_feeders(self._run.directory)
 
     def notes(self) -> list[Started]:
@@ -364,7 +373,7 @@ def _generation(pointer: CommitPointer) -> int:
 
 def decode_segment(file: FileRef, data: bytes) -> Segment:
     try:
-        segment = msgspec.msgpack.decode(data, type=Segment)
+        segment = migrations.decode(data, Segment)
         before = segment.previous.number if segment.previous else 0
         if not file.number == segment.number == before + 1:
             raise ValueError(f"it calls itself {segment.number}, after {before}")

@@ -41,7 +41,6 @@ class FeederAssignment(Message):
     resumes: Natural = 0  # how often the run has closed and been opened again
     segment: Natural = 0  # the last one in the ledger
     open_s: Reading = 0.0  # the run was last opened at least this long ago
-    long_pairs: tuple[tuple[Natural, Natural], ...] = ()  # all that the feeders have reported
 
 
 class FeederReport(Struct, array_like=True):
@@ -61,8 +60,6 @@ class FeederReport(Struct, array_like=True):
     overdue_bytes: Amount = 0.0  # kept, and still in the rings a step later
     latest_demand: Amount = 0.0  # as `demand`, if each rank's latest step were the rule
     resumes: Natural | None = 0  # as in the first assignment that it heard, if it has heard one
-    # Each member and `target_after` that its ranks must heed: see `Holdout.note_kind`.
-    long_pairs: tuple[tuple[Natural, Natural], ...] = ()
 
 
 class FeederReports(Message):

@@ -175,9 +175,6 @@ class Admission:
                 resumes=self._commit_log.log_state.resumes,
                 segment=published.pointer.segment.number if published.pointer.segment else 0,
                 open_s=self._now() - self._open_since,
-                long_pairs=tuple(
-                    sorted({pair for each in self.reports.values() for pair in each.long_pairs})
-                ),
                 suspected=sorted(rounds.suspected),
                 durable={
                     f: event_batches[f]

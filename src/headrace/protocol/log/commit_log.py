@@ -21,16 +21,19 @@ from itertools import islice
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from headrace.core import migrations
 from headrace.core.columns import checksum
 from headrace.core.layout import Layout
 from headrace.core.records import (
     Commit,
     CommitPointer,
+    DecidedVersion,
     Entry,
     Evaluated,
     EventBatch,
     FileRef,
     PartialSum,
+    Phase,
     PhaseChange,
     Receipts,
     Segment,
@@ -59,7 +62,6 @@ from headrace.protocol.log.commit_log_events import (
     Resign,
     SegmentStored,
     SetKeepRate,
-    SetLateVoters,
     SetLayout,
     SetStop,
     StoreSegment,
@@ -69,7 +71,6 @@ from headrace.protocol.log.commit_log_events import (
     TermEnded,
 )
 from headrace.protocol.log.log_state import LogState
-from headrace.protocol.log.losses import with_unfiled_ways
 from headrace.protocol.log.peers import Learn, PointerCopied
 from headrace.protocol.log.swap import (
     POINTER_KEY,
@@ -121,7 +122,7 @@ class CommitLog:
     def __init__(self, contents: Contents, now: float) -> None:
         """`contents` is etcd as the swap that began this term left it."""
         self._revision, keys = contents
-        self.pointer = msgpack.decode(keys[POINTER_KEY], type=CommitPointer)
+        self.pointer = migrations.decode(keys[POINTER_KEY], CommitPointer)
         self.log_state = LogState.unpack(keys)
         self._rank_order = RankOrder(self.log_state)
         self.published: PublishedState | None = None
@@ -133,8 +134,8 @@ class CommitLog:
         # The next segment.
         self._entries: list[Entry] = []
         self._unfiled_bytes = 0
-        # The segments that take the latest layout, terms of a stop and late votes, even with no entries.
-        self._layout_in = self._stop_in = self._voters_in = 0
+        # The segments that take the latest layout and terms of a stop, even with no entries.
+        self._layout_in = self._stop_in = 0
         self._asked_to_file = False  # while the one before was on its way
         # The segment on its way. The term begins by publishing the commit pointer that it found.
         self._filing: _Filing | None = None
@@ -154,7 +155,7 @@ class CommitLog:
         self._timer_is_set = False
         versions = sorted(key for key in keys if key.startswith(VERSION_PREFIX))
         for key in versions:
-            self._append(msgpack.decode(keys[key], type=Version))
+            self._append(migrations.decode(keys[key], DecidedVersion).version)
         self._unarchived = len(versions)  # in etcd, and in no segment that is named
         self._asked_to_file = self._unarchived >= MAX_UNARCHIVED_VERSIONS // 4
 
@@ -167,12 +168,6 @@ class CommitLog:
     def is_starting_afresh(self) -> bool:
         """First weights are on their way into the commit pointer, with their commit."""
         return self.log_state.restore[0] > self.version
-
-    @property
-    def is_overruled(self) -> bool:
-        """The latest commit overrules the record, and the restore that must follow it has yet to come."""
-        commit, (restored_at, _) = self.pointer.commit, self.log_state.restore
-        return commit is not None and commit.overrules and restored_at < commit.file.number
 
     @property
     def stopped(self) -> bool:
@@ -216,9 +211,6 @@ class CommitLog:
             case NoteLostNode(name):
                 # One more, as a version that is being decided may yet reach it.
                 log_state.lost_nodes[name] = self.version + (self._proposed is not None)
-            case SetLateVoters(voters):
-                log_state.late_voters = voters
-                self._voters_in = log_state.segments + 1 if voters else 0
             case SetKeepRate(rate, doubted_load):
                 log_state.keep_rate, log_state.doubted_load = rate, doubted_load
             case SetStop(patience_s, deadline, train_on, undo_at, drains):
@@ -290,15 +282,13 @@ class CommitLog:
 
     def _is_sound(self, score: Evaluated) -> bool:
         """Whether it is known to be of its version's weights. Its stager may have missed the vote."""
-        overruled, digest = self.log_state.overruling
-        if not 0 < overruled == score.version:
-            digest = self.digest_on_record(score.version)
+        digest = self.digest_on_record(score.version)
         return score.state == digest if digest else not score.is_unchecked
 
     def _file_segment(self, wall: float) -> list[LogEffect]:
         self._asked_to_file = self._unpublished is not None
         # A run that is being reopened must not be published as closed once more.
-        changed_in = max(self._layout_in, self._stop_in, self._voters_in)
+        changed_in = max(self._layout_in, self._stop_in)
         is_changed = changed_in > self.log_state.segments and not self.log_state.closed
         has_news = self._entries or is_changed
         if self._unpublished or not has_news or self.stopped:
@@ -347,8 +337,7 @@ class CommitLog:
         return self._file_segment(wall)
 
     def _decide(self, change: Decide, now: float, wall: float) -> list[LogEffect]:
-        durable = self.published.event_batches if self.published else {}
-        version = replace(change.version, partials=with_unfiled_ways(change.version.partials, durable))
+        version = change.version
         effects = self._file_receipts(version.partials, wall)
         if not _receipts_fit_in_etcd(version.partials):
             version = replace(version, partials=[replace(each, receipt=b"") for each in version.partials])
@@ -388,10 +377,11 @@ class CommitLog:
         for change in self._in_swap:
             match change:
                 case Decide(version, state):
-                    pointer = replace(pointer, decision=version.decision, state=state, is_agreed=False)
-                    puts[_version_key(version)] = msgpack.encode(self._proposed)
-                case RecordDigest(version, state, is_agreed):
-                    pointer = _with_state(pointer, version, state, is_agreed)
+                    pointer = replace(pointer, decision=version.decision, state=state)
+                    assert self._proposed is not None
+                    puts[_version_key(version)] = msgpack.encode(DecidedVersion(self._proposed))
+                case RecordDigest(version, state):
+                    pointer = _with_state(pointer, version, state)
                 case NameArchive(archive):
                     pointer = replace(pointer, archive=archive)
                 case _Filing():
@@ -448,9 +438,9 @@ def _with_pointer(state: PublishedState, pointer: CommitPointer) -> PublishedSta
     return PublishedState(pointer, state.layout, state.event_batches)
 
 
-def _with_state(pointer: CommitPointer, version: int, state: int, is_agreed: bool = False) -> CommitPointer:
+def _with_state(pointer: CommitPointer, version: int, state: int) -> CommitPointer:
     is_latest = pointer.decision and pointer.decision.version == version
-    return replace(pointer, state=state, is_agreed=is_agreed) if is_latest else pointer
+    return replace(pointer, state=state) if is_latest else pointer
 
 
 def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:
@@ -459,7 +449,8 @@ def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:
             pointer = replace(pointer, decision=entry.decision)
         elif isinstance(entry, Commit):
             pointer = replace(pointer, commit=entry)
-            pointer = pointer if entry.overrules else _with_state(pointer, entry.file.number, entry.state)
+            pointer = _with_state(pointer, entry.file.number, entry.state)
         elif isinstance(entry, PhaseChange):
-            pointer = replace(pointer, phase=entry.phase)
+            closes = pointer.closes + (entry.phase is Phase.CLOSED)
+            pointer = replace(pointer, phase=entry.phase, closes=closes)
     return replace(pointer, segment=filing.file, attendance=filing.attendance, last_start=filing.last_start)

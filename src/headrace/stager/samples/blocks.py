@@ -8,7 +8,6 @@ from headrace.core.columns import Columns
 from headrace.core.host import Memory
 from headrace.core.messages import Part
 from headrace.core.messages.samples import Death
-from headrace.core.records import Batches
 from headrace.core.samples import Span
 
 BLOCK_OVERHEAD_BYTES = 1024  # our own objects, so that tiny blocks are bounded too
@@ -34,7 +33,6 @@ class StoredBlock:
     # For the chance of a replayed sample: how many were used, and the sum of the inverses of their chances.
     used: int = 0
     stands_for: float = 0.0
-    counted_in: Batches = ()  # see Block
     deaths: tuple[Death, ...] = ()
 
     def bytes_of(self, samples: int) -> float:

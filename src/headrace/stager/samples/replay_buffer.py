@@ -21,7 +21,7 @@ from headrace.core.config import Config
 from headrace.core.eras import Use
 from headrace.core.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
 from headrace.core.messages.samples import Death
-from headrace.core.records import Batches, Reason
+from headrace.core.records import Reason
 from headrace.core.samples import Span
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, fits
@@ -102,7 +102,6 @@ class ReplayBuffer:
         hop: int,
         born: float,
         chance: float = 1.0,
-        counted_in: Batches = (),
         died: tuple[Death, ...] = (),
     ) -> None:
         put, random = span.put, self._random.random
@@ -111,7 +110,7 @@ class ReplayBuffer:
             span, columns, hop, born, (1 - random()) * chance / weight, random(), [(0, len(span))]
         )
         block.chance, block.weight, block.thinnings = chance, weight, self._thresholds.count
-        block.counted_in, block.deaths = counted_in, died
+        block.deaths = died
         self.schemas[put.kind] = columns.schema
         self._first_steps.setdefault(put.rank, put.step)
         self._count_ready(block, len(span))
