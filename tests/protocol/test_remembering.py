@@ -1,4 +1,4 @@
-"""The run's past outlives closes and lost stagers. Where it does not, the status says which steps are gone."""
+"""The run's past outlives closes and lost stagers. Where it does not, the status says what is gone."""
 
 from contextlib import contextmanager
 from random import Random

@@ -392,10 +392,13 @@ def audit(
     """Check the run's records against the five promises. Exits with 1 on a violation."""
     from headrace.cli import report
     from headrace.ledger.facts import collect_garbage_rarely
+    from headrace.ledger.reading import read_past
+    from headrace.ledger.source import Source
 
     collect_garbage_rarely()
+    past = Source.with_records(Run.open(run_dir), at_hand, close).follow(read_past)
     ledger, console = headrace.Ledger.open(run_dir, close=close, at_hand=at_hand), _console()
-    held = report.audit(ledger, console, headrace.status(run_dir))
+    held = report.audit(ledger, console, past)
     if sample:
         report.tell_fate(ledger, sample, kind, console)
     if not held:

@@ -50,7 +50,7 @@ def audit(ledger: "headrace.Ledger", console: Console, status: Mapping[str, Any]
         f"The longest step blocked a rank for {ledger.max_block_ms():,.0f} ms; "
         f"less freezes and waits for a core, {ledger.max_block_ms(raw=False):,.0f} ms."
     )
-    _tell_of_the_past(status or {}, console)
+    _tell_of_the_past(ledger, status or {}, console)
     _tell_of_ranks(ledger, console)
     _tell_of_members(ledger, console)
     if totals["offered"]:
@@ -109,11 +109,9 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
     console.print(f"{sample}: open; if it was offered, its record has not left its node")
 
 
-def _tell_of_the_past(status: Mapping[str, Any], console: Console) -> None:
-    if steps := status.get("held_out_steps"):
-        console.print(
-            f"The last held-out loss is {status['held_out_loss']:.4g}, on steps {describe_steps(steps)}."
-        )
+def _tell_of_the_past(ledger: "headrace.Ledger", status: Mapping[str, Any], console: Console) -> None:
+    for last in [score for score in ledger.held_out_losses() if score.survives and score.steps][-1:]:
+        console.print(f"The last held-out loss is {last.loss:.4g}, on steps {describe_steps(last.steps)}.")
     for phrase in describe_forgotten(status):
         console.print(f"Forgotten: {phrase}.", style="yellow")
     for sentence in status.get("carry_over_errors", ()):

@@ -84,11 +84,11 @@ class SampleSet:
     """Spans that may overlap, each sample of which counts once."""
 
     def __init__(self) -> None:
-        self._ranges: defaultdict[PutId, list[tuple[int, int]]] = defaultdict(list)
+        self._ranges: dict[PutId, list[tuple[int, int]]] = {}
 
     def add(self, span: Span) -> list[tuple[int, int]]:
         """Returns the ranges of priorities that are new."""
-        known, new, lo = self._ranges[span.put], [], span.lo
+        known, new, lo = self._ranges.setdefault(span.put, []), [], span.lo
         for start, stop in [*sorted(known), (span.hi, span.hi)]:
             if lo < (hi := min(start, span.hi)):
                 new.append((lo, hi))

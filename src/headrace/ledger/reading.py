@@ -67,6 +67,11 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
     return _read(run, source, exact=True)
 
 
+def read_past(source: Source) -> dict[str, Any]:
+    """The keys of `status` that say what has been forgotten."""
+    return _status_of_the_past([entry for _, segment in _last_segments(source) for entry in segment.entries])
+
+
 def is_small(source: Source) -> bool:
     return _is_small(source, _last_segments(source))
 
