@@ -98,7 +98,7 @@ def _kill_in_turn(run: headrace.LocalRun, progress: np.memmap, job: Job, kills: 
     for number in range(kills):
         name, deadline = f"stager-{number % job.nodes}", time.monotonic() + 900
         while progress[STEP] < job.steps * (number + 1) / (kills + 1) or not (pid := run.pid(name)):
-            if run.closed() or time.monotonic() > deadline:
+            if run.closed or time.monotonic() > deadline:
                 raise RuntimeError(f"The run ended or stood still before {name} could be killed.")
             time.sleep(0.02)
         os.kill(pid, signal.SIGKILL)
