@@ -24,6 +24,7 @@ nav:
           - Separate machines: guides/machines.md
           - Runs of several jobs: guides/long-runs.md
           - Watching a run: watching.md
+          - When training goes wrong: guides/recovery.md
           - Ending, and the results: guides/results.md
           - Troubleshooting: troubleshooting.md
       - Examples with real physics: guides/examples.md
