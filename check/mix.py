@@ -78,6 +78,7 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
         "keepers": more.choice([3] * 8 + [1, 5]),
         "busy_end": not calm and more.random() < 0.3,
         "sleeper": 0.3,
+        "spoilt_saves": 0.4,  # the odds that a resume finds damaged files, and has stagers killed as they load
         "patiences_s": [1, 20],  # of a stop
         "retune": r.random() < 0.4,
         "settings": {name: value for name, value in RARE_SETTINGS if not calm and r.random() < 0.12},
@@ -144,6 +145,7 @@ def _settings(seed: int, mix: Mix, r: random.Random) -> dict[str, dict[str, Any]
             "memory_mb": 700,
             "unseen_mb": 16 if mix["light"] else r.choice([2, 16]) + mix["pad_kb"] / 8,
             "reservoir_mb": r.choice([1, 8]),
+            "carry_over_mb": (0.2, 256, 0)[seed % 3],
         },
         "training": {
             "checkpoint_every_s": mix["commit_s"],

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from check.clients import native
 from check.cluster.cluster import Cluster, Stuck
-from check.cluster.gauges import left_behind, samples_on_disk
+from check.cluster.gauges import left_behind
 from check.cluster.site import PRIVATE, refusal
 from check.records import Mix, now, until
 
@@ -44,7 +44,9 @@ def _inside(story: Callable[[Cluster], None], root: Path) -> None:
     c.expect("Q2", until(lambda: not left_behind(), 2, 0.1), f"left behind: {left_behind()}")
     if not (c.records / "final.json").exists():
         c.read_claims("final")
-    c.expect("Q1", not (found := samples_on_disk(root)), f"{found} have a sample's bytes")
+    if c.ending:
+        c.accept_saves()
+    c.search_disks("at the end")
     for role in c.services:
         _, word, rest = (root / "logs" / role.name).read_text(errors="replace").partition("Traceback")
         c.expect("R4", not word, f"{role.name} logged {word}{rest[:1500]}")

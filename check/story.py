@@ -1,5 +1,6 @@
 """The story of one seed: a start, faults, perhaps a close and a resume, a calm spell, and the end."""
 
+import contextlib
 import shutil
 import signal
 import subprocess
@@ -7,9 +8,8 @@ import time
 from collections.abc import Sequence
 
 from check.cluster.cluster import HEADRACE, Cluster
-from check.cluster.gauges import samples_on_disk
 from check.cluster.roles import Role
-from check.faults import deck, disks, grey, processes, scripts
+from check.faults import deck, disks, grey, processes, saves, scripts
 from check.records import now, until
 
 # A drain may outlast its 100 s only while it trains on so many fresh samples in 5 s, and by so long after.
@@ -41,7 +41,7 @@ def close(
 ) -> None:
     """Ends the run, perhaps with a fault in its closing, and waits for all but the `absent` to exit."""
     until(lambda: all(rank.life in c.seen.latest for rank in c.ranks), 10)
-    c.expect("Q1", not (found := samples_on_disk(c.root)), f"before the close, {found} had a sample's bytes")
+    c.search_disks("before the close")
     c.ending, stop = True, stop or c.mix["members"] > 6
     c.record("ending", stop=stop)
     began, lives = now(), [trainer.life for trainer in c.trainers]
@@ -80,7 +80,10 @@ def _strike_in_closing(c: Cluster) -> None:
         gone = not all(role.process for role in c.feeders + c.trainers)
         return gone or c.seen.status.get("phase") in ("closing", "closed")
 
-    moment = c.random.choice(["draining", "closing", "closing", "last version"])
+    moment = c.random.choice(["draining", "closing", "closing", "last version", "save", "save"])
+    if moment == "save":
+        c.record("fault", name="in closing: save")
+        return saves.kill_in_save(c)
     until(lambda: c.seen.status.get("phase") != "running", 30)
     if moment == "closing":
         until(is_closing, 40)
@@ -121,9 +124,12 @@ def _reopen(c: Cluster, quickly: bool, absent: list[Role]) -> None:
     """With ranks that ran on, or with new ones. One of those may die before it meets a feeder."""
     chance = c.random.random
     run_on = bool(absent) or (chance() < 0.3 and not c.mix["members"])
-    close(
-        c, run_on or chance() < 0.5, not absent and chance() < (0.9 if quickly else 0.3), not run_on, absent
-    )
+    stop, fault = run_on or chance() < 0.5, not absent and chance() < (0.9 if quickly else 0.3)
+    close(c, stop, fault, not run_on, absent)
+    if spoils := not absent and chance() < c.mix["spoilt_saves"]:
+        saves.damage(c)
+    c.accept_saves()
+    closed_at = {"since": now(), "version": c.seen.version}
     if not quickly or chance() < 0.3:
         c.read_claims(f"closed-{now():.0f}")
     c.record("resuming")
@@ -142,9 +148,12 @@ def _reopen(c: Cluster, quickly: bool, absent: list[Role]) -> None:
     if c.mix["early_death"] and not run_on:
         c.ranks[1].job["die_after"], c.ranks[1].due = 2, now()
         until(lambda: "die_after" not in c.ranks[1].job and not c.ranks[1].process, 10)
-    for role in c.roles:
-        if not role.process:
-            role.due = now() + c.random.uniform(0, 1)
+    with saves.killed_in_load(c) if spoils else contextlib.nullcontext():
+        for role in c.roles:
+            if not role.process:
+                role.due = now() + c.random.uniform(0, 1)
+    if c.saved and not (fault or spoils or absent) and c.in_step(60) and c.advances(60, by=20):
+        c.record("resumed in peace", **closed_at)
 
 
 def close_and_resume(c: Cluster) -> None:

@@ -67,6 +67,8 @@ class Cluster:
         self.struck_at = 0.0  # when a fault last struck or was lifted
         self.aimed_at = 0.0  # when the moment came that the last aimed fault waited for
         self.hits = 0  # signals that were delivered, packets that were stopped, and the like
+        self.saved: dict[Path, bytes] = {}  # the files of samples, as they were at the last resume
+        self._noticed: set[Path] = set()
         sh("mount", "-t", "tmpfs", "tmpfs", "/dev/shm")
         self.site = Site(root, self.nodes, [keeper.node for keeper in self.keepers if mix["apart"]])
         self._library = str(native.build(self.site.scratch / "c")) if mix["c_ranks"] else ""
@@ -220,7 +222,29 @@ class Cluster:
             for role in self.feeders + self.stagers:
                 for path in gauges.written_elsewhere(role, self.root):
                     self.expect("Q1", False, f"{role.life}, which holds samples, wrote to {path}")
+            self._notice_saves()
             time.sleep(0.5)
+
+    def _notice_saves(self) -> None:
+        with self.lock:
+            for path in gauges.saved_files(self.root) - self._noticed:
+                self._noticed.add(path)
+                self.record("saved file", path=str(path))
+
+    def accept_saves(self) -> None:
+        """Call it once a close is over. Until the next, only these files may have samples, and unchanged."""
+        self._notice_saves()
+        self.saved = {path: path.read_bytes() for path in gauges.saved_files(self.root)}
+        most_bytes = self.mix["settings"]["staging"].get("carry_over_mb", 256) * 2**20
+        for path, content in self.saved.items():
+            self.expect("Q1", most_bytes and len(content) <= most_bytes, f"{path} is over carry_over_mb")
+            self.expect("Q10", not path.stat().st_mode & 0o077, f"others may read {path}")
+
+    def search_disks(self, when: str) -> None:
+        found = [
+            path for path in gauges.samples_on_disk(self.root) if path.read_bytes() != self.saved.get(path)
+        ]
+        self.expect("Q1", not found, f"{when}, {found} had a sample's bytes")
 
     def read_claims(self, name: str) -> None:
         subprocess.run([*CLAIMS, self.run, self.records / f"{name}.json"], timeout=400, check=True)

@@ -53,6 +53,11 @@ def samples_on_disk(root: Path) -> list[Path]:
     return found
 
 
+def saved_files(root: Path) -> set[Path]:
+    """Whatever is in the folders in which stagers save samples."""
+    return set(root.glob("*/carry-over/*"))
+
+
 def left_behind() -> list[str]:
     """Every other process of our namespace, and all shared memory."""
     left = os.listdir("/dev/shm")

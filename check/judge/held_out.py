@@ -75,16 +75,19 @@ def _losses(ev: Evidence) -> None:
     """A score may be lost on its way, so a loss is the mean of some of its version's."""
     scores = defaultdict(list)
     for e in ev.events["score"]:
-        scores[e["v"]].append((len(e["samples"]), e["loss"]))
-    for v, loss, samples, *_ in ev.final["scores"]:
-        given = scores[v][:14]
+        scores[e["v"]].append(e)
+    for v, loss, samples, _, steps in ev.final["scores"]:
+        within = (e for e in scores[v] if all(any(a <= s[2] <= b for a, b in steps) for s in e["samples"]))
+        given = [(len(e["samples"]), e["loss"]) for e in within][:14]
         subsets = (some for n in range(len(given), 0, -1) for some in combinations(given, n))
         true = any(
             sum(n for n, _ in some) == samples
             and math.isclose(sum(n * x for n, x in some) / samples, loss, rel_tol=1e-5)
             for some in subsets
         )
-        ev.check("H4", true, f"version {v}'s held-out loss is {loss} on {samples}, from {given}")
+        ev.check(
+            "H4", true, f"version {v}'s held-out loss is {loss} on {samples} of steps {steps}, from {given}"
+        )
     if ev.held_out_steps and len(ev.listed) > FAIR_TRIAL:
         ev.check("H6", ev.final["scores"], f"none of {len(ev.listed)} versions has a held-out loss")
 

@@ -13,6 +13,7 @@ from check.judge import (
     pace,
     processes,
     reasons,
+    remembering,
     samples,
     tables,
     versions,
@@ -31,6 +32,7 @@ PARTS = (
     buffers,
     tables,
     held_out,
+    remembering,
     fairness,
 )
 SHOWN = 3  # of each promise's violations
