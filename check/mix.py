@@ -78,7 +78,7 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
         "keepers": more.choice([3] * 8 + [1, 5]),
         "busy_end": not calm and more.random() < 0.3,
         "sleeper": 0.3,
-        "spoilt_saves": 0.4,  # the odds that a resume finds damaged files, and has stagers killed as they load
+        "spoilt_saves": 0.4,  # the odds that a resume finds damaged files, and loses stagers as they load
         "patiences_s": [1, 20],  # of a stop
         "retune": r.random() < 0.4,
         "settings": {name: value for name, value in RARE_SETTINGS if not calm and r.random() < 0.12},

@@ -30,7 +30,7 @@ def damage(c: Cluster) -> None:
 
 @contextlib.contextmanager
 def killed_in_load(c: Cluster) -> Iterator[None]:
-    """Start the stagers within it. A lease holds each in its `open` of a file, and tells us that it is there."""
+    """Start the stagers within it. A lease holds each in its `open` of a file, and shows it there."""
     with contextlib.ExitStack() as leases:
         files = [leases.enter_context(path.open("rb")) for path in saved_files(c.root)]
         for file in files:
