@@ -93,11 +93,11 @@ def test_the_tables_of_a_crashed_run_say_what_the_ledger_does(tmp_path):
     assert found["skipped_steps"] == ledger.skipped_steps() and len(found["skipped_steps"]) == 2
     assert found["unrecorded"] == [(1, 9, 2, 3, 40)]
     assert [(row[0], *row[2:4], *row[6:]) for row in found["versions"]] == [
-        (0, 0, True, None, None),
-        (1, None, True, 0.5, 4),
-        (2, None, False, None, None),
-        (3, 1, True, None, None),
-        (4, None, True, None, None),
+        (0, 0, True, None, None, None),
+        (1, None, True, 0.5, 4, ""),
+        (2, None, False, None, None, None),
+        (3, 1, True, None, None, None),
+        (4, None, True, None, None, None),
     ]
     assert found["contributions"] == [(v.version, *c) for v in ledger.versions() for c in v.contributions]
     assert [(version, int(digest, 16)) for version, digest, _ in found["commits"]] == [

@@ -23,7 +23,7 @@ TRAINERS, BATCH, COMPUTE_S, STEP_S = 3, 8, 0.1, 2.0
 
 @contextmanager
 def slow_run(
-    load: float = 0.2, step_s: float = STEP_S, unseen_mb: float = 4, **training
+    load: float = 0.2, step_s: float = STEP_S, unseen_mb: float = 4, seed: int = 0, **training
 ) -> Iterator[tuple[World, Site]]:
     scenario = draw(0)
     config = structs.replace(
@@ -36,7 +36,7 @@ def slow_run(
     put_samples = round(load * TRAINERS * BATCH / 2 * step_s / COMPUTE_S)
     pace = {"put_samples": put_samples, "step_s": step_s, "compute_s": COMPUTE_S, "block_samples": 2}
     scenario = replace(scenario, config=config, ending="finish", latency_s=1e-4, **sizes, **pace)
-    site = Site(world := World(0, False), scenario)
+    site = Site(world := World(seed, False), scenario)
     with scenario.scaled_down(site.truth.spec.nbytes), story._undisturbed(world):
         yield world, site
 
@@ -116,13 +116,15 @@ def test_a_stream_that_pauses_gets_only_so_many_passes_over_the_reservoir():
 
 
 def test_under_overload_replays_take_no_time_from_fresh_samples():
-    def used(**training) -> int:
+    """One run's count varies by 6% with the seed, so several are summed."""
+
+    def used(seed, **training) -> int:
         # The buffers are so small that they run dry just before each step.
-        with slow_run(load=3, step_s=0.3, unseen_mb=0.01, **training) as (world, site):
+        with slow_run(load=3, step_s=0.3, unseen_mb=0.01, seed=seed, **training) as (world, site):
             world.run(20)
         return trained(site)[0]
 
-    assert used() >= 0.97 * used(max_replays=0)
+    assert sum(map(used, range(6))) >= 0.97 * sum(used(seed, max_replays=0) for seed in range(6))
 
 
 @pytest.mark.parametrize("asked_by", ["settings", "stop"])
