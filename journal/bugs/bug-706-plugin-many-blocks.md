@@ -17,4 +17,4 @@ overlaps' use of unexcused time a test, `test_time_in_which_the_rank_was_frozen_
 **What is left.** Each drop is reported, so each `Put` is still counted, at about a microsecond. Some hundreds of thousands in a step can pass 500 ms.
 A cheaper count would only raise that number. The one bound is to refuse such a program, which would lose all of its samples to spare it some time, so that was not done.
 
-**Narrowed to a limit.** A late block that lies as another variable's is no longer described or kept: see [crowded steps and slow notes](../crowded-steps.md).
+**Narrowed, and still open.** A late block that lies as another variable's is no longer described or kept: see [crowded steps and slow notes](../crowded-steps.md).
