@@ -55,7 +55,7 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
         metrics_history.blocks.note_unexcused((row.blocked_ms, row.step, row.rank))
     if exact or _is_small(source, segments):
         ledger = Ledger.of(source)
-        status = _status_of_ledger(ledger)
+        status = _status_of_ledger(ledger) | _status_of_the_past(entries)
         status["members"] = describe_members(run.config, rank_states(ledger.summary))
         return Reading(_status_of_pointer(pointer) | status, metrics_history, time, ledger)
     if log_state := _recall_log_state(entries):
@@ -66,6 +66,11 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
         status["members"] = describe_members(run.config, log_state.attendance.ranks)
         return Reading(_status_of_pointer(pointer) | status, metrics_history, time, None)
     return _read(run, source, exact=True)
+
+
+def read_past(source: Source) -> dict[str, Any]:
+    """The keys of `status` that say what has been forgotten."""
+    return _status_of_the_past([entry for _, segment in _last_segments(source) for entry in segment.entries])
 
 
 def is_small(source: Source) -> bool:
@@ -108,8 +113,15 @@ def _recall_log_state(entries: list[Entry]) -> LogState | None:
         log_state = LogState.unpack(packed)
         for entry in entries[since:]:
             log_state.enter(entry)
+        log_state.review_past()
         return log_state
     return None
+
+
+def _status_of_the_past(entries: list[Entry]) -> dict[str, Any]:
+    """Only the log state has this. If none has been filed yet, the entries are all that there are."""
+    log_state = _recall_log_state([SavedMetrics(b"", LogState().pack()), *entries])
+    return (log_state or LogState()).past.figures()
 
 
 def _status_of_pointer(pointer: CommitPointer) -> dict[str, Any]:
@@ -138,6 +150,7 @@ def _status_of_ledger(ledger: Ledger) -> dict[str, Any]:
         "metrics": metrics,
         "held_out_loss": scores[-1].loss if scores else None,
         "held_out_version": scores[-1].version if scores else -1,
+        "held_out_steps": [list(steps) for steps in scores[-1].steps] if scores else [],
         **samples_of(ledger),
         "skipped_steps": sum(skip.steps for skip in ledger.skipped_steps()),
         "max_block_ms": ledger.max_block_ms(),
