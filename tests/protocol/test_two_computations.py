@@ -5,7 +5,7 @@ The simulator fails any story in which a wrong step goes on record.
 
 import pytest
 
-from headrace.core.messages import Answer, GoBack, Repeat
+from headrace.core.messages import Answer, Assignment, Repeat
 from headrace.core.records import Phase
 from headrace.protocol.recovery.restores import EVENLY_SPLIT
 from tests.protocol.script import KEEPERS, Run, story
@@ -54,6 +54,13 @@ def test_a_lone_trainer_that_steps_wrongly_fails_and_the_version_before_is_saved
         assert loop.failures == [NOT_REPRODUCIBLE] and run.restores == [wrong - 1]
         run.train(3, within_s=10)
         run.close_and_audit()
+
+
+def test_that_trainer_need_not_wait_for_replicas_that_cannot_exist():
+    with story(homes=(0,), lost_after_s=120.0) as run:
+        run.spoil_next_update("trainer-0")
+        wrong = run.version
+        run.until("its copy is committed", lambda: run.committed == wrong - 1, 3)
 
 
 @pytest.mark.parametrize("when", ["during", "after"])
@@ -140,15 +147,15 @@ def test_a_deadline_that_finds_the_peers_frozen_undoes_nothing(meanwhile):
 
 
 def test_the_copy_is_saved_if_the_update_that_it_would_repeat_is_lost():
-    """(I20) The restore waits for it, though its trainer is slow to put it back."""
+    """(I20) The restore waits for it, though its stager is slow to hear that it is wanted."""
     with story(homes=(0, 0), lost_after_s=1.0) as run:
         version = freeze_the_peers_before_an_update(run)
         run.kill("trainer-1")
-        going_back = run.hold(GoBack)
+        news = run.hold(Assignment, lambda each: each.vote.is_abandoned)
         run.restart("stager-0")
-        run.until("the vote is abandoned", lambda: going_back.caught, 10)
-        run.wait(0.5)
-        going_back.release()
+        run.until("the vote is abandoned", lambda: news.caught, 10)
+        run.wait(0.07)
+        news.release()
         run.train(3, within_s=10)
         assert run.restores == [version - 1]
         run.close_and_audit()

@@ -140,10 +140,14 @@ class Restores:
 
     def _wait_for_replicas_s(self, statuses: list[Status]) -> float:
         """A restore throws work away, so first give a paused or lagging replica its chance."""
-        everyone_blank = len(statuses) == len(self._membership.seen) and all(
-            status.blank == status.trainers and not (status.lacks or status.behind) for status in statuses
-        )
-        return NO_STATE_ANYWHERE_S if everyone_blank else NO_REPLICA_SHARE * self._config.run.lost_after_s
+        is_hopeless = len(statuses) == len(self._membership.seen) and not any(map(self._may_revive, statuses))
+        return NO_STATE_ANYWHERE_S if is_hopeless else NO_REPLICA_SHARE * self._config.run.lost_after_s
+
+    def _may_revive(self, status: Status) -> bool:
+        """Whether a trainer on this node may yet reach the current version."""
+        if 0 < len(status.leavers) == status.trainers:  # they go no further than they leave with
+            return bool(status.lacks) or status.leaving >= self._commit_log.version
+        return status.blank != status.trainers or bool(status.lacks or status.behind)
 
     def _worth_salvaging(self, statuses: list[Status]) -> tuple[int, Status] | None:
         """The latest version that an active trainer or a stager still holds, if it is not saved, and where.
