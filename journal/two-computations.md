@@ -63,6 +63,14 @@ Each of these has a guard in `protocol/round/vote.py`.
 - **[810](bugs/bug-810-slow-trainer-never-contributes.md).** An outpaced trainer skipped ahead only while a timer said that the run was moving, which it never did in slow rounds.
   The leader knows whether a live replica is current, and now says so in each assignment.
 
+## Three faults that testing this found
+
+- A trainer that had gone back to its copy waited 0.6 of `lost_after_s` for its commit, for replicas that could not exist. Where every trainer is blank or is leaving with an older version, the wait is now 1 s.
+- A story about a frozen node passed with its own seed, and failed with 5 of 25 others. The node woke 0.8 s before `wait_for_node_s` ran out, took 1.6 s to join again, and its training was undone 11 ms after that.
+  A node that has just joined again now gets 2 s to answer, once. Three of those seeds still end in a restore, as the node has not reached the leader when its wait runs out.
+- A story about a lost checkpoint failed with 6 of 25 other seeds, and had done so before this change. After a restore, the stager answered the leader with the restored file, whose number is older than its version.
+  The leader refused that, and by asking again kept it in the stager's memory for ever, so the checkpoint was never saved again. The leader now takes the very file that is missing.
+
 ## What is left
 
 - A machine that gives the same wrong bits twice, while no peer answers, cannot be caught by any rule.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.core.messages import Block, Update
+from headrace.core.messages import Block, StagerJoin, Update
 from headrace.core.records import Phase, TrainOn
 from headrace.stager.stager import Stager
 from tests.protocol.script import KEEPERS, Run, story
@@ -92,6 +92,20 @@ def test_frozen_nodes_get_all_their_time_though_every_keeper_was_restarted():
         newcomer = run.add_trainer(stager=1)
         run.wait(9.5)
         run.resume("stager-0", "trainer-0")
+        goes_on_without_a_restore(run, newcomer, 20)
+
+
+def test_a_node_that_has_just_joined_again_is_heard_though_its_time_is_up():
+    with story(homes=(0,), stagers=2, waits={"wait_for_node_s": 6.0}, **SPARSE) as run:
+        run.kill("stager-0")
+        newcomer = run.add_trainer(stager=1)
+        run.until("it is waited for", lambda: "node node-0" in (run.waiting_for or ""))
+        run.until("its time is up", lambda: not run.waiting_for, 8)
+        run.start("stager-0")
+        run.next(StagerJoin, sender="stager-0")
+        run.pause("stager-0")
+        run.wait(0.8)
+        run.resume("stager-0")
         goes_on_without_a_restore(run, newcomer, 20)
 
 

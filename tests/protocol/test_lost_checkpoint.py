@@ -73,3 +73,18 @@ def test_it_is_saved_again_before_the_last_trainer_leaves(restored, keeper_is_do
         run.until("it has left", lambda: not process.alive, 2.0)
         assert run.pointer.commit.state == lost.state
         assert sum(disk.holds(run.pointer.commit.file) for disk in disks) >= 2
+
+
+def test_it_is_saved_again_while_the_stager_still_has_the_file_that_it_restored():
+    with story(homes=(0,), checkpoint_every_s=600.0) as run:
+        run.lose_every_replica()
+        run.withhold_batches("trainer-0")
+        run.next(Load)
+        lost, disks = run.pointer.commit, run.site.platters
+        run.site.truth.damaged = list(disks)
+        for disk in disks:
+            disk.files[lost.file] = b"rot"
+        run.stop(drain=False)
+        run.until("it is saved again", lambda: all(disk.holds(run.pointer.commit.file) for disk in disks), 3)
+        run.close_and_audit()
+        assert run.pointer.commit.state == lost.state

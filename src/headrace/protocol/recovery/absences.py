@@ -43,6 +43,7 @@ class Absences:
         self._needed_at = self._surveyed_at = now
         self._silent_from: dict[str, float] = {}  # by node
         self._nodes: dict[str, int] = {}  # those that are unreached
+        self._has_returned: dict[str, bool] = {}  # of those among them whose stagers have been expelled
 
     def survey(
         self, statuses: list[Status], has_replica: bool, is_needed: bool, past_deadline: bool, now: float
@@ -59,6 +60,7 @@ class Absences:
             self._silent_from[node] += now - self._surveyed_at  # the delay is the keepers', as by a full disk
         self._surveyed_at = now
         self._silent_from = {node: self._silent_from.get(node, now) for node in nodes}
+        self._spare_returning(now)
         self.awaited = []
         if has_replica:
             return
@@ -71,6 +73,17 @@ class Absences:
         for node, version in () if past_deadline else nodes.items():
             if (node_s := self._silent_from[node] + self._settings.wait_for_node_s - now) > 0:
                 self.awaited.append(Awaited(f"node {node}", version, node_s, True))
+
+    def _spare_returning(self, now: float) -> None:
+        """A node whose new stager has just joined gets time to answer, once, even if its wait has run out."""
+        nodes = self._nodes
+        present = {seen.member.node for seen in self._membership.seen.values()} if nodes else set()
+        known = {node: each for node, each in self._has_returned.items() if node in nodes}
+        self._has_returned = dict.fromkeys(nodes.keys() - present, False) | known
+        for node in [node for node in present & known.keys() if not known[node]]:
+            self._has_returned[node] = True
+            latest = min(now, now + ATTACH_S - self._settings.wait_for_node_s)
+            self._silent_from[node] = max(self._silent_from[node], latest)  # I20: it is about to be heard
 
     def holding_more_than(self, version: int) -> list[Awaited]:
         return [awaited for awaited in self.awaited if awaited.version > version]
@@ -118,11 +131,6 @@ class Absences:
         for stager in answering if nodes else ():
             nodes.pop(membership.seen[stager].member.node, None)
         return nodes
-
-
-def is_any_holder_busy(statuses: list[Status]) -> bool:
-    """Whether a trainer that has had the run's state is absent. One that is about to attach may be new."""
-    return any(a.version >= 0 and (a.name or a.for_s >= ATTACH_S) for s in statuses for a in s.absent)
 
 
 def describe(awaited: list[Awaited]) -> str:

@@ -12,6 +12,7 @@ from enum import Enum, auto
 from headrace.core.chunks import Share
 from headrace.core.files import SILENCE_S, transfer_time_s
 from headrace.core.messages import Snapshot
+from headrace.core.records import FileRef
 
 RETRY_S = 0.1
 ASKING_SILENCE_S = 0.5  # little is lost by asking others. Later, a donor is waited for as a disk is.
@@ -84,7 +85,9 @@ class CheckpointPhase(Enum):
 
 
 class Checkpoint:
-    def __init__(self, donors: list[int], copies: int, answer_by: float, now: float) -> None:
+    def __init__(
+        self, donors: list[int], copies: int, answer_by: float, now: float, missing: FileRef | None = None
+    ) -> None:
         """The donors have been asked for their shares, in this order."""
         self.phase, self.donors = CheckpointPhase.ASKING, donors
         self.snapshot: Snapshot | None = None  # the first description, which the others must match
@@ -93,6 +96,7 @@ class Checkpoint:
         self._described: set[int] = set()
         self._lost: set[int] = set()
         self._heard_at = dict.fromkeys(donors, now)
+        self._missing = missing  # a committed file that is lost. A donor may have it from a restore.
         self._keepers: list[int] = []
         self._collecting: set[int] = set()
         self._holders: set[int] = set()
@@ -115,8 +119,9 @@ class Checkpoint:
         first = self.snapshot = self.snapshot or snapshot
         share = Share(self.donors.index(donor), len(self.donors))
         expected = Snapshot(first.file, first.version, first.state, share)
+        is_misnumbered = 0 <= first.version != first.file.number and first.file != self._missing
         # C2: every share is of one file, which holds one version's state and has that version's number.
-        if snapshot != expected or 0 <= first.version != first.file.number:
+        if snapshot != expected or is_misnumbered:
             return self._end(GiveUp([]))
         self._described.add(donor)
         if len(self._described) < len(self.donors):

@@ -227,7 +227,8 @@ class Commits:
         saving_s = transfer_time_s(nbytes) - transfer_time_s(0)
         working_s = 3 * max(donor.compute_s for donor in chosen) + 4 * self._membership.patience_s
         answer_by = now.awake + (self._timeout_s + working_s + saving_s)
-        machine = Checkpoint([donor.stager for donor in chosen], self._copies, answer_by, now.awake)
+        stagers = [donor.stager for donor in chosen]
+        machine = Checkpoint(stagers, self._copies, answer_by, now.awake, self._missing)
         self._attempt = _CommitAttempt(machine, version, chosen[0].model, chosen[0].weights, now.monotonic)
         members = [self._membership.seen[donor.stager].member for donor in chosen]
         ask = AskDonors(machine, members, version, state or self._commit_log.states.get(version, 0))
