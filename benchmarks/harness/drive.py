@@ -17,7 +17,7 @@ from pathlib import Path
 
 import headrace
 from benchmarks.harness.evidence import Evidence, gather_claims, gather_ranks, gather_trainers
-from benchmarks.harness.faults import Saboteur
+from benchmarks.harness.faults import Saboteur, Strike
 from benchmarks.harness.onlooker import looking_on
 from benchmarks.harness.rank import LINGER_S
 from benchmarks.harness.records import Desk, Ready, sleep_until
@@ -32,18 +32,35 @@ RANK, TRAINER = ["benchmarks.harness.rank"], ["benchmarks.harness.trainer"]
 LAYERED_TRAINER = ["benchmarks.harness.layered_trainer"]
 
 
+class Setting:
+    """Where a run's processes are, and what befalls them. This one is the machine itself."""
+
+    trainer: list[str] | None = None  # a module to run in place of the harness's own trainer
+
+    def place(self, name: str, argv: list[str]) -> list[str]:
+        return argv
+
+    def play(self, workload: Workload, run: "headrace.LocalRun", opens_at: float) -> list[Strike]:
+        """Returns when the window has closed and every fault has been undone."""
+        saboteur = Saboteur(workload, run)
+        saboteur.play(opens_at)
+        return saboteur.strikes
+
+
 def run_workload(
     workload: Workload,
     directory: Path,
     watched: bool = False,
     drain_s: float | None = None,
     trace_to: Path | None = None,
+    setting: Setting | None = None,
 ) -> Evidence:
     """With `drain_s`, training is stopped that long after the ranks have finished, at the latest."""
     desk = Desk(directory.resolve())
     desk.set_up(workload)
-    error, trainer = "", LAYERED_TRAINER if workload.training.layers else TRAINER
-    with local_run(workload, desk, RANK, trainer) as run, Watcher(run.pids) as watcher:
+    error, setting = "", setting or Setting()
+    trainer = setting.trainer or (LAYERED_TRAINER if workload.training.layers else TRAINER)
+    with local_run(workload, desk, RANK, trainer, setting.place) as run, Watcher(run.pids) as watcher:
         await_start(workload, desk, run)
         with looking_on(desk.run) if watched else nullcontext([]) as verdicts:
             opens_at = time.monotonic() + NOTICE_S
@@ -51,8 +68,7 @@ def run_workload(
             if trace_to:
                 delay_s = NOTICE_S + workload.seconds / 3
                 threading.Timer(delay_s, lambda: start_trace(desk.run, trace_to).wait()).start()
-            saboteur = Saboteur(workload, run)
-            saboteur.play(opens_at)
+            strikes = setting.play(workload, run, opens_at)
         pss_bytes = watcher.pss_bytes()
         try:
             if drain_s is not None:
@@ -68,7 +84,7 @@ def run_workload(
         error=error,
         ranks=gather_ranks(notebooks),
         trainers=gather_trainers(notebooks),
-        strikes=saboteur.strikes,
+        strikes=strikes,
         sweeps=watcher.sweeps,
         pss_bytes=pss_bytes,
         starts={name: len(pids) for name, pids in watcher.lives.items()},

@@ -24,6 +24,11 @@ from headrace import Trainer
 RATE = 1e-3
 
 
+def name_key(name: str) -> int:
+    """What makes one trainer's targets differ from another's."""
+    return zlib.crc32(name.encode())
+
+
 class Learner:
     """The layered model under fused Adam, and all that a trainer does between a batch and its step."""
 
@@ -32,7 +37,7 @@ class Learner:
         layered.keep_freed_memory()
         self._training = training = workload.training
         self._notebook, self._verifier = notebook, Verifier(workload)
-        self._key = workload.seed, zlib.crc32(name.encode())
+        self._key = workload.seed, name_key(name)
         self._device = layered.SimulatedAccelerator(training.layers)
         self.model = layered.LayeredModel(training.parameters, training.layers, workload.seed, self._device)
         self.optimizer = torch.optim.Adam(self.model.parameters(), lr=RATE, fused=True)
@@ -48,6 +53,9 @@ class Learner:
             forward(layered.targets(self._training.layers, *self._key, 0)).backward()
             self.optimizer.zero_grad()
 
+    def compute_s(self, number: int, size: int) -> float:
+        return self._training.compute_ms / 1000 * size / self._training.batch
+
     def compute(
         self, forward: Callable[[Tensor], Tensor], version: int, size: int, parts: list[Part]
     ) -> Tensor:
@@ -55,7 +63,7 @@ class Learner:
         self._served, cpu_before_s = time.monotonic(), time.thread_time()
         self._number += 1
         training = self._training
-        self._device.schedule(self._served, training.compute_ms / 1000 * size / training.batch)
+        self._device.schedule(self._served, self.compute_s(self._number, size))
         self._notebook.write(
             Delivery(
                 self._number,
@@ -85,9 +93,9 @@ class Learner:
         self._asked = times[-1]
 
 
-def train(desk: Desk, name: str) -> None:
+def train(desk: Desk, name: str, make: Callable[[Workload, Notebook, str], Learner] = Learner) -> None:
     workload, notebook = desk.workload(), desk.notebook(name)
-    learner = Learner(workload, notebook, name)
+    learner = make(workload, notebook, name)
     learner.warm_up(learner.model)
     trainer = Trainer(
         learner.model,

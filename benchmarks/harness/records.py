@@ -86,11 +86,16 @@ class Weights(Entry):
     updates: int  # as the optimizer counts them
 
 
+class Probe(Entry):
+    version: int
+    values: bytes  # float32: some weights of each layer
+
+
 class Problem(Entry):
     text: str
 
 
-Record = Ready | Call | Put | Delivery | Stepped | Checked | Moved | Weights | Problem
+Record = Ready | Call | Put | Delivery | Stepped | Checked | Moved | Weights | Probe | Problem
 
 
 class Notebook:

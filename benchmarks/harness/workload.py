@@ -116,12 +116,21 @@ class Gloo(Section, frozen=True):
     congestion_control: str = "cubic"
 
 
+class Torchft(Section, frozen=True):
+    """How long torchft waits before it goes on without a replica."""
+
+    sum_ms: Count = 250  # for a peer, within a sum
+    heartbeat_ms: Count = 200  # for a sign of life
+    join_ms: Count = 1000  # for a live replica to ask for the next quorum
+
+
 class Peer(Section, frozen=True):
     """The best settings found for SST into DDP on this workload."""
 
     piece_kb: Count = 4096
     unshed_steps: Annotated[int, Meta(ge=0)] = 0  # the first steps are sent whole, to fill the buffers sooner
     gloo: Gloo = Gloo()
+    torchft: Torchft = Torchft()
 
 
 class Fault(Section, frozen=True):
@@ -220,6 +229,20 @@ def parse_options(words: list[str]) -> dict[str, Any]:
         return tomllib.loads("\n".join(words))
     except ValueError as error:
         raise SystemExit(f"Write each option as KEY=VALUE, with a value as in TOML: {error}.") from None
+
+
+def changed(workload: Workload, changes: dict[str, Any]) -> Workload:
+    """With the keys of `changes`, which is laid out as a workload file is, in place of its own."""
+
+    def merged(old: Any, new: Any) -> Any:
+        if isinstance(old, dict) and isinstance(new, dict):
+            return old | {key: merged(old.get(key), value) for key, value in new.items()}
+        return new
+
+    try:
+        return msgspec.convert(merged(msgspec.to_builtins(workload), changes), Workload)
+    except msgspec.ValidationError as error:
+        raise SystemExit(f"Correct the change to the workload: {error}.") from None
 
 
 def load_workload(path: Path) -> Workload:

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable, Container
 from pathlib import Path
 from typing import Self
 
@@ -60,8 +61,14 @@ class Tuning(msgspec.Struct):
 class PeerRun:
     """Runs `python -m MODULE... DIRECTORY NAME` for each rank and trainer, as `headrace.LocalRun` would."""
 
-    def __init__(self, desk: Desk, module: list[str], tuning: Tuning) -> None:
-        self._desk, self._module = desk, module
+    def __init__(
+        self,
+        desk: Desk,
+        module: list[str],
+        tuning: Tuning,
+        place: Callable[[str, list[str]], list[str]] = lambda name, argv: argv,
+    ) -> None:
+        self._desk, self._module, self._place = desk, module, place
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         tuning.write(desk)
 
@@ -73,7 +80,7 @@ class PeerRun:
         for name in names:
             with open(directory / f"{name}.log", "wb") as log:
                 self._processes[name] = subprocess.Popen(
-                    [sys.executable, "-m", *self._module, str(directory), name],
+                    self._place(name, [sys.executable, "-m", *self._module, str(directory), name]),
                     env=os.environ | ENVIRONMENT | {"PYTHONPATH": path},
                     stdout=log,
                     stderr=log,
@@ -94,9 +101,11 @@ class PeerRun:
     def pids(self) -> dict[str, int]:
         return {name: process.pid for name, process in self._processes.items()}
 
-    def failures(self) -> list[str]:
+    def failures(self, killed: Container[str] = ()) -> list[str]:
         return [
-            f"the peer's {name} exited with {p.poll()}" for name, p in self._processes.items() if p.poll()
+            f"the peer's {name} exited with {p.poll()}"
+            for name, p in self._processes.items()
+            if p.poll() and name not in killed
         ]
 
     def await_start(self) -> None:

@@ -10,7 +10,6 @@ import numpy as np
 from benchmarks.harness.rank import Stopwatch
 from benchmarks.harness.records import Delivery, Desk, Problem, Ready, Stepped, Weights, sleep_until
 from benchmarks.harness.samples import Contents, Source, Verifier
-from benchmarks.sst.launch import Tuning
 from benchmarks.sst.loader import Loader
 from benchmarks.sst.writer import Writer
 
@@ -70,30 +69,10 @@ def train(desk: Desk, name: str, number: int) -> None:
 
 
 def train_layered(desk: Desk, name: str, number: int) -> None:
-    """Here DDP sums each bucket of gradients while the backward pass goes on."""
     loader = Loader(desk, number)
-    from benchmarks.harness.gloo import choose_congestion_control, wrap_in_ddp
-    from benchmarks.harness.layered_trainer import Learner
-    from benchmarks.harness.trainer import Part
+    from benchmarks.sst.layered import Learner, with_ddp
 
-    workload, notebook = desk.workload(), desk.notebook(name)
-    learner, gloo = Learner(workload, notebook, name), workload.peer.gloo
-    meet = Tuning.at(desk).meet or f"file://{desk.directory}/gloo"
-    ddp = wrap_in_ddp(learner.model, gloo, meet, number, workload.training.trainers)
-    learner.warm_up(ddp)
-    choose_congestion_control(gloo.congestion_control)
-    loader.await_streams()
-    notebook.write(Ready(number))
-    no_incarnations = np.empty(0, np.uint64)
-    for version, batch in enumerate(loader.batches(), start=1):
-        parts = [
-            Part(p.kind, p.keys, no_incarnations, np.arange(len(p.keys)) < fresh, p.fields(workload.kinds))
-            for p, fresh in batch
-        ]
-        learner.compute(ddp, version - 1, sum(len(part.keys) for part in parts), parts)
-        learner.optimizer.step()
-        learner.optimizer.zero_grad()
-        learner.note_step("applied", version)
+    with_ddp(desk, number, loader, Learner(desk.workload(), desk.notebook(name), name))
 
 
 if __name__ == "__main__":

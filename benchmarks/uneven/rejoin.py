@@ -19,57 +19,46 @@ import psutil
 from msgspec.structs import replace
 
 import headrace
-from benchmarks.harness.drive import END_PATIENCE_S, NOTICE_S, RANK, ROOT, TRAINER, await_start, local_run
+from benchmarks.harness import nodes
+from benchmarks.harness.drive import END_PATIENCE_S, NOTICE_S, RANK, TRAINER, await_start, local_run
 from benchmarks.harness.evidence import gather_trainers
 from benchmarks.harness.records import Desk, Moved, Ready, Record
 from benchmarks.harness.trainer import train
 from benchmarks.harness.workload import Workload
 from benchmarks.rounds.site import await_that
-from check.cluster.site import PRIVATE, Site, sh, works
+from check.cluster.site import Site, sh
 
 MODULE = "benchmarks.uneven.rejoin"
-LINK_MBIT_S = 100
-BUCKET = ["tbf", "rate", f"{LINK_MBIT_S}mbit", "burst", "128kb", "latency", "50ms"]
+LINK_MBIT_S, QUEUE_MS = 100, 50
 BYTES_A_PARAMETER = 12
 LOAD = 0.2  # of what trainers could take, so that samples leave most of each link free
 PORT = 7400
 
 
 def measure(workload: Workload, directory: Path) -> dict[str, Any]:
-    probe = f"nft list tables && ip link add type veth && tc qdisc add dev veth0 root {' '.join(BUCKET)}"
-    if not works(*PRIVATE, "sh", "-c", probe):
-        return {"skipped": "network namespaces with capped links are not permitted here", "failures": []}
+    if why := nodes.refusal():
+        return {"skipped": why, "failures": []}
     Desk(directory).set_up(workload)
-    # The shell is the namespace's first process, and reaps its orphans.
-    inner = ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-m", MODULE, "inside", str(directory)]
-    if code := subprocess.run(["setpriv", "--pdeathsig", "KILL", *PRIVATE, *inner], cwd=ROOT).returncode:
+    if code := nodes.run_privately(MODULE, "inside", str(directory)):
         return {"failures": [f"the restart did not finish, and exited with {code}"]}
     return json.loads((directory / "result.json").read_text())
 
 
 def inside(directory: Path) -> dict[str, Any]:
     workload = Desk(directory).workload()
-    stagers = [f"stager-{i}" for i in range(workload.training.stagers)]
-    keepers = [f"keeper-{i}" for i in range(workload.keepers)]
-    feeders = [f"feeder-{i}" for i in range(workload.simulation.feeders)]
-    site = Site(directory / "run", keepers + stagers + feeders, with_disks=[])
+    site = Site(directory / "run", nodes.names(workload), with_disks=[])
     for node in site.nodes:
-        sh("tc", "qdisc", "add", "dev", node, "root", *BUCKET)
-        sh(*site.enter(node), "tc", "qdisc", "add", "dev", "eth0", "root", *BUCKET)
-    transfer_s = time_transfer(site, *stagers[:2], BYTES_A_PARAMETER * workload.training.parameters)
+        site.shape(node, LINK_MBIT_S, queue_ms=QUEUE_MS)
+    transfer_s = time_transfer(site, "stager-0", "stager-1", BYTES_A_PARAMETER * workload.training.parameters)
     workload = replace(
-        workload,
+        nodes.with_keepers_at(site, workload),
         seconds=END_PATIENCE_S,
         simulation=replace(workload.simulation, overload=LOAD),
         training=replace(workload.training, checkpoint_every_s=2.0),
-        settings=workload.settings | {"run": {"keepers": [f"{site.address(k)}:{PORT}" for k in keepers]}},
     )
 
     def place(name: str, argv: list[str]) -> list[str]:
-        role, _, number = name.partition("-")
-        if role == "rank":
-            name = feeders[int(number) * len(feeders) // workload.simulation.ranks]
-        return [*site.enter(name.replace("trainer", "stager")), *argv]
+        return [*site.enter(nodes.node_of(name, workload)), *argv]
 
     before, after = Desk(directory / "before"), Desk(directory / "after")
     for desk in (before, after):

@@ -224,19 +224,32 @@ class Site:
         parts = [part for item in items for part in item.get("rule", {}).get("expr", [])]
         return sum(part["counter"][unit] for part in parts if "counter" in part)
 
+    def _ends(self, node: str, ways: tuple[str, ...]) -> list[tuple[list[str], str]]:
+        return [(self.enter(node), "eth0") if way == "out" else ([], node) for way in ways]
+
+    def shape(
+        self, node: str, mbit_s: float, ways: tuple[str, ...] = ("in", "out"), queue_ms: int = 0
+    ) -> None:
+        """Cap a node's link. Each end has one queue, which knows no priorities.
+
+        Without `queue_ms` it holds 32 MB, so that the link delays packets and does not drop them.
+        """
+        # Not every kernel has netem. Naming the handle lets a change of rate keep what is queued.
+        bucket = f"root handle 1: tbf rate {mbit_s}mbit burst {max(128, int(mbit_s) // 8)}kb"
+        queue = f"latency {queue_ms}ms" if queue_ms else "limit 32mb"
+        for inside, device in self._ends(node, ways):
+            sh(*inside, "tc", "qdisc", "replace", "dev", device, *bucket.split(), *queue.split())
+
     @contextlib.contextmanager
     def thinned(self, nodes: list[str], mbit_s: int, ways: tuple[str, ...], queue_ms: int) -> Iterator[None]:
-        """Cap these nodes' links. Each end has one deep queue, which knows no priorities."""
-        # Not every kernel has netem.
-        bucket = ["root", "tbf", "rate", f"{mbit_s}mbit", "burst", "128kb", "latency", f"{queue_ms}ms"]
-        ends = [(self.enter(node), "eth0") if way == "out" else ([], node) for node in nodes for way in ways]
-        for inside, device in ends:
-            sh(*inside, "tc", "qdisc", "replace", "dev", device, *bucket)
+        for node in nodes:
+            self.shape(node, mbit_s, ways, queue_ms)
         try:
             yield
         finally:
-            for inside, device in ends:  # another fault may have lifted it already
-                works(*inside, "tc", "qdisc", "del", "dev", device, "root")
+            for node in nodes:
+                for inside, device in self._ends(node, ways):  # another fault may have lifted it already
+                    works(*inside, "tc", "qdisc", "del", "dev", device, "root")
 
     def skew(self, node: str, seconds: int) -> int:
         """Move a node's wall clock. Returns how often it has been read while wrong."""
