@@ -9,15 +9,19 @@ from torch import distributed, nn
 from benchmarks.harness.workload import Gloo
 
 
+def join_group(settings: Gloo, meet: str, rank: int, size: int) -> None:
+    interface = os.environ.get("GLOO_SOCKET_IFNAME", "lo")
+    os.environ["GLOO_SOCKET_IFNAME"] = ",".join([interface] * settings.links)
+    os.environ["TORCH_GLOO_LAZY_INIT"] = str(int(settings.lazy_init))
+    distributed.init_process_group("gloo", meet, rank=rank, world_size=size)
+
+
 def wrap_in_ddp(model: nn.Module, settings: Gloo, meet: str, rank: int, size: int) -> nn.Module:
     """Join the process group at the URL `meet`. Every replica must have built the same weights.
 
     Call `choose_congestion_control` after the first step, when Gloo has made its links.
     """
-    interface = os.environ.get("GLOO_SOCKET_IFNAME", "lo")
-    os.environ["GLOO_SOCKET_IFNAME"] = ",".join([interface] * settings.links)
-    os.environ["TORCH_GLOO_LAZY_INIT"] = str(int(settings.lazy_init))
-    distributed.init_process_group("gloo", meet, rank=rank, world_size=size)
+    join_group(settings, meet, rank, size)
     return nn.parallel.DistributedDataParallel(
         model, bucket_cap_mb=settings.bucket_mb, gradient_as_bucket_view=True, init_sync=False
     )

@@ -36,6 +36,7 @@ _100M = _changed(
     _25M, {"run": {"lost_after_s": 30}}, parameters=96 << 20, compute_ms=2000, rounds=4, batch=512
 )
 _REAL = replace(_25M, real_rows=256, rounds=10)
+_AT_STEP = replace(_25M, layers=300, at_step=True, gloo=Gloo(bucket_mb=1000))  # DDP has one bucket
 _LONG_EXCHANGE = replace(_25M, compute_ms=40, batch=16)
 _MEMORY = _changed(
     _25M,
@@ -48,7 +49,7 @@ _MEMORY = _changed(
     sample_kb=1,
     keep_freed_memory=False,
 )
-PEERS = {"1m": _1M, "25m": _25M, "100m": _100M, "real_25m": _REAL}
+PEERS = {"1m": _1M, "25m": _25M, "100m": _100M, "real_25m": _REAL, "at_step_25m": _AT_STEP}
 SIZES = ("1m", "25m", "100m")
 
 # Cases with equal setups share one run, in this order.
@@ -59,6 +60,7 @@ if CAN_STEP_AHEAD:
         CASES[f"ahead_{size}"] = Case(ahead, time_versions, size)
 CASES |= {
     "real_25m": Case(_REAL, time_versions, "real_25m"),
+    "at_step_25m": Case(_AT_STEP, time_versions, "at_step_25m"),
     "shared_node_25m": Case(replace(_25M, stagers=2, settings={}), time_versions, "25m"),
     "bfloat16_25m": Case(_changed(_25M, {"training": {"wire_dtype": "bfloat16"}}), time_versions),
     "missed_round_25m": Case(_25M, disturbances.missed_rounds, "25m"),
@@ -71,6 +73,8 @@ CASES |= {
 
 def peer_systems(peer: str) -> tuple[str, ...]:
     """Which of trainer.py's systems run this setup of `PEERS`."""
+    if peer == "25m":
+        return ("ddp", "ddp_each_bucket", "plain")
     return ("ddp", "ddp_each_bucket") if peer in SIZES else ("ddp",)
 
 
@@ -96,6 +100,8 @@ def headline(ours: Results, peers: Results) -> dict[str, Any]:
     return figures | {
         "general_ratio_25m": to_ddp("general_25m"),
         "real_ratio_25m": to_ddp("real_25m"),
+        "plain_ratio_25m": ratio(get(ours, "general_25m", "full_ms"), get(peers, "plain_25m", "ms")),
+        "at_step_ratio_25m": to_ddp("at_step_25m"),
         "shared_node_ratio_25m": to_ddp("shared_node_25m"),
         "bfloat16_ratio_25m": ratio(
             get(ours, "bfloat16_25m", "full_ms"), get(ours, "general_25m", "full_ms")

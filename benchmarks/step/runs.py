@@ -47,6 +47,7 @@ class Run:
     pids: Callable[[], dict[str, int]]
     exits: Callable[[], dict[str, int]]
     local: "headrace.LocalRun"  # only under Headrace
+    has_means = True
 
     def __init__(self, setup: Setup, directory: Path) -> None:
         directory.mkdir(parents=True)
@@ -124,6 +125,7 @@ def start_headrace(setup: Setup, directory: Path) -> Iterator[Run]:
 def start_without_headrace(setup: Setup, directory: Path, system: str) -> Iterator[Run]:
     """`system` is one of trainer.py's."""
     run, processes = Run(setup, directory), {}
+    run.has_means = system != "plain"
     run.pids = lambda: {name: process.pid for name, process in processes.items()}
     run.exits = lambda: {name: p.returncode for name, p in processes.items() if p.poll() is not None}
     with _cores_for(setup), ExitStack() as stack:

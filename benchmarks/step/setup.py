@@ -23,6 +23,7 @@ class Setup(Struct, frozen=True):
     stagers: int = 8
     sample_kb: int = 64
     real_rows: int = 0  # if not 0, layers multiply this many rows, and all processes share a core a trainer
+    at_step: bool = False  # Headrace's loop sets `.grad` itself, so no hook tells of a gradient before `step`
     keep_freed_memory: bool = True
     settings: dict[str, dict[str, Any]] = {}  # for run.toml, over those in runs.py
     trainer_options: dict[str, Any] = {}  # more keyword arguments for `headrace.Trainer`

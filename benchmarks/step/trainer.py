@@ -19,7 +19,7 @@ from torch import Tensor, distributed
 
 import headrace
 from benchmarks.harness import layered
-from benchmarks.harness.gloo import choose_congestion_control, wrap_in_ddp
+from benchmarks.harness.gloo import choose_congestion_control, join_group, wrap_in_ddp
 from benchmarks.step.board import MISSED, Board
 from benchmarks.step.setup import ADAM, SEED, Setup
 
@@ -77,6 +77,7 @@ class Loop:
         self.optimizer = adam(self.model.parameters())
         for layer, weight in enumerate(self.model.weights):
             weight.register_hook(partial(self._before_gradient, layer))
+        self.backward: Callable[[Tensor], None] = Tensor.backward
         self._board = Board(directory)
         self._own = self._board.trainers[index]
         self._own["ready"] = 1
@@ -91,8 +92,13 @@ class Loop:
         self._own["batches"][number] = began, 0, base, MISSED, samples, weights, spread, committed
         self._own["begun"] = number + 1
         loss = forward(layered.targets(self.setup.layers, SEED, self.index, number))
-        loss.backward()
+        self.backward(loss)
         return loss
+
+    def backward_without_hooks(self, loss: Tensor) -> None:
+        weights = list(self.model.weights)
+        for weight, gradient in zip(weights, torch.autograd.grad(loss, weights), strict=True):
+            weight.grad = gradient
 
     def note_step(self, version: int | None) -> None:
         batch = self._own["batches"][self._own["finished"]]
@@ -116,6 +122,8 @@ def adam(parameters: Iterable[Tensor]) -> torch.optim.Adam:
 
 def with_headrace(loop: Loop) -> None:
     trainer = headrace.Trainer(loop.model, loop.optimizer, **loop.setup.trainer_options)
+    if loop.setup.at_step:
+        loop.backward = loop.backward_without_hooks
     for batch in trainer.batches(loop.setup.batch_of(loop.index)):
         samples = len(batch["field"])  # the array is in hand before the clock starts
         loss = loop.compute(loop.model, trainer.version, samples, trainer.committed)
@@ -150,6 +158,17 @@ def alone(loop: Loop) -> None:
     _repeat(loop, loop.model, loop.optimizer.step)
 
 
+def plain(loop: Loop) -> None:
+    """Plain loops that share the machine and keep in step, but exchange nothing."""
+
+    def step() -> None:
+        loop.optimizer.step()
+        distributed.barrier()
+
+    join_group(loop.setup.gloo, f"file://{loop.directory}/gloo", loop.index, loop.setup.trainers)
+    _repeat(loop, loop.model, step)
+
+
 def _ddp(loop: Loop) -> Any:
     setup = loop.setup
     return wrap_in_ddp(loop.model, setup.gloo, f"file://{loop.directory}/gloo", loop.index, setup.trainers)
@@ -173,6 +192,7 @@ SYSTEMS = {
     "ddp": with_ddp,
     "ddp_each_bucket": with_ddp_stepping_each_bucket,
     "alone": alone,
+    "plain": plain,
 }
 
 if __name__ == "__main__":

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from benchmarks.harness import nodes
-from benchmarks.harness.checks import failures
+from check.judge.measured import failures
 from benchmarks.harness.drive import NOTICE_S, run_workload
 from benchmarks.harness.evidence import gather_trainers
 from benchmarks.harness.figures import diagnostics

@@ -17,12 +17,14 @@ TINY = Setup(20_000, 2, compute_ms=0, rounds=0, batch=128, trainers=8)
 
 def test_a_tiny_instance_gives_its_ratios_and_checks_every_mean(tmp_path):
     sizes = ["parameters=50_000", "layers=4", "compute_ms=30", "batch=16", "trainers=3", "stagers=3"]
-    cases = ["--only", "general_25m", "missed_round_25m", "--rounds", "10"]
+    cases = ["--only", "general_25m", "missed_round_25m", "at_step_25m", "--rounds", "10"]
     result = step.main([*cases, "--setup", *sizes, "sample_kb=1", "--under", str(tmp_path)])
     assert result["failures"] == []
     assert min(result[key] for key in ("ddp_ratio_25m", "each_bucket_ratio_25m", "missed_round_ratio")) > 0
+    assert min(result["plain_ratio_25m"], result["at_step_ratio_25m"]) > 0
     assert result["longest_miss_streak"] is not None
     assert result["ddp_ratio_1m"] is None
+    del result["peers"]["plain_25m"]  # which has no means
     for run in *result["cases"].values(), *result["peers"].values():
         assert run["means_checked"] >= 10
     assert list(tmp_path.iterdir()) == []
