@@ -48,7 +48,8 @@ def unpack(batch: Any, workload: Workload) -> list[Part]:
 
 def batch_limits(workload: Workload) -> dict[str, int]:
     """The arguments of `Trainer.batches`. Code from before `max_bytes` can only count samples."""
-    if workload.training.by_bytes and "max_bytes" in inspect.signature(Trainer.batches).parameters:
+    by_bytes = workload.training.by_bytes and not workload.training.by_count
+    if by_bytes and "max_bytes" in inspect.signature(Trainer.batches).parameters:
         return {"size": GENEROUS * workload.training.batch, "max_bytes": workload.batch_bytes}
     return {"size": workload.training.batch}
 

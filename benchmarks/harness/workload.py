@@ -75,6 +75,8 @@ class Simulation(Section, frozen=True):
     heavy_ranks: Annotated[int, Meta(ge=0)] = 0
     heavy_factor: Positive = 1.0
     move_every_steps: Count | None = None  # each rank's load then passes to the next rank
+    burst_steps: tuple[int, ...] = ()
+    burst_factor: Positive = 1.0  # how many times the load those steps have
     reserve_steps: NotNegative = 1.0  # how many steps' worth of room a rank reserves
     pool_kb: Count = 4096  # see samples.py
 
@@ -94,6 +96,10 @@ class Training(Section, frozen=True):
     layers: Count | None = None  # if given, gradients appear one layer at a time: see layered.py
     trainer_options: dict[str, Any] = {}  # more keyword arguments for `headrace.Trainer`; needs `layers`
     by_bytes: bool = False  # a full batch is the bytes of `batch` mean samples, and compute follows bytes
+    by_count: bool = False  # with `by_bytes`, a batch is still limited to `batch` samples, and not by bytes
+    first_batch_s: NotNegative = (
+        0.0  # if not 0, each trainer's first batch takes this long, as if it compiled
+    )
     slow_every: Count | None = None  # one trainer in this many is slow
     slow_factor: Positive = 1.0  # how many times as long a slow trainer computes
     noise: NotNegative = 0.0  # the sigma of a log-normal factor, with mean 1, on each batch's compute
@@ -180,6 +186,8 @@ class Workload(Section, frozen=True):
     def compute_s(self, trainer: int, number: int, samples: int, nbytes: int) -> float:
         """How long this trainer computes on its batch of this number."""
         training = self.training
+        if number == 1 and training.first_batch_s:
+            return training.first_batch_s
         work = nbytes / self.batch_bytes if training.by_bytes else samples / training.batch
         if sigma := training.noise:
             work *= np.random.default_rng([self.seed, trainer, number]).lognormal(-(sigma**2) / 2, sigma)
@@ -211,6 +219,8 @@ class Workload(Section, frozen=True):
         if simulation.move_every_steps:
             loads = np.roll(loads, step // simulation.move_every_steps)
         samples = loads / loads.sum() * self.step_bytes / self.sample_bytes
+        if step in simulation.burst_steps:
+            samples *= simulation.burst_factor
         return np.outer(samples, [kind.share for kind in self.kinds]).round().astype(np.int64)
 
     def run_settings(self) -> dict[str, dict[str, Any]]:

@@ -60,11 +60,16 @@ class Buffer:
         self.room = staging["unseen_mb"] << 20
         self._reservoir_room = staging["reservoir_mb"] << 20 if training.replay_share else 0
         warm_heap(self.room + self._reservoir_room)
-        self._batch, self._replayed = training.batch, round(training.batch * training.replay_share)
+        self._batch, self._mean_replayed = training.batch, training.batch * training.replay_share
         self._unseen: list[Piece] = []
         self._open: deque[tuple[Piece, int]] = deque()  # with the first sample that is left
         self._seen: list[Piece] = []
-        self._ready = self._finished = 0
+        self._ready = self._finished = self._drawn = 0
+
+    @property
+    def _replayed(self) -> int:
+        """In the next batch. Batches that are too small for the share take turns."""
+        return round((self._drawn + 1) * self._mean_replayed) - round(self._drawn * self._mean_replayed)
 
     @property
     def has_batch(self) -> bool:
@@ -78,6 +83,7 @@ class Buffer:
     def draw(self) -> tuple[list[Draw], list[Draw]]:
         """The fresh samples, and the replayed ones."""
         replayed = list(self._draw_seen(self._replayed)) if self._seen else []
+        self._drawn += 1
         return list(self._draw_fresh(self._batch - sum(hi - lo for _, lo, hi in replayed))), replayed
 
     def _draw_fresh(self, wanted: int) -> Iterator[Draw]:

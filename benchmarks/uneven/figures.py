@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.harness.evidence import Evidence, Offer, join
+from benchmarks.harness.figures import goodput_bytes_s
 from benchmarks.harness.samples import Contents, Keys, key_part
 from benchmarks.overload import excess_variation
 
@@ -84,6 +85,42 @@ def busy_share(evidence: Evidence) -> float:
     steps = [offer.step for offer in evidence.offers if offer.step]
     busy_s = sum(max(0.0, min(step.offered, evidence.closes_at) - step.served) for step in steps)
     return busy_s / evidence.workload.training.trainers / evidence.workload.seconds
+
+
+def replayed_goodput_bytes_s(evidence: Evidence) -> float:
+    """Goodput, but no more than the fresh share of all bytes applied. So batches of one that replay less gain nothing."""
+    workload, nbytes = evidence.workload, Contents(evidence.workload).nbytes
+    applied_bytes_s = int(nbytes(join(offer.keys for offer in evidence.counted())).sum()) / workload.seconds
+    return min(goodput_bytes_s(evidence), (1 - workload.training.replay_share) * applied_bytes_s)
+
+
+def burst_share(evidence: Evidence) -> float:
+    """The burst's share of the batches, replays included, over its share of what was offered."""
+    got, offered = (
+        np.isin(key_part(keys, "step"), evidence.workload.simulation.burst_steps).mean()
+        for keys in (join(offer.keys for offer in applied(evidence)), evidence.offered)
+    )
+    return float(got / offered)
+
+
+def first_step_block_ratio(evidence: Evidence) -> float:
+    """The longest that the first step blocked a rank, over the longest of a later one. Waits for a core are excused."""
+    blocked_s = np.zeros((len(evidence.ranks), evidence.workload.steps))
+    for row, rank in zip(blocked_s, evidence.ranks, strict=True):
+        for call in rank.calls:
+            if 0 <= call.step < len(row):
+                row[call.step] += call.ended - call.began - call.queued_s
+    return float(blocked_s[:, 0].max() / blocked_s[:, 1:].max())
+
+
+def late_start_dropped(evidence: Evidence, reported: int) -> float:
+    """The share dropped while the first batch ran: as `reported` at its end, or by the receipts if they say more."""
+    workload = evidence.workload
+    offered, kept = (
+        int((key_part(keys, "step") * workload.simulation.step_s < workload.training.first_batch_s).sum())
+        for keys in (evidence.offered, join(rank.kept for rank in evidence.ranks))
+    )
+    return min(1.0, max(reported, offered - kept) / offered)
 
 
 def biases_after_restarts(evidence: Evidence) -> list[float]:

@@ -1,6 +1,6 @@
 """Ragged samples, slow trainers, heavy ranks that move, restarts and a slow simulation.
 
-The workload, workloads/uneven.toml, and this way of measuring it are frozen. The cases are:
+The workloads, workloads/uneven*.toml, and this way of measuring them are frozen. The cases are:
 
   calm      3x overload and no faults: goodput_share, discarded_share, size_bias, time_bias, p99_wait_steps
   peer      the same through ADIOS2 SST into DDP; with calm, peer_ratio
@@ -9,37 +9,52 @@ The workload, workloads/uneven.toml, and this way of measuring it are frozen. Th
   starved   a fifth of the load that trainers could take: starved_busy_share
   rejoin    a crash of everything, on capped links: rejoin_ratio
 
+  large, single   snapshots of 10 to 96 MB in batches of two, and of one. The worse of the two gives
+                  large_share, large_discarded_share, large_size_bias and large_peer_ratio.
+  jitter          compute times with a log-normal spread of 0.3: jitter_share, jitter_peer_ratio
+  large_peer, single_peer, jitter_peer   the same three through SST into DDP
+  burst           five times the overload for 6 s: burst_share
+  late_start      a first batch that takes 60 s: late_start_dropped
+  first_step      134 MB a rank and step, with no memory reserved: first_step_block_ratio
+
 Every sample's bytes, the ledger's accounts and the audit are checked. A figure that was not measured is null.
 """
 
 import argparse
 import shutil
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
+import headrace
 from benchmarks import sst
 from benchmarks.harness import figures as harness_figures
-from benchmarks.harness.drive import ROOT, run_workload
+from benchmarks.harness.drive import ROOT, Setting, run_workload
+from benchmarks.harness.faults import Strike
+from benchmarks.harness.records import sleep_until
 from benchmarks.harness.trainer import batch_limits
-from benchmarks.harness.workload import MB, WORKLOADS, Fault, Workload, load_workload
+from benchmarks.harness.workload import MB, Workload
 from benchmarks.sst import goodput as peer
 from benchmarks.sst.launch import Tuning
 from benchmarks.uneven import figures, rejoin
+from benchmarks.uneven.cases import CASES, QUICK_CASES, workload_of
 from check.judge.measured import failures
 
-CASES = ("calm", "peer", "churn", "restart", "starved", "rejoin")
-FAULTS = {
-    "churn": (Fault("kill", "node", first_s=4, every_s=15, for_s=1),),
-    "restart": (Fault("kill", "stager", first_s=5, every_s=7),),
-}
-STARVED_LOAD = 0.2
 QUICK_S = 30.0
 DRAIN_STEPS = 5  # longer than a sample may wait. What is still unseen then is dropped, and so is not used.
-AT_LEAST = {"goodput_share": 0.7, "peer_ratio": 1.4, "churn_kept": 0.88, "starved_busy_share": 0.8}
+AT_LEAST = {
+    "goodput_share": 0.8,
+    "peer_ratio": 1.74,
+    "churn_kept": 0.88,
+    "starved_busy_share": 0.8,
+    "large_share": 0.85,
+    "jitter_share": 0.85,
+    "burst_share": 0.85,
+}
 AT_MOST = {
     "discarded_share": 0.05,
     "size_bias": 0.05,
@@ -47,25 +62,48 @@ AT_MOST = {
     "p99_wait_steps": 4,
     "trainer_bias": 0.1,
     "rejoin_ratio": 5,
+    "large_discarded_share": 0.05,
+    "large_size_bias": 0.05,
+    "late_start_dropped": 0,
+    "first_step_block_ratio": 1.5,
 }
+
+
+class LateStart(Setting):
+    """Asks the run what it has dropped, just before the first batch ends."""
+
+    def play(self, workload: Workload, run: "headrace.LocalRun", opens_at: float) -> list[Strike]:
+        sleep_until(opens_at + workload.training.first_batch_s - workload.simulation.step_s / 4)
+        self.dropped = sum(run.status()["samples"]["dropped"].values())
+        return super().play(workload, run, opens_at)
 
 
 def run_case(case: str, workload: Workload, directory: Path, tuning: Tuning) -> dict[str, Any]:
     if case == "rejoin":
         return rejoin.measure(workload, directory)
-    if case == "peer":
+    if case.endswith("peer"):
         if not sst.INSTALLED:
             return {"skipped": "the `peers` extra is not installed", "failures": []}
         return peer.measure(workload, directory, tuning)
-    if case == "starved":
-        workload = replace(workload, simulation=replace(workload.simulation, overload=STARVED_LOAD))
-    workload = replace(workload, faults=FAULTS.get(case, ()))
-    evidence = run_workload(workload, directory, drain_s=DRAIN_STEPS * workload.simulation.step_s)
+    setting = LateStart() if case == "late_start" else Setting()
+    evidence = run_workload(
+        workload, directory, drain_s=DRAIN_STEPS * workload.simulation.step_s, setting=setting
+    )
     for label, value in (harness_figures.diagnostics(evidence) | figures.diagnostics(evidence)).items():
         print(f"  {label:28}{value}")
     goodput = harness_figures.goodput_bytes_s(evidence)
+    own = {}
+    match case:
+        case "large" | "single":
+            goodput = figures.replayed_goodput_bytes_s(evidence)
+        case "burst":
+            own["burst_share"] = round(figures.burst_share(evidence), 3)
+        case "late_start":
+            own["late_start_dropped"] = round(figures.late_start_dropped(evidence, setting.dropped), 4)
+        case "first_step":
+            own["first_step_block_ratio"] = round(figures.first_step_block_ratio(evidence), 2)
     waits = figures.waits_in_steps(evidence)
-    return {
+    return own | {
         "goodput_mb_s": round(goodput / MB, 2),
         "goodput_share": round(goodput / workload.capacity_bytes_s, 3),
         "discarded_share": round(figures.discarded_share(evidence), 3),
@@ -86,13 +124,30 @@ def summarize(results: dict[str, dict[str, Any]]) -> dict[str, Any]:
         ours, theirs = of(case, "goodput_mb_s"), of(other, "goodput_mb_s")
         return round(ours / theirs, 3) if ours is not None and theirs else None
 
+    def peer_ratio(case: str, other: str) -> float | None:
+        return None if of(other, "failures") else ratio(case, other)
+
+    def of_large(worse: Callable[..., Any], figure: Callable[[str], float | None]) -> float | None:
+        return worse((x for x in map(figure, ("large", "single")) if x is not None), default=None)
+
     calm = ("goodput_share", "discarded_share", "size_bias", "time_bias", "p99_wait_steps")
     summary = {figure: of("calm", figure) for figure in calm} | {
-        "peer_ratio": None if of("peer", "failures") else ratio("calm", "peer"),
-        "trainer_bias": max((b for case in FAULTS for b in of(case, "trainer_biases") or ()), default=None),
+        "peer_ratio": peer_ratio("calm", "peer"),
+        "trainer_bias": max(
+            (b for case in ("churn", "restart") for b in of(case, "trainer_biases") or ()), default=None
+        ),
         "churn_kept": ratio("churn", "calm"),
         "rejoin_ratio": of("rejoin", "rejoin_ratio"),
         "starved_busy_share": of("starved", "busy_share"),
+        "large_share": of_large(min, lambda case: of(case, "goodput_share")),
+        "large_discarded_share": of_large(max, lambda case: of(case, "discarded_share")),
+        "large_size_bias": of_large(max, lambda case: of(case, "size_bias")),
+        "large_peer_ratio": of_large(min, lambda case: peer_ratio(case, f"{case}_peer")),
+        "jitter_share": of("jitter", "goodput_share"),
+        "jitter_peer_ratio": peer_ratio("jitter", "jitter_peer"),
+        "burst_share": of("burst", "burst_share"),
+        "late_start_dropped": of("late_start", "late_start_dropped"),
+        "first_step_block_ratio": of("first_step", "first_step_block_ratio"),
     }
     missed = [
         figure
@@ -114,23 +169,29 @@ def main(argv: list[str]) -> dict[str, Any]:
         "python -m benchmarks uneven", description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument(
-        "--only", nargs="+", choices=CASES, metavar="CASE", help=f"these cases, with windows of {QUICK_S:g} s"
+        "--only",
+        nargs="+",
+        choices=CASES,
+        metavar="CASE",
+        help=f"these cases; the first six then have windows of {QUICK_S:g} s",
     )
     parser.add_argument("--seconds", type=float, help="another length of window")
     parser.add_argument("--sst", nargs="+", default=[], metavar="KEY=VALUE", help="the peer's settings")
     parser.add_argument("--keep", action="store_true", help="keep the runs' directories even if all is well")
     options = parser.parse_args(argv)
 
-    workload = load_workload(WORKLOADS / "uneven.toml")
-    workload = replace(workload, seconds=options.seconds or (QUICK_S if options.only else workload.seconds))
-    tuning = Tuning.parse(options.sst, piece_kb=workload.peer.piece_kb)
     (ROOT / "runs").mkdir(exist_ok=True)
-    results = {}
+    results, seconds = {}, {}
     for case in options.only or CASES:
+        workload = workload_of(case)
+        is_quick = options.only and case in QUICK_CASES
+        seconds[case] = options.seconds or (QUICK_S if is_quick else workload.seconds)
+        workload = replace(workload, seconds=seconds[case])
+        tuning = Tuning.parse(options.sst, piece_kb=workload.peer.piece_kb)
         directory = Path(tempfile.mkdtemp(prefix=f"uneven-{case}-", dir=ROOT / "runs"))
         print(f"Running {case} in {directory}", flush=True)
         results[case] = run_case(case, workload, directory, tuning)
         print(case, results[case], flush=True)
         if not results[case]["failures"] and not options.keep:
             shutil.rmtree(directory)
-    return summarize(results) | {"seconds": workload.seconds, "batch_limits": batch_limits(workload)}
+    return summarize(results) | {"seconds": seconds, "batch_limits": batch_limits(workload_of("calm"))}

@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.harness.workload import WORKLOADS, load_workload
+from benchmarks.harness.workload import WORKLOADS, changed, load_workload
 from benchmarks.sst.launch import Tuning
+from benchmarks.uneven.cases import workload_of
 from benchmarks.uneven.main import run_case, summarize
 
 FROZEN = load_workload(WORKLOADS / "uneven.toml")
@@ -37,6 +38,44 @@ def test_a_calm_run_gives_its_figures_and_keeps_the_promises(tmp_path):
     assert summary["failures"] == []
     assert 0 < summary["goodput_share"] <= 1 and summary["p99_wait_steps"] > 0
     assert summary["peer_ratio"] is None and "peer_ratio" not in summary["missed_targets"]
+
+
+def test_the_later_workloads_are_what_they_say():
+    large, jitter, burst = map(workload_of, ("large", "jitter", "burst"))
+    assert [round(kind.row_bytes / 1e6) for kind in large.kinds] == [10, 34, 96]
+    assert large.counts(0).tolist() == [[5, 2, 1]] * 3
+    assert workload_of("single").capacity_bytes_s == large.capacity_bytes_s
+    times_s = [jitter.compute_s(0, n, jitter.training.batch, 0) for n in range(2000)]
+    assert np.log(times_s).std() == pytest.approx(0.3, rel=0.05)
+    assert burst.counts(5).sum() == 5 * burst.counts(4).sum() == 5 * burst.counts(8).sum()
+
+
+@pytest.mark.parametrize(
+    ("case", "figure", "most"),
+    [
+        ("burst", "burst_share", 2),
+        ("late_start", "late_start_dropped", 1),
+        ("first_step", "first_step_block_ratio", np.inf),
+    ],
+)
+def test_a_case_about_time_gives_its_figure(tmp_path, case, figure, most):
+    changes = {"simulation": {"burst_steps": [2], "burst_factor": 5}, "training": {"first_batch_s": 1}}
+    summary = summarize({case: run_case(case, changed(SMALL, changes), tmp_path, Tuning())})
+    assert summary["failures"] == []
+    assert 0 <= summary[figure] <= most
+
+
+def test_both_sides_are_held_to_the_replay_share_in_batches_of_one(tmp_path):
+    pytest.importorskip("adios2")
+    workload = changed(SMALL, {"training": {"batch": 1, "by_count": True, "compute_ms": 20}})
+    results = {
+        case: run_case(case, workload, tmp_path / case, Tuning(1)) for case in ("single", "single_peer")
+    }
+    summary = summarize(results)
+    assert summary["failures"] == []
+    assert 0 < summary["large_share"] <= 1 and summary["large_peer_ratio"] > 0
+    peer = results["single_peer"]
+    assert peer["replayed_share"] == pytest.approx(0.5, abs=1 / peer["versions"])
 
 
 def test_every_trainer_is_timed_after_a_crash_of_everything(tmp_path):
