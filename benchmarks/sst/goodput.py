@@ -66,7 +66,7 @@ def summarize(
         "goodput_mb_s": round(int(Contents(workload).nbytes(used).sum()) / workload.seconds / MB, 2),
         "max_block_ms": round(1000 * max(blocked_s.values(), default=0), 1),
         "max_sockets": max(max(sweep.sockets.values(), default=0) for sweep in sweeps),
-        "versions": max((offer.version for offer in offers), default=0),
+        "versions": max((offer.version or 0 for offer in offers), default=0),
         "replayed_share": round(1 - len(fresh) / max(1, sum(offer.size for offer in offers)), 3),
         "median_wait_ms": median_ms([step.served - step.asked for step in steps]),
         "median_compute_ms": median_ms([step.offered - step.served for step in steps]),

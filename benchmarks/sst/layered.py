@@ -1,6 +1,7 @@
 """The peer's loops for a layered model. Both sum gradients while the backward pass goes on."""
 
 import logging
+import os
 import socket
 from collections.abc import Iterator
 from datetime import timedelta
@@ -66,7 +67,8 @@ def with_torchft(desk: Desk, number: int, loader: Loader, learner: Learner, ligh
     """The quorum is found during the forward pass. Each node needs a host name that the others can dial."""
     import torchft
 
-    logging.disable(logging.INFO)
+    logging.disable(logging.CRITICAL)
+    os.environ["TORCH_GLOO_LAZY_INIT"] = "0"  # with lazy links, every sum in torchft's group times out
     workload, model, optimizer = desk.workload(), learner.model, learner.optimizer
 
     class Group(torchft.ProcessGroupGloo):

@@ -2,8 +2,8 @@
 
 Eight trainers run a model whose gradients appear layer by layer. Samples flow to Headrace's trainers, and DDP
 is spared them. Every mean of every run, DDP's too, is checked from the weights. Ratios are to DDP with one
-ordinary optimizer step; the `each_bucket` ones are to DDP with a step for each bucket, and the `plain` one is to
-loops that exchange nothing. journal/measuring-the-step.md defines each figure.
+ordinary optimizer step; the `each_bucket` ones are to DDP with a step for each bucket, and the `plain` one is
+to loops that exchange nothing. journal/measuring-the-step.md defines each figure.
 """
 
 import argparse

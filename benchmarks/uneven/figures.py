@@ -88,7 +88,7 @@ def busy_share(evidence: Evidence) -> float:
 
 
 def replayed_goodput_bytes_s(evidence: Evidence) -> float:
-    """Goodput, but no more than the fresh share of all bytes applied. So batches of one that replay less gain nothing."""
+    """Goodput, but at most the fresh share of all bytes applied, so that replaying less gains nothing."""
     workload, nbytes = evidence.workload, Contents(evidence.workload).nbytes
     applied_bytes_s = int(nbytes(join(offer.keys for offer in evidence.counted())).sum()) / workload.seconds
     return min(goodput_bytes_s(evidence), (1 - workload.training.replay_share) * applied_bytes_s)
@@ -104,7 +104,7 @@ def burst_share(evidence: Evidence) -> float:
 
 
 def first_step_block_ratio(evidence: Evidence) -> float:
-    """The longest that the first step blocked a rank, over the longest of a later one. Waits for a core are excused."""
+    """The first step's longest block, over the longest of a later step. Waits for a core are excused."""
     blocked_s = np.zeros((len(evidence.ranks), evidence.workload.steps))
     for row, rank in zip(blocked_s, evidence.ranks, strict=True):
         for call in rank.calls:
@@ -114,7 +114,7 @@ def first_step_block_ratio(evidence: Evidence) -> float:
 
 
 def late_start_dropped(evidence: Evidence, reported: int) -> float:
-    """The share dropped while the first batch ran: as `reported` at its end, or by the receipts if they say more."""
+    """The share dropped while the first batch ran: as `reported`, or by the receipts if they say more."""
     workload = evidence.workload
     offered, kept = (
         int((key_part(keys, "step") * workload.simulation.step_s < workload.training.first_batch_s).sum())

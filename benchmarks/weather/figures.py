@@ -14,7 +14,7 @@ Stretches = dict[str, dict[str, float]]
 
 
 def by_stretch(trial: Trial, trainers: list[TrainerLog], opens_at: float, history: set[int]) -> Stretches:
-    """A gradient counts if it is in a version of `history`, and for the part of its step that is in the stretch.
+    """A gradient counts if it is in a version of `history`, for the part of its step in the stretch.
 
     `share` is goodput over what the live trainers could take if none waited. `healthy_rate` is the gradients
     that count, each second, from one healthy node. One from a short batch counts in proportion.

@@ -8,8 +8,8 @@ from benchmarks.harness import layered, layered_trainer
 from benchmarks.harness.records import Desk, Notebook, Probe
 from benchmarks.harness.workload import Workload
 
-# With an epsilon as large as the gradients, an update shows the scale of the mean. That halves the steps of the
-# weight which counts updates, so the rate is doubled.
+# With an epsilon as large as the gradients, an update shows the scale of the mean. That halves the steps of
+# the weight which counts updates, so the rate is doubled.
 ADAM = {"lr": 2 * layered_trainer.RATE, "eps": 1.0}
 PROBES = 32  # in each layer
 

@@ -1,6 +1,6 @@
-"""Goodput on thin links, under grey faults, and in the weather of a large job, against SST into DDP and torchft.
+"""Goodput on thin links, under grey faults and in a large job's weather, against SST into DDP and torchft.
 
-Each node has a network namespace and a capped link, so run it as root. The workloads, workloads/weather-*.toml,
+Each node has a network namespace and a capped link, so run it as root. The workloads (weather-*.toml),
 the schedules and this way of measuring them are frozen. The cases are:
 
   thin       25 M parameters at 1 Gbit/s, on Headrace's narrowest wire: thin_ratio, thin_ratio_half
@@ -8,8 +8,8 @@ the schedules and this way of measuring them are frozen. The cases are:
   grey       slow, lossy, flapping, throttled and paused nodes and keepers, in turn: worst_grey_share
   fleet      the weather of 2,048 nodes, on 16: fleet_share, fleet_ratio_ddp, fleet_ratio_torchft
 
-Every sample's bytes, every version's mean, the ledger and the final checkpoint are checked. A figure is null if
-a run that it needs was left out or went wrong. journal/measuring-the-weather.md defines each.
+Every sample's bytes, every version's mean, the ledger and the final checkpoint are checked. A figure is null
+if a run that it needs was left out or went wrong. journal/measuring-the-weather.md defines each.
 """
 
 import argparse

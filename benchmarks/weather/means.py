@@ -1,7 +1,7 @@
 """Checks that each version's update came from the weighted mean of its contributions, each whole and once.
 
-A gradient is known from its trainer and its number. So this steps Adam itself, in float64, on the weights that
-the trainers probed. It starts each step from their weights, so that no error of rounding adds up in those.
+A gradient is known from its trainer and its number. So this steps Adam itself, in float64, on the weights
+that the trainers probed. It starts each step from their weights, so that no error of rounding adds up in those.
 """
 
 from collections.abc import Iterator
@@ -16,8 +16,8 @@ from benchmarks.harness.records import Probe
 from benchmarks.harness.workload import Workload
 from benchmarks.weather.learner import ADAM, probed_places
 
-# The most by which a mean may seem to be off. One contribution of 8 that is left out gives about 0.12, and one
-# of 16 about 0.06. A wire of 8 bits gives about 0.03.
+# The most by which a mean may seem to be off. One contribution of 8 that is left out gives about 0.12, and
+# one of 16 about 0.06. A wire of 8 bits gives about 0.03.
 TOLERANCE, NARROW_TOLERANCE = 2e-3, 0.07
 Contributions = dict[int, list[tuple[str, int, int]]]  # by version: each trainer's name, its number, samples
 

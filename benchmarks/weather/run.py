@@ -1,4 +1,4 @@
-"""One system through one schedule. It is run and judged inside namespaces, where its addresses are its own."""
+"""One system through one schedule. It is run and judged in namespaces, where its addresses are its own."""
 
 import json
 import subprocess
