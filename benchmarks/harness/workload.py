@@ -123,8 +123,9 @@ class Gloo(Section, frozen=True):
 
 
 class Torchft(Section, frozen=True):
-    """How long torchft waits before it goes on without a replica."""
+    """The size of torchft's sums, and how long it waits before it goes on without a replica."""
 
+    bucket_mb: Positive = 4.0
     sum_ms: Count = 250  # for a peer, within a sum
     heartbeat_ms: Count = 200  # for a sign of life
     join_ms: Count = 1000  # for a live replica to ask for the next quorum

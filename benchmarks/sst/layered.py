@@ -3,11 +3,13 @@
 import logging
 import os
 import socket
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import timedelta
+from typing import Any
 
 import numpy as np
-from torch import distributed
+import torch
+from torch import Tensor, distributed, nn
 from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
 
 from benchmarks.harness.gloo import choose_congestion_control, wrap_in_ddp
@@ -63,18 +65,29 @@ def open_lighthouse(desk: Desk) -> object:
     )
 
 
+def sum_in_buckets(model: nn.Module, bucket_mb: float, start: Callable[[Tensor], Any]) -> list[Any]:
+    """Has each backward pass `start` a bucket's sum as soon as it is full, and add that to the returned list.
+
+    torchft's own DDP wrapper waits for each bucket in turn, and fails an assertion when a sum times out.
+    """
+    sums, layers = [], list(model.parameters())
+    each = max(1, int(bucket_mb * 2**20 // layers[0].nbytes))
+    for first in range(0, len(layers), each):
+        members = layers[first : first + each]
+        bucket = torch.zeros(len(members), *members[0].shape)
+        for layer, part in zip(members, bucket, strict=True):
+            layer.grad = part
+        members[0].register_post_accumulate_grad_hook(lambda _, bucket=bucket: sums.append(start(bucket)))
+    return sums
+
+
 def with_torchft(desk: Desk, number: int, loader: Loader, learner: Learner, lighthouse_host: str) -> None:
     """The quorum is found during the forward pass. Each node needs a host name that the others can dial."""
     import torchft
 
     logging.disable(logging.CRITICAL)
-    os.environ["TORCH_GLOO_LAZY_INIT"] = "0"  # with lazy links, every sum in torchft's group times out
     workload, model, optimizer = desk.workload(), learner.model, learner.optimizer
-
-    class Group(torchft.ProcessGroupGloo):
-        def configure(self, *arguments: object) -> None:
-            super().configure(*arguments)
-            choose_congestion_control(workload.peer.gloo.congestion_control)
+    os.environ["TORCH_GLOO_LAZY_INIT"] = str(int(workload.peer.gloo.lazy_init))
 
     def load(state: dict) -> None:
         model.load_state_dict(state["model"])
@@ -83,7 +96,7 @@ def with_torchft(desk: Desk, number: int, loader: Loader, learner: Learner, ligh
     learner.warm_up(model)
     store = distributed.TCPStore(socket.gethostname(), 0, is_master=True, wait_for_workers=False)
     manager = torchft.Manager(
-        pg=Group(timedelta(milliseconds=workload.peer.torchft.sum_ms)),
+        pg=torchft.ProcessGroupGloo(timedelta(milliseconds=workload.peer.torchft.sum_ms)),
         load_state_dict=load,
         state_dict=lambda: {"model": model.state_dict(), "optimizer": optimizer.state_dict()},
         min_replica_size=workload.training.trainers // 2 + 1,
@@ -97,10 +110,7 @@ def with_torchft(desk: Desk, number: int, loader: Loader, learner: Learner, ligh
         heartbeat_interval=timedelta(milliseconds=50),
         init_sync=False,
     )
-    # torchft's DDP wrapper waits for each bucket in turn, and fails an assertion when a sum times out.
-    sums = []
-    for parameter in model.parameters():
-        parameter.register_post_accumulate_grad_hook(lambda done: sums.append(manager.allreduce(done.grad)))
+    sums = sum_in_buckets(model, workload.peer.torchft.bucket_mb, manager.allreduce)
     for batch in batches(desk, number, loader):
         version = manager.current_step()
         manager.start_quorum()
@@ -109,7 +119,7 @@ def with_torchft(desk: Desk, number: int, loader: Loader, learner: Learner, ligh
             sums.pop(0).wait()
         if committed := manager.should_commit():
             optimizer.step()
-        optimizer.zero_grad()
+        optimizer.zero_grad(set_to_none=False)
         if committed and manager.is_participating():
             learner.note_step("applied", manager.current_step())
         else:

@@ -17,7 +17,7 @@ from benchmarks.harness.records import Desk, sleep_until
 from benchmarks.harness.workload import Workload
 from benchmarks.weather.learner import slowdowns
 from benchmarks.weather.schedule import Spell, Stretch
-from check.cluster.site import Site, sh
+from check.cluster.site import ROUTER, Site, sh
 
 ROLES = "benchmarks.weather.roles"
 MTU = 9000
@@ -44,6 +44,9 @@ class Machine(Setting):
             sh(*site.enter(node), "ip", "link", "set", "eth0", "mtu", MTU)
             if trial.single_packets:
                 sh(*site.enter(node), "ip", "link", "set", "eth0", "gso_max_segs", 1)
+            if trial.system != "headrace":  # torchft makes new links with each quorum, so the route chooses
+                route = f"default via {ROUTER} dev eth0 onlink congctl {trial.workload.peer.gloo.congestion_control}"
+                sh(*site.enter(node), "ip", "route", "replace", *route.split())
             site.shape(node, trial.mbit_s)
         # torchft dials nodes by name, and PyTorch's store looks up the name of each caller.
         lines = [f"{form}{site.address(node)} {node}\n" for form in ("", "::ffff:") for node in site.nodes]
