@@ -104,7 +104,7 @@ def read_ledger(run: Path, scratch: Path, tables: Path) -> Event:
         "commits": ledger.commits(),
         "scores": ledger.held_out_losses(),
         "open": ledger.open_ranges(),
-        "doubted": [row.node for row in ledger.nodes() if row.node and row.may_lack_starts],
+        "nodes": ledger.nodes(),
         "unrecorded": ledger.unrecorded(),
         "members": ledger.members(),
         "bias": [[row.rank, row.kind, round(row.used * row.offered)] for row in ledger.bias()],

@@ -116,10 +116,13 @@ class Training:
     def see_gradient(self, *_: object) -> None:
         self.handed = models.crc(layer.grad for layer in self.model.layers)
 
+    def described(self) -> Event:
+        return models.describe(*(part.state_dict() for part in (self.model, self.optimizer, self.scheduler)))
+
     def on_version(self, version: int, how: str) -> None:
         self.is_wrong &= how != "load"
         if self.is_wrong:
-            return self.record("wrong version", v=version)
+            return self.record("wrong version", v=version, bits=self.described()["bits"])
         if self.style == "hooked" and how == "update":
             if self.handed != models.crc(
                 self.optimizer.state[layer]["exp_avg"] for layer in self.model.layers
@@ -136,9 +139,7 @@ class Training:
             metrics=trainer.metrics,
             ema=self.mix["ema"]
             and models.crc(value for _, value in sorted(trainer.ema_state_dict().items())),
-            **models.describe(
-                self.model.state_dict(), self.optimizer.state_dict(), self.scheduler.state_dict()
-            ),
+            **self.described(),
         )
         self.orders.reached("applied" if how == "update" else "loaded")
 

@@ -147,6 +147,7 @@ class Cluster:
         role.lives += 1
         role.life, role.struck = f"{role.name}.{role.lives}", False
         environment = {"HEADRACE_RUN": str(self.directory(role.node)), "HEADRACE_NODE": role.node}
+        environment |= {"HEADRACE_JOIN": "1", "HEADRACE_START": str(role.lives)}
         with (self.root / "logs" / role.name).open("a") as log:
             if role.kind == "trainer":
                 role.process = self._fork(role, environment, log.name)

@@ -91,7 +91,7 @@ DECKS: dict[str, dict[Fault, float]] = {
         scripts.slow_saves: 0.5,
         scripts.all_leave: 3,
         scripts.closed_in_backward: 1,
-        scripts.wrong_step: 1,
+        scripts.wrong_step: 3,
         scripts.rewinds_in_outage: 0.5,
         scripts.twin_rank: 0.5,
         scripts.ring_runs_out: 0.3,

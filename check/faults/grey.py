@@ -3,10 +3,11 @@
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 
 from check.cluster.cluster import Cluster
-from check.faults.processes import CALM_S, blow
+from check.faults.processes import CALM_S, blow, send_to_etcd
 from check.faults.targets import choose, come_back, nodes_of
 from check.records import now, until
 
@@ -37,11 +38,30 @@ def slight_loss(c: Cluster) -> None:
 
 def throttled_node(c: Cluster) -> None:
     """It gets a small share of its processors' time."""
-    roles = c.on(*_node(c))
+    _throttle(c, partial(c.send, c.on(*_node(c))))
+
+
+def throttled_keeper(c: Cluster) -> None:
+    """The keeper in charge is slow and its etcd is well, or etcd's leader is slow and its keeper is well."""
+    keeper = partial(c.send, [c.leader()], children=False)
+    _throttle(c, keeper if c.random.random() < 0.5 else partial(send_to_etcd, c, c.leader("etcd_leader")))
+
+
+def _throttle(c: Cluster, send: Callable[[signal.Signals], None]) -> None:
     for _ in _turns():
-        with c.paused(roles):
-            time.sleep(c.random.choice([0.05, 0.1, 0.18, 0.3]))
+        send(signal.SIGSTOP)
+        time.sleep(c.random.choice([0.05, 0.1, 0.18, 0.3]))
+        send(signal.SIGCONT)
         time.sleep(c.random.choice([0.01, 0.05]))
+
+
+def one_way_link(c: Cluster) -> None:
+    """Some or all of what a node sends is lost, or of what it is sent. Which it is keeps changing."""
+    node = _node(c)
+    for _ in _turns():
+        these, those = c.random.sample([node, c.others(node)], 2)
+        with c.cut(these, those, both_ways=False, which=c.random.choice(["", "numgen random mod 100 < 20"])):
+            time.sleep(c.random.choice([0.3, 1, 5.2]))
 
 
 def flapping_link(c: Cluster) -> None:
@@ -66,7 +86,16 @@ def crash_loop(c: Cluster) -> None:
         time.sleep(c.random.uniform(1.5, 4))
 
 
-GREY = (slow_link, slight_loss, throttled_node, flapping_link, always_paused, crash_loop)
+GREY = (
+    slow_link,
+    slight_loss,
+    one_way_link,
+    flapping_link,
+    throttled_node,
+    throttled_keeper,
+    always_paused,
+    crash_loop,
+)
 
 
 def grey_and_blow(c: Cluster) -> None:

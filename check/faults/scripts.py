@@ -120,15 +120,21 @@ def closed_in_backward(c: Cluster) -> None:
     come_back(c, [trainer])
 
 
-def wrong_step(c: Cluster) -> None:
-    """One optimizer step goes wrong on one trainer, while two or more sound ones are slower to answer."""
+def wrong_step(c: Cluster, others: str = "") -> None:
+    """One trainer's optimizer takes a wrong step, while the sound ones are slower to answer, or never do."""
     able = [trainer for trainer in c.trainers if trainer.job["style"] != "ahead"]
-    if len(c.trainers) >= 3 and able and not c.mix["interrupts"] and c.in_step():
-        faulty = c.random.choice(able)
-        c.order([t for t in c.trainers if t is not faulty], "validate", seconds=c.random.choice([0, 1]))
+    if not able or c.mix["interrupts"] or not c.in_step():
+        return
+    faulty, others = c.random.choice(able), others or c.random.choice(["well", "busy", "paused", "dead"])
+    sound = [trainer for trainer in c.trainers if trainer is not faulty]
+    with contextlib.ExitStack() as lasting:
+        if others == "busy":
+            c.order(sound, "validate", seconds=1)
+        elif others != "well":
+            lasting.enter_context(c.paused(sound) if others == "paused" else c.crashed(sound))
         c.order([faulty], "glitch")
         time.sleep(3)
-        c.in_step()
+    c.in_step()
 
 
 def rewinds_in_outage(c: Cluster) -> None:

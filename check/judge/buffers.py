@@ -38,6 +38,9 @@ def judge(ev: Evidence) -> None:
     if not any(fate.reason == "buffer_full" for fate in ev.fates.values()):
         return
     stock, excusable, at_limit = Stock(ev), 0, -NEVER
+    unread = any(began < e["t"] < ended for began, ended in _drains(ev) for e in ev.events["fault"])
+    shown = any(e["samples"]["dropped"].get("buffer_full") for e in ev.events["status"] if e["live"])
+    ev.check("D13", shown or unread, "samples were dropped as buffer_full, and status never showed any")
     for rise in stock.rises:
         if not (complaint := _complaint(ev, stock, rise)):
             excusable, at_limit = OUTSTANDING * sum(batch for *_, batch in ev.mix["trainers"]), rise.until
@@ -48,6 +51,11 @@ def judge(ev: Evidence) -> None:
             not complaint,
             f"{rise.samples} samples were dropped as buffer_full at {rise.until:.1f}, {complaint}",
         )
+
+
+def _drains(ev: Evidence) -> Iterator[tuple[float, float]]:
+    for ending, closed in zip(ev.events["ending"], ev.of("cluster", "closed"), strict=False):
+        yield ending["t"], closed["t"]
 
 
 class Stock:
@@ -93,7 +101,9 @@ class Stock:
 
     def intake(self, since: float, until: float) -> float:
         """In samples a second."""
-        return (bisect(self._takes, until) - bisect(self._takes, since)) / (until - since)
+        since = max([since, *self._takes[:1]])
+        taken = bisect(self._takes, until) - bisect(self._takes, since)
+        return taken / (until - since) if until > since else NEVER
 
 
 def _complaint(ev: Evidence, stock: Stock, rise: Rise) -> str:
@@ -115,6 +125,8 @@ def _complaint(ev: Evidence, stock: Stock, rise: Rise) -> str:
         return ""
     period_s = max(mix["step_s"], LEAST_PERIOD_S)
     intake = min(stock.intake(since - period_s, since), stock.intake(since, until))
+    if intake == NEVER:
+        return "by a limit in steps, before any trainer had taken a sample"
     if most < MARGIN * intake * (mix["step_s"] + period_s):
         return f"from a stock of at most {most}, while trainers took {intake:.0f} a second"
     wait_s = next((e["t"] - until for e in _between(ev.events["step"], until, until + mix["step_s"])), 0)

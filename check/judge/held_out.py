@@ -9,7 +9,6 @@ from check.judge.evidence import UNKNOWN, Evidence
 
 FOR_TRAINING = ("used", "buffer_full", "too_old", "skipped", "non_finite", "fatal", "rolled_back")
 FAIR_TRIAL = 400  # versions, within which some must have been evaluated
-MOST_STRETCHES_OFF = 2
 
 
 def judge(ev: Evidence) -> None:
@@ -100,13 +99,11 @@ def _share(ev: Evidence) -> None:
         or (fate.reason == "lost" and (fate.process or "").startswith("t"))
     }
     share = ev.figures["held_out_share"] = round(len(held) / len(shown), 3)
-    # All ranks hold out the same whole stretches, so the count is coarse. An unseen step may be either.
-    unseen = max(shown) + 1 - len(shown)
-    due, slack = (
-        training["held_out_share"] * (max(shown) + 1),
-        MOST_STRETCHES_OFF * training["held_out_steps"],
-    )
-    fair = len(held) - slack <= due <= len(held) + unseen + slack
+    ours, others = ({step // training["held_out_steps"] for step in side} for side in (held, shown - held))
+    ev.check("H5", not ours & others, f"only a part of the stretches {sorted(ours & others)[:5]} is held out")
+    stretches = max(ours | others) + 1  # one that no step shows may be on either side
+    slack = 1.25 + 0.75 * math.log10(stretches)  # the most that an even draw is off: journal/one-check.md
+    fair = len(ours) - slack <= training["held_out_share"] * stretches <= stretches - len(others) + slack
     if len({key[:3:2] for key in ev.puts}) > 1500:
         fair &= 0.07 / 0.15 < share / training["held_out_share"] < 2
     ev.check("H5", fair, f"{len(held)} were held out, of the {len(shown)} steps that reached a stager")

@@ -5,6 +5,8 @@ from collections import Counter, defaultdict
 from check.judge.evidence import UNKNOWN, Evidence, fresh_of
 from check.records import Event
 
+LOSSES = ("lost", "link_lost")
+
 
 def judge(ev: Evidence) -> None:
     for name, claim in ev.claims.items():
@@ -15,6 +17,7 @@ def judge(ev: Evidence) -> None:
         _totals(ev)
         _endings(ev)
         _open_ranges(ev)
+        _running_losses(ev)
 
 
 def _reading(ev: Evidence, name: str, claim: Event) -> None:
@@ -23,6 +26,10 @@ def _reading(ev: Evidence, name: str, claim: Event) -> None:
     fates, (code, text) = ev.readings[name], claim["audit"]
     ev.check("L1", not code, f"{name}: the audit failed: {text.splitlines()[-6:]}")
     ev.check("L4", not claim["differs"], f"{name}: {claim['differs'][:2]}")
+    ev.check("D14", claim["nodes"][-1] == [None, None, True], f"{name}: no row for nodes never heard of")
+    if claim["closed"]:
+        closes = sum(e["t"] < claim["t"] for e in ev.events["ending"])
+        ev.check("R13", claim["close"] == closes, f"{name}: close {closes} has the number {claim['close']}")
     listed = sum(len(indices) for _, parts in claim["fates"] for _, indices in parts)
     ev.check("F4", listed == len(fates), f"{name}: {listed - len(fates)} samples have two fates")
     exits = {e["life"].split(".")[0]: e["code"] for e in ev.events["exit"] if e["t"] < claim["t"]}
@@ -54,6 +61,7 @@ def _complete(ev: Evidence, name: str, claim: Event) -> None:
     }
     incarnations = {tuple(life[:2]) for life in claim["endings"]} | {key[:2] for key in fates}
     closes = [e["t"] for e in ev.of("cluster", "closed") if claim["closed"] and e["t"] < read_at]
+    doubted = _doubted(claim)
     for key, put in ev.puts.items():
         rank, inc, step = key[:3]
         unheard = (rank, inc) not in incarnations
@@ -62,7 +70,7 @@ def _complete(ev: Evidence, name: str, claim: Event) -> None:
         ):
             continue
         ranged = any((r, i) == (rank, inc) and step >= s for r, i, s in claim["open"])
-        ranged |= unheard and ev.node_of[put["by"]] in claim["doubted"]
+        ranged |= unheard and ev.node_of[put["by"]] in doubted
         counted = any(u[:2] == [rank, inc] and u[2] <= step <= u[3] for u in claim["unrecorded"])
         own = [fates.get((*key[:4], key[4] + i)) for i in range(put["n"])]
         known = [fate is not None and fate.state != "open" for fate in own]
@@ -87,6 +95,21 @@ def _complete(ev: Evidence, name: str, claim: Event) -> None:
         fate.state for fate in fates.values() if fate.state not in ("used", "dropped", "held_out", "open")
     )
     ev.check("F4", not left, f"{name}: the run is down, and has {dict(left)}")
+
+
+def _doubted(claim: Event) -> set[str]:
+    return {node for node, _, may_lack_starts in claim["nodes"] if node and may_lack_starts}
+
+
+def _running_losses(ev: Evidence) -> None:
+    """Long after the last fault, `status` has the true counts of losses, or calls them unknown."""
+    ending = ev.events["ending"][-1]["t"]
+    if not ev.events["settled"] or any(e["t"] > ending for e in ev.events["fault"]):
+        return
+    said = [e for e in ev.events["status"] if e["live"] and e["t"] < ending][-1]["samples"]["dropped"]
+    counts = [said.get(reason, 0) for reason in LOSSES]
+    true = sum(fate.reason in LOSSES for fate in ev.fates.values())
+    ev.check("L11", None in counts or sum(counts) == true, f"status had {said}, and {true} were lost")
 
 
 def _in_hindsight(ev: Evidence) -> None:
@@ -210,7 +233,7 @@ def _open_ranges(ev: Evidence) -> None:
         ran_on = {
             ev.node_of[life] for life, rank in ev.rank_of.items() if any(row[0] == rank for row in ranges)
         }
-        doubted = set(ev.final["doubted"]) - ran_on
+        doubted = _doubted(ev.final) - ran_on
         ev.check(
             "D8",
             not doubted,

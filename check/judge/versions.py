@@ -14,6 +14,11 @@ def judge(ev: Evidence) -> None:
         _state(ev, e)
     for life in ev.trainers:
         _moves(ev, life)
+        _changes(ev, life)
+    kept = {e["bits"] for e in ev.events["version"]} | {c["export"].get("bits") for c in ev.claims.values()}
+    for e in ev.events["wrong version"]:
+        ev.check("V7", e["bits"] not in kept, f"{e['by']}'s wrong step to {e['v']} was copied or saved")
+    ev.checked["V7"] += len(ev.events["glitched"])
     mains = Counter(e["v"] for e in ev.events["version"] if e["how"] == "update" and e["main"])
     ev.check(
         "G13", max(mains.values(), default=0) <= 1, f"versions with two main trainers: {mains.most_common(3)}"
@@ -87,6 +92,15 @@ def _moves(ev: Evidence, life: str) -> None:
                 if loaded and e["v"] <= ev.final.get("committed", -1):
                     ev.check("V3", loaded in on_record, f"{life}'s load of {loaded} is not on record")
                 loaded = 0
+
+
+def _changes(ev: Evidence, life: str) -> None:
+    """A change outside `step` raises the first time, unless a load has overwritten it."""
+    changed = False
+    for e in ev.lives[life]:
+        if changed and (e["e"] == "raised" or e.get("how") == "update"):
+            ev.check("V15", e["e"] == "raised", f"{life} changed its weights, and went on to {e.get('v')}")
+        changed = e["e"] == "tampered" or (changed and e["e"] != "version")
 
 
 def _move(ev: Evidence, life: str, before: Event, e: Event) -> None:

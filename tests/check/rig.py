@@ -1,6 +1,7 @@
 """Small runs of the check, each with a story of its own."""
 
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -44,6 +45,16 @@ def a_restore(c):
     story.recover(c, "the death of every replica")
     story.settle(c)
     c.advances(60, by=c.mix["versions"])
+    story.close(c)
+
+
+def wrong_steps(c):
+    story.begin(c)
+    for others in ("busy", "paused", "dead"):
+        scripts.wrong_step(c, others)
+    c.send(c.trainers[:1], signal.SIGUSR1)
+    c.await_exits(c.trainers[:1], 60)
+    story.settle(c)
     story.close(c)
 
 

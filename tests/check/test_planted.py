@@ -69,6 +69,12 @@ def test_with_nothing_planted_every_style_of_a_streamed_round_contributes(tmp_pa
     assert {ev.trainers[g["by"]]["style"] for g in ev.applied} == {"rewrite", "accumulate", "ahead"}
 
 
+def test_no_wrong_step_is_kept_whoever_else_answers_and_a_change_outside_step_raises(tmp_path):
+    ev = examine(rig.record(tmp_path, rig.wrong_steps))
+    assert ev.found == {}
+    assert len(ev.events["glitched"]) == 3 and ev.checked["V15"] == 1
+
+
 def test_a_commit_that_the_disk_forgot_is_caught(tmp_path):
     assert caught(examine(rig.record(tmp_path, rig.a_lone_keeper_forgets)).found, "C1", "shown as committed")
 

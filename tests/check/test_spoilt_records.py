@@ -93,7 +93,7 @@ def exits(life, code, last, t=15):
 def forget_a_rank(r):
     """A doubt about starts that nobody heard of excuses none of it."""
     final(r)["fates"] = [lot for lot in final(r)["fates"] if lot[0][0] != 1]
-    final(r)["doubted"] = ["s0"]
+    final(r)["nodes"][0][2] = True
 
 
 def ledger_lacks(samples):
@@ -160,6 +160,22 @@ def stall_in_a_pause(r):
         e["t"] += 1.6 * (e["t"] > began)
 
 
+def does(what):
+    """A trainer records this just before an update."""
+
+    def plant(r):
+        life, e = r.lives["trainer-0.2"], find(r, "version", lambda e: e["how"] == "update", "trainer-0.2")
+        life.insert(life.index(e), what(e))
+
+    return plant
+
+
+def miscount_losses(r):
+    cluster_saw("settled")(r)
+    for e in events(r, "status"):
+        e["samples"] = {"dropped": {"lost": 1}}
+
+
 def table(name, how):
     return change(lambda r: final(r)["tables"], name, how)
 
@@ -195,6 +211,7 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("D8", "no feeder died", forget_a_rank),
     ("D10", "part of a whole array", lambda r: put(mesh_put(r)["dropped"], "deadline", [0])),
     ("D13", "as buffer_full", relabel("used", "dropped", "buffer_full")),
+    ("D14", "never heard of", lambda r: final(r)["nodes"].pop()),
     ("F1", "was marked staged", forget_a_rank),
     ("F2", "is in the final model", forget_a_rank),
     ("F2", "is in the final model", relabel("used", "dropped", "buffer_full")),
@@ -213,8 +230,10 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("V5", "step counts", change(update, "steps", lambda steps: [steps[0] + 1, steps[1]])),
     ("V6", "was computed at", change(in_model, "base", 0)),
     ("V7", "the spoilt gradient", change(in_model, "odd", "spoilt")),
+    ("V7", "copied or saved", does(lambda e: e | {"e": "wrong version"})),
     ("V10", "moved the buffer", change(update, "drift", lambda drift: drift + 1)),
     ("V11", "undisturbed", restore_needlessly),
+    ("V15", "and went on", does(lambda e: {"e": "tampered", "t": e["t"]})),
     ("C1", "shown as committed", roll_back_a_commit),
     ("C3", "saw the commit go", change(lambda r: update(r)[0], "committed", 10**6)),
     ("C7", "other bits", change(lambda r: final(r)["export"], "bits", "other")),
@@ -233,14 +252,18 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("H3", "has a held-out step", train_on(lambda r, rank, inc, step: [rank, inc, step - AFTER, "mesh"])),
     ("H4", "held-out loss", change(lambda r: final(r)["scores"][-1], 1, lambda loss: loss * 1.001)),
     ("H5", "were held out", hold_out_too_few),
+    ("H5", "only a part of the stretches", hold_out_too_few),
     ("H5", "were held out", change(lambda r: r.mix["settings"]["training"], "held_out_share", 0.9)),
     ("L3", "the totals", change(lambda r: final(r)["totals"], "used", lambda used: used + 1)),
     ("L10", "report of bias", change(lambda r: final(r)["bias"][0], 2, lambda used: used + 1)),
+    ("L11", "were lost", miscount_losses),
     ("R3", "held the others up", stall_in_a_pause),
     ("R4", "exited with 1", exits("stager-0.1", 1, "")),
     ("R4", "exited with 2", exits("feeder-0.1", 2, "The run was resumed after this feeder had signed off")),
     ("R4", "exited with 1", exits("keeper-0.1", 1, "KeyError: 'keeper'", t=30)),  # with directories away
     ("R4", "exited with 2", exits("keeper-0.1", 2, "Most keepers are empty", t=41)),  # once they are back
+    ("R6", "exited with 3", lambda r: exits("keeper-0.1", 3, "not whole", t=final(r)["t"] - 1)(r)),
+    ("R13", "has the number", change(final, "close", 2)),
     ("X3", "table of samples", table("samples", lambda rows: rows.slice(1))),
     ("X3", "table of spans", table("spans", lambda rows: rows.slice(1))),
     ("X3", "table of contributions", table("contributions", lambda rows: rows.slice(1))),

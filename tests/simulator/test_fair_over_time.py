@@ -159,6 +159,8 @@ def test_under_overload_every_step_has_its_share_and_no_sample_waits_long(load, 
     assert run.used.sum() > 0.75 * CAPACITY * 60
     reasons = run.reasons_since(began + SHEDS_AFTER_S)
     assert reasons["buffer_full"] < 0.25 * reasons["keep_rate"]
+    excess = (run.offered.sum() - run.used.sum()) * SHEDS_AFTER_S / 60  # put while the load was in doubt
+    assert run.dropped["buffer_full"] < excess
     assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
 
 
@@ -219,6 +221,7 @@ def test_the_chances_correct_for_a_burst_before_anything_is_shed_too():
         run.burst(5, seconds=6)
         run.world.run(14)
         run.finish()
+    assert np.median(run.waits_s) <= 4 * 2 and max(run.waits_s) <= SHEDS_AFTER_S + 4 * 2
     assert distance(run.used, run.offered) > 0.2
     assert distance(run.corrected, run.offered) < 0.05
     assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
