@@ -65,7 +65,8 @@ def _missed_the_close(ev: Evidence, exit: Event) -> bool:
         e["t"] for e in ev.events["exit"] if e["life"].startswith("keeper") and began < e["t"] < exit["t"]
     ]
     since = max(left, default=NEVER) - RECONNECTS_S
-    return any(exit["node"] in e["nodes"] and since < e["t"] < exit["t"] for e in ev.blows)
+    struck = (min(e.get("sides", [e["nodes"]]), key=len) for e in ev.blows if since < e["t"] < exit["t"])
+    return any(exit["node"] in nodes for nodes in struck)
 
 
 def _is_ending(ev: Evidence, life: str, moment: float) -> bool:

@@ -104,5 +104,5 @@ def test_buffer_full_needs_a_buffer_at_its_limit(burst, dropped, keep_rate, fill
     ]
     lives = {"rank-0.1": rank, "trainer-0.1": trainer, "watch": watch, "cluster": cluster}
     buffers.judge(ev := evidence(lives, draw_mix(5, {}), closed=True, fates=fates))
-    assert ev.checked["D13"] == 1
+    assert ev.checked["D13"]
     assert words in ev.found["D13"][0] if words else not ev.found

@@ -85,7 +85,7 @@ def cluster_saw(name, **fields):
 def exits(life, code, last, t=15):
     def plant(r):
         r.lives["cluster"].append({"e": "may refuse", "began": 20, "t": 40})
-        cluster_saw("exit", t=t, life=life, code=code, struck=False, last=[last])(r)
+        cluster_saw("exit", t=t, life=life, node="k0", code=code, struck=False, last=[last])(r)
 
     return plant
 

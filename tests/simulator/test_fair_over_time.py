@@ -159,8 +159,8 @@ def test_under_overload_every_step_has_its_share_and_no_sample_waits_long(load, 
     assert run.used.sum() > 0.75 * CAPACITY * 60
     reasons = run.reasons_since(began + SHEDS_AFTER_S)
     assert reasons["buffer_full"] < 0.25 * reasons["keep_rate"]
-    excess = (run.offered.sum() - run.used.sum()) * SHEDS_AFTER_S / 60  # put while the load was in doubt
-    assert run.dropped["buffer_full"] < excess
+    early = run.dropped["buffer_full"] - reasons["buffer_full"]  # put while the load was in doubt
+    assert early < (load - 0.75) * CAPACITY * SHEDS_AFTER_S
     assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
 
 
