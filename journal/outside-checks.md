@@ -1099,7 +1099,7 @@ Both were changed by their author, and nobody else has read the changes yet.
 
 ## The sixteenth round: disks and clients, at commit ef7119d
 
-By a tester who wrote none of the code, with [the check from outside](../tests/outside/README.md). Seeds 81001 and 81002 used the check as it was. The others used it as it grew, so a seed
+By a tester who wrote none of the code, with [the check from outside](../check/README.md). Seeds 81001 and 81002 used the check as it was. The others used it as it grew, so a seed
 may now draw other faults. Two runs shared four cores. Of 32 runs, 14 were clean. `plant.py` caught 35 of 35 planted violations in the record of seed 82041.
 
 ### Added to the checker

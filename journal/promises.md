@@ -228,3 +228,36 @@ Each was made by somebody new, who had not read the code.
 | [Thirteenth](outside-checks.md#the-thirteenth-round-the-streamed-round-at-commit-b8ffa76) | b8ffa76 | [Lock-outs, and a run that did not drain](outside-checks.md#what-the-simulator-found); [chaos seed 14003 was stuck, and 14001 slow to recover](outside-checks.md#chaos-with-a-layered-model) | Three causes of lock-out were mended; the rest is open |
 | [Fourteenth](outside-checks.md#the-fourteenth-round-at-commit-fe3d005) | fe3d005 | Nothing in three chaos runs; in the simulator, [a trainer's mix as a run starts](outside-checks.md#a-trainers-mix-is-uneven-as-a-run-starts) | Left open |
 | [Fifteenth](outside-checks.md#the-fifteenth-round-the-check-as-one-command) | 2a7bfb3 | [A simulated light load dropped samples](outside-checks.md#seed-3122400-failed); two runs missed healed goodput, and one the time for recovery | Left open |
+
+## Where the documents narrowed the brief
+
+A promise that was narrowed is still owed. All of these are in *guarantees*, unless another file is named. Those marked † are allowed by the brief too.
+The table is as it stood at commit ef7119d, and many of its limits have since been ended. docs/known-issues.md has those that are left.
+
+| Brief | The documents' limit | Rows |
+|---|---|---|
+| P1, 500 ms | Time in which the rank is frozen or waits for a core is left out †, and so is `reserve` †. The plugin's first `Open` with `reserve_mb`, and `headrace_free`, have no bound. | B1, B6 |
+| P1, 500 ms | It holds for about 2,000 puts a step in Python, and not for objects that NumPy is slow to convert. Blocks of 609 ms were seen, and not explained for certain. | B1 |
+| P1, 500 ms | With the bridge it starts at the bridge: a frozen one stalls the simulation, and a killed one can crash it (guides/adios2-and-openpmd.md). | A8, B1 |
+| P1, every drop reported | Records that never left their node are only an open range †. Steps dropped with a full ring are only a count, and a stream's skipped steps are in no count of samples (ledger.md). | D2, A7 |
+| P1, every drop reported | There is not even a range for a known rank that came and went with no live feeder, after the end or after a resume; for a second process with one rank's number; or in a copy without `logs/` (ledger.md). | D2 |
+| P1, a declared policy | First steps are over-represented; bursts, slow spells and ranks that cannot keep up are under-represented. A light load has dropped samples when trainers' speeds varied. | D7, D9, Q5 |
+| P2 | Live counts can be off, and a fate can change until the close. Held-out samples are neither used nor dropped, but a third end. Samples are not replicated †. | F4, F8, L3 |
+| P3 | A wrong optimizer step becomes the version if its replica is alone, or the others are paused. A step hook that is not reproducible is not refused at the start. | V7, V8 |
+| P3, P5 | One decided version can be undone with every trainer alive, if all stagers are lost or cut from each other, or a rack fails (protocol.md). So can all since the last commit, if the only replica is away for `lost_after_s` while a newcomer waits (reference/training.md). | V11 |
+| P4 | One keeper is one copy, and is the default of `headrace run`. Under Slurm all keepers are as safe as the one file system. Some double faults with an old disk cannot be detected. | C1, C2 |
+| P4 | One keeper's directory may be behind the others (ledger.md). | C7, C11 |
+| P5 | A trainer gets an error, not a verdict, if the run closes while it is cut off, or 8,192 others had gradients applied meanwhile (troubleshooting.md). Trainers must be alike, and after the first has joined no other settings are taken. | G4, V14 |
+| No stall at scale | It has run at 13 GB/s of the 300, on no GPU and no real interconnect (README.md). A paused keeper has cost 1.7 s, a cut among stagers 5.3 to 16 s, and one run at full size stood for 38 s. | Q11, R2, R3 |
+| Bounded; closed to strangers | A stager with a CUDA trainer keeps its peak. Strangers can stall etcd and block a restart. Samples and gradients are not encrypted by default †. SST authenticates nobody (guides/adios2-and-openpmd.md). | Q10, Q12, Y3, Y4, Y5 |
+| Held out; intact | A held-out step is still the target of an earlier pair, which may be trained on. A masked array loses its mask (both in reference/simulation.md). | H1, I1 |
+
+The fixes since then have brought these, each to keep data from being lost:
+
+| Brief | The documents' limit | Rows |
+|---|---|---|
+| It recovers by itself | After a reboot or a long outage, every keeper must be heard, or `headrace go-on` be run. | R1 |
+| No straggler tail | A pause of most trainers stalls the rest. A silent node with the only current replica stalls them for up to `wait_for_node_s`. | R2, R3 |
+| P4 | A commit may be half an interval late while one replica alone has computed it. The waits for a replica have ends, after which its training is undone. | C4, V11 |
+| P4 | With no stager, or no leader for 8 s, a trainer whose version is committed leaves with only a warning. | C12 |
+| P1, 500 ms | A freeze of the rank is inferred, and does not count towards `deadline_ms`. | B1 |
