@@ -6,6 +6,7 @@ from typing import Any
 from check.records import Mix
 
 STYLES = ["plain", "plain", "slow", "accumulate", "edit", "ahead", "ahead", "fetch", "loader"]
+FIRST_RATE = 0.01  # of learning. With `retune`, trainers bring a lower one after each outage.
 FRAMEWORKS = ("lightning", "accelerate")
 # All ranks put so many rows together, about three times what is trained on until the next step.
 BURSTS = {"burst": 2000, "step_s": 8, "compute_s": 0.1, "light": False, "members": 0, "held_out": False}

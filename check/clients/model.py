@@ -89,6 +89,7 @@ def describe(model: dict[str, Any], optimizer: dict[str, Any], scheduler: dict[s
     return {
         "bits": f"{crc(model[key] for key in sorted(model)):x} {moments:x} {steps} {rate:.9g}",
         "rate": rate,
+        "base_rate": optimizer["param_groups"][1]["initial_lr"],
         "steps": [*steps, scheduler["last_epoch"]],
         "mean": mean,
         "uneven": uneven,

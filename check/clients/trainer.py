@@ -19,6 +19,7 @@ import headrace
 from check.clients import data
 from check.clients import model as models
 from check.clients.orders import Orders
+from check.mix import FIRST_RATE
 from check.records import Event, Recorder
 
 REWRITE_EVERY = 17  # a loop that often changes its gradients stops streaming them, and would test nothing
@@ -85,6 +86,7 @@ class Training:
         return {
             "name": self.job["called"],
             "step_ahead": self.style == "ahead",
+            "restart_schedule": self.job["rate"] != FIRST_RATE,
             "averaged_buffers": ["drift"],
             "ema_decay": 0.9 if self.mix["ema"] else None,
             "evaluate": self.within(self.evaluate, False) if self.mix["held_out"] else None,

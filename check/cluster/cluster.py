@@ -25,6 +25,7 @@ from check.cluster import gauges
 from check.cluster.progress import Progress
 from check.cluster.roles import Adopted, Role
 from check.cluster.site import Site, sh
+from check.mix import FIRST_RATE
 from check.records import Mix, Recorder, now, until
 
 HEADRACE = [sys.executable, "-m", "headrace"]
@@ -63,7 +64,7 @@ class Cluster:
         self.ending = False  # the run has been told to end, so a process that exits with 0 stays away
         self.closes = 0
         self.storming = False  # several faults are at work, so none can ask that training goes on
-        self.rate = 0.01  # the learning rate that the next trainers bring
+        self.rate = FIRST_RATE  # the learning rate that the next trainers bring
         self.struck_at = 0.0  # when a fault last struck or was lifted
         self.aimed_at = 0.0  # when the moment came that the last aimed fault waited for
         self.hits = 0  # signals that were delivered, packets that were stopped, and the like

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from check.judge.evidence import Evidence, process_of
 from check.judge.gradients import tolerance
+from check.mix import FIRST_RATE
 from check.records import Event
 
 
@@ -41,7 +42,7 @@ def _state(ev: Evidence, e: Event) -> None:
     ev.check("V1", e["bits"] == first["bits"], f"version {v} is {first['bits']} and on {life} {e['bits']}")
     ev.check(
         "V1",
-        len(set(e["steps"])) == 1,
+        len(set(e["steps"] if e["base_rate"] == FIRST_RATE else e["steps"][:-1])) == 1,
         f"{life}'s scheduler and optimizer have the counts {e['steps']} at {v}",
     )
     ev.checked.update(V9=start["style"] == "ahead", T7=ev.mix["progress"])
@@ -108,9 +109,10 @@ def _move(ev: Evidence, life: str, before: Event, e: Event) -> None:
     if e["how"] != "update":
         ev.check("V2", v >= before["v"], f"{life} went back from {before['v']} to {v}")
     elif ev.check("V2", v == before["v"] + 1, f"{life} went from {before['v']} to {v} by an update"):
+        restarted = e["base_rate"] != before["base_rate"]
         ev.check(
             "V5",
-            set(e["steps"]) == {before["steps"][0] + 1},
+            e["steps"] == [before["steps"][0] + 1, 1 if restarted else before["steps"][-1] + 1],
             f"{life}: step counts {before['steps']} became {e['steps']} at {v}",
         )
         moved, due = e["drift"] - before["drift"], sum(share * (c % 7) for c, share in e["mean"])
