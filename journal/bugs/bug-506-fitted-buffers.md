@@ -47,3 +47,5 @@ The reference says that a lost batch is left out of that.
 
 **Test.** `test_additions_for_batches_running_all_count_unless_every_batch_has_one` in `tests/system/test_script_takes_effect.py`.
 Two tests had required the missed gradient, and now require it only where no step has yet gone without a write: the one for a batch that does not count, and the differential test.
+
+**Replaced** by [told, not guessed](../told-not-guessed.md): no change by hand is kept now, each is refused, and `passes.py` is gone.

@@ -32,3 +32,5 @@ The test of the fifth change now changes one element, where it changed two.
 If the script has also written to the weights since the last version, and left them as they were, the flip is taken for its change and ends that trainer.
 That is so for a clamp in the loop that does not bite, and for weights that are swapped out and back. Such a clamp that bites once looks just the same, and must not be undone in silence.
 `tests/known/training/flip_after_a_harmless_write_ends_the_trainer.py` shows it.
+
+**Ended** by [told, not guessed](../told-not-guessed.md): every change outside `step` raises the first time, and `writes.py` is gone. Its tests are `tests/system/test_own_scheduler.py` and `tests/trainer/test_agreed_copy.py`.

@@ -1,4 +1,4 @@
-# Bug 545: a buffer that every trainer sets to one value gets only part of it (open)
+# Bug 545: a buffer that every trainer sets to one value gets only part of it
 
 **How it showed.** Two trainers' epoch hooks each set a float from 1 to 2, and an integer from 0 to 1. The saved model had 1.94 and 0.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Changes to buffers are averaged. Each trainer ends its epochs by its own batches, so each change was averaged with the other's none, and a half was rounded to 0.
 
-**Fix.** None was tried. The mean does not show whether a change was set or was a statistic, which must be averaged over all trainers.
+**Fix.** The mean does not show whether a change was set or was a statistic. So only known statistics, and those in `averaged_buffers`, are averaged, and a change to any other buffer raises. See [told, not guessed](../told-not-guessed.md).
 
-**Cost.** None.
+**Cost.** One argument, for a model with statistics of its own.
 
-**Test.** `tests/known/training/lightning_epoch_hook_half_sets_a_buffer.py`, which is expected to fail.
+**Test.** `test_a_buffer_that_a_lightning_hook_sets_between_batches_is_refused` in `tests/system/test_script_changes_last.py`, and `tests/trainer/test_statistics.py`.

@@ -1,4 +1,4 @@
-# Bug 549: a resume at another rate cuts the rate of a script's own plateau (open)
+# Bug 549: a resume at another rate cuts the rate of a script's own plateau
 
 **How it showed.** A scheduler of the script's own worked a loss out from the weights, and halved the rate if that had not fallen for six steps. It had always fallen.
 Resumed after 28 versions with a rate of 0.005, the run trained at 0.0003, with no error. The cut grows with the number of versions.

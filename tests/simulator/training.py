@@ -1,4 +1,4 @@
-"""A user's training loop round the production ReplicaDriver, in the order of calls that trainer.py makes.
+"""A user's training loop round the production ReplicaDriver, in the order of calls that a Trainer makes.
 
 Like the real one it reads messages only while it waits: not while it computes, nor just after a step.
 """

@@ -172,6 +172,21 @@ def test_close_raises_if_the_last_replica_was_changed_and_saves_it_as_it_was(sit
     assert torch.equal(site.saved["bias"], trained)
 
 
+def test_an_undeclared_hook_that_begins_to_write_costs_only_that_step(site):
+    def nudge(*_):
+        if trainer.version == 4:
+            model.bias.data += 1
+
+    model, optimizer, trainer = site.join()
+    optimizer.register_step_post_hook(nudge)
+    train(model, trainer, 4)
+    trained = model.bias.detach().clone()
+    with pytest.raises(headrace.HeadraceError, match=r"\(nudge\).*after_step"):
+        train(model, trainer, 1)
+    trainer.close()
+    assert trainer.version == 4 and torch.equal(site.saved["bias"], trained)
+
+
 ABANDONED = """
 import atexit, multiprocessing, os, signal, sys, headrace, torch
 

@@ -30,6 +30,12 @@ def test_a_buffer_that_a_lightning_hook_sets_between_batches_is_refused(run, lim
         run.fitter(callbacks=[hook], limit_train_batches=limit).fit(module, headrace.Loader(4))
 
 
+def test_weights_that_are_loaded_as_lightning_starts_to_train_are_refused(run):
+    hook = LambdaCallback(on_train_start=lambda _, module: module.load_state_dict(Module().state_dict()))
+    with pytest.raises(HeadraceError, match="in `setup`"):
+        run.fitter(callbacks=[hook]).fit(Module(), headrace.Loader(4))
+
+
 def test_lightnings_first_hooks_and_its_step_hooks_see_the_runs_version_after_a_restart(run):
     def note(fitter, _):
         seen.append((fitter.global_step, fitter.current_epoch))

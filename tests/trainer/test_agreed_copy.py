@@ -138,6 +138,14 @@ def test_declared_hooks_act_once_on_the_state_and_others_are_called_once():
     assert model.steps == len(calls) == 2
 
 
+def test_a_declared_hook_acts_once_on_a_buffer_that_is_not_saved():
+    model, _, replica = hooked(after=lambda model: model.temperature.mul_(0.5))
+    model.register_buffer("temperature", torch.ones(()), persistent=False)
+    for version in (1, 2):
+        first, second = twice(replica, mean_of(replica, version))
+        assert first == second and model.temperature == 0.5**version
+
+
 @pytest.mark.parametrize("draw", [random.random, np.random.random, itertools.count().__next__])
 def test_a_declared_hook_that_is_not_reproducible_gives_two_results(draw):
     _, _, replica = hooked(after=lambda model: model.bias.data.add_(draw()))

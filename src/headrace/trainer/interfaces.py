@@ -1,4 +1,4 @@
-"""The interfaces that the trainer's protocol needs from a model. `replica.py` implements them for PyTorch."""
+"""The interfaces that the trainer's protocol needs from a model. state/replica.py has PyTorch's."""
 
 from typing import Any, NoReturn, Protocol
 

@@ -104,7 +104,7 @@ class ModelBuffers:
             raise HeadraceError(
                 f"The statistic {changed.name} was changed with no step to share that change, so it would be "
                 "lost: call model.eval() for a forward pass that is not trained on, and set statistics "
-                "before the loop or in Trainer(after_step=...)."
+                "before the loop (under Lightning, in `setup`) or in Trainer(after_step=...)."
             )
 
     def refuse_written_buffer(self) -> None:
@@ -113,8 +113,8 @@ class ModelBuffers:
             raise HeadraceError(
                 f"The buffer {written.name} was changed outside trainer.step, which cannot take effect. "
                 f"If it is a statistic of the batches, pass Trainer(averaged_buffers=[{written.name!r}]). "
-                "Otherwise set it before the loop or in Trainer(after_step=...), or register it with "
-                "persistent=False."
+                "Otherwise set it before the loop (under Lightning, in `setup`) or in "
+                "Trainer(after_step=...), or register it with persistent=False."
             )
 
 

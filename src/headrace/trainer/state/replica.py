@@ -34,6 +34,7 @@ from headrace.trainer.optimizer.progress import applying
 from headrace.trainer.optimizer.settings import ScriptSettings
 from headrace.trainer.optimizer.shadow import unfit
 from headrace.trainer.optimizer.stepping import Stepping
+from headrace.trainer.state import unsaved_buffers
 from headrace.trainer.state.agreed_copy import AgreedCopy
 from headrace.trainer.state.model_checks import check_arguments
 from headrace.trainer.state.saving import ShareCopy
@@ -45,9 +46,9 @@ log = logging.getLogger(__name__)
 SEED_ELEMENTS = 256
 CHANGED = (
     "The weights, a buffer or the optimizer's state changed outside trainer.step, which cannot take effect. "
-    "If the script did that, make the change before the loop or in Trainer(after_step=...), name a statistic "
-    "in Trainer(averaged_buffers=...), or load other weights into a copy of the model. If it did not, this "
-    "machine's memory is faulty."
+    "If the script did that, make the change before the loop (under Lightning, in `setup`) or in "
+    "Trainer(after_step=...), name a statistic in Trainer(averaged_buffers=...), or load other weights into "
+    "a copy of the model. If it did not, this machine's memory is faulty."
 )
 
 
@@ -261,9 +262,12 @@ class TorchReplica:
         self.state.form.note_strides()
 
     def repeat(self, vector: NDArray[Any], loss: float, decision: Decision | None = None) -> None:
-        self.put_back()
-        with optimizing.hooks_suspended(self._optimizer):
-            self.apply(vector, loss, 0, decision)
+        """The copy has no buffer with `persistent=False`, so those stay as they are now."""
+        with unsaved_buffers.put_back(self._model) if self._hooks else nullcontext():
+            self.put_back()
+            with optimizing.hooks_suspended(self._optimizer):
+                self.apply(vector, loss, 0, decision)
+        self.state.extras.revert()  # it may lie in attributes that went back with such a buffer
 
     def why_not_reproducible(self) -> str:
         return why_not_reproducible(self._optimizer)

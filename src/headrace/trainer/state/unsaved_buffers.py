@@ -1,4 +1,4 @@
-"""Undoes what an evaluation does to buffers with `persistent=False`, of which a version has no copy.
+"""Undoes what an evaluation or a repeated update does to buffers with `persistent=False`.
 
 A cache must not leave behind the attributes that say what it holds, such as its length. So where a buffer
 goes back, so do the attributes of its layer, and of the layers that contain that one.
