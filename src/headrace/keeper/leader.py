@@ -483,6 +483,7 @@ class Leader:
                 checkpoints.commits.offers.weights,
                 self._admission,
                 self._leavers.answers,
+                self._config.staging.carry_over_s,
             )
 
     def _answer(self, link: Link, with_history: bool) -> None:
