@@ -6,13 +6,15 @@ from typing import Any
 from check.records import Mix
 
 STYLES = ["plain", "plain", "slow", "accumulate", "edit", "ahead", "ahead", "fetch", "loader"]
+FIRST_RATE = 0.01  # of learning. With `retune`, trainers bring a lower one after each outage.
 FRAMEWORKS = ("lightning", "accelerate")
 # All ranks put so many rows together, about three times what is trained on until the next step.
 BURSTS = {"burst": 2000, "step_s": 8, "compute_s": 0.1, "light": False, "members": 0, "held_out": False}
 # Changes that leave no habit, oddity or rare setting to the seed.
 PLAIN: Mix = dict.fromkeys((
-    "calm", "light", "uneven", "odd", "boxes", "held_out", "ema", "compaction", "shrink", "bf16", "tls", "apart",
-    "short_log", "resume", "closing_fault", "stop", "busy_end", "retune", "interrupts", "ghosts", "progress",
+    "calm", "light", "uneven", "odd", "boxes", "held_out", "ema", "compaction", "shrink", "bf16",
+    "tls", "apart", "short_log", "resume", "closing_fault", "stop", "busy_end", "retune", "interrupts",
+    "ghosts", "progress",
 ), False) | {
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
     "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
@@ -77,6 +79,7 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
         "keepers": more.choice([3] * 8 + [1, 5]),
         "busy_end": not calm and more.random() < 0.3,
         "sleeper": 0.3,
+        "spoilt_saves": 0.4,  # the odds that a resume finds damaged files, and loses stagers as they load
         "patiences_s": [1, 20],  # of a stop
         "retune": r.random() < 0.4,
         "settings": {name: value for name, value in RARE_SETTINGS if not calm and r.random() < 0.12},
@@ -143,6 +146,7 @@ def _settings(seed: int, mix: Mix, r: random.Random) -> dict[str, dict[str, Any]
             "memory_mb": 700,
             "unseen_mb": 16 if mix["light"] else r.choice([2, 16]) + mix["pad_kb"] / 8,
             "reservoir_mb": r.choice([1, 8]),
+            "carry_over_mb": (0.2, 256, 0)[seed % 3],
         },
         "training": {
             "checkpoint_every_s": mix["commit_s"],

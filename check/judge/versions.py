@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from check.judge.evidence import Evidence, process_of
 from check.judge.gradients import tolerance
+from check.mix import FIRST_RATE
 from check.records import Event
 
 
@@ -14,6 +15,11 @@ def judge(ev: Evidence) -> None:
         _state(ev, e)
     for life in ev.trainers:
         _moves(ev, life)
+        _changes(ev, life)
+    kept = {e["bits"] for e in ev.events["version"]} | {c["export"].get("bits") for c in ev.claims.values()}
+    for e in ev.events["wrong version"]:
+        ev.check("V7", e["bits"] not in kept, f"{e['by']}'s wrong step to {e['v']} was copied or saved")
+    ev.checked["V7"] += len(ev.events["glitched"])
     mains = Counter(e["v"] for e in ev.events["version"] if e["how"] == "update" and e["main"])
     ev.check(
         "G13", max(mains.values(), default=0) <= 1, f"versions with two main trainers: {mains.most_common(3)}"
@@ -36,7 +42,7 @@ def _state(ev: Evidence, e: Event) -> None:
     ev.check("V1", e["bits"] == first["bits"], f"version {v} is {first['bits']} and on {life} {e['bits']}")
     ev.check(
         "V1",
-        len(set(e["steps"])) == 1,
+        len(set(e["steps"] if e["base_rate"] == FIRST_RATE else e["steps"][:-1])) == 1,
         f"{life}'s scheduler and optimizer have the counts {e['steps']} at {v}",
     )
     ev.checked.update(V9=start["style"] == "ahead", T7=ev.mix["progress"])
@@ -52,7 +58,7 @@ def _state(ev: Evidence, e: Event) -> None:
         ev.check(
             "C10",
             right,
-            f"{life} asked for the rate {start['rate']}, and has {e['rate']} after {e['steps']} steps, at {v}",
+            f"{life} asked for the rate {start['rate']}, and has {e['rate']} at version {v}",
         )
         restores = ev.listed.get(v, {}).get("restores")
         ev.check("C5", restores is None, f"version {v} is a restore, but {life} applied it as an update")
@@ -89,14 +95,24 @@ def _moves(ev: Evidence, life: str) -> None:
                 loaded = 0
 
 
+def _changes(ev: Evidence, life: str) -> None:
+    """A change outside `step` raises the first time, unless a load has overwritten it."""
+    changed = False
+    for e in ev.lives[life]:
+        if changed and (e["e"] == "raised" or e.get("how") == "update"):
+            ev.check("V15", e["e"] == "raised", f"{life} changed its weights, and went on to {e.get('v')}")
+        changed = e["e"] == "tampered" or (changed and e["e"] != "version")
+
+
 def _move(ev: Evidence, life: str, before: Event, e: Event) -> None:
     v = e["v"]
     if e["how"] != "update":
         ev.check("V2", v >= before["v"], f"{life} went back from {before['v']} to {v}")
     elif ev.check("V2", v == before["v"] + 1, f"{life} went from {before['v']} to {v} by an update"):
+        restarted = e["base_rate"] != before["base_rate"]
         ev.check(
             "V5",
-            set(e["steps"]) == {before["steps"][0] + 1},
+            e["steps"] == [before["steps"][0] + 1, 1 if restarted else before["steps"][-1] + 1],
             f"{life}: step counts {before['steps']} became {e['steps']} at {v}",
         )
         moved, due = e["drift"] - before["drift"], sum(share * (c % 7) for c, share in e["mean"])
@@ -110,7 +126,7 @@ def _move(ev: Evidence, life: str, before: Event, e: Event) -> None:
 def _needless_restores(ev: Evidence, life: str) -> None:
     """A trainer held a version that was undone, and was neither disturbed nor spoilt before the restore."""
     name = process_of(life)
-    node = next(e["node"] for e in ev.events["spawn"] if e["life"] == name)
+    node = ev.node_of[name]
     hits = [
         e
         for e in ev.blows

@@ -1,4 +1,4 @@
-# Bug 366: `close` can return with a version that is not committed (open)
+# Bug 366: `close` can return with a version that is not committed
 
 **How it showed.** One of two trainers called `close` at version 84. It returned at 89, with 85 committed. The other was then killed, and 89 was undone.
 
@@ -17,3 +17,5 @@
 **Cost.** None.
 
 **Test.** `tests/known/admitted/close_returns_beyond_the_commit.py`, which is expected to fail.
+
+**Ended.** A trainer that is leaving now applies no update beyond its own last gradient's. `test_it_goes_no_further_than_its_own_last_gradient_while_others_train_on` shows it. See [two computations](../two-computations.md).

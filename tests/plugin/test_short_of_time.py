@@ -68,3 +68,20 @@ def test_a_block_that_there_is_no_time_for_is_counted_and_costs_little(rig):
 def test_time_in_which_the_rank_was_frozen_costs_no_overlapping_block(rig):
     write(rig, steps=1, variables=1, blocks=2, stride=3, freeze_s=1)
     assert sorted(sample.fields["v0"].tolist() for sample in rig.samples("k")) == [[0, 0, 0, 1], [1, 1, 1, 1]]
+
+
+def test_a_variable_may_have_more_blocks_than_the_ring_has_records(rig):
+    ledger, _ = write(rig, steps=2, variables=2, blocks=6000)
+    assert ledger.totals()["offered"] == 2 * 6000
+    assert list(ledger.endings().values()) == ["finished"]
+
+
+def test_overlapping_blocks_are_right_or_dropped_when_time_is_short(rig):
+    """Each block's last cell is the next one's first, whose value holds."""
+    write(rig, steps=12, variables=3, blocks=12, stride=3, work_s=0.006)
+    samples = rig.samples("k")
+    assert samples
+    for sample in samples:
+        block = sample.position[0] // 3
+        cells = [1000 * sample.step + at for at in (block, block, block, min(11, block + 1))]
+        assert [values.tolist() for values in sample.fields.values()] == [cells] * 3

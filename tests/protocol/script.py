@@ -17,9 +17,10 @@ import msgspec
 
 from headrace.core.config import MB, Config, DropSettings, RunSettings, StagingSettings, TrainingSettings
 from headrace.core.host import Receiver
-from headrace.core.messages import Answer, Assignment, Begin, Message, Stop, WantBatch
+from headrace.core.messages import Answer, Assignment, Begin, Keep, Message, Stop, WantBatch
 from headrace.core.records import CommitPointer, Phase
 from headrace.protocol.log.swap import POINTER_KEY
+from headrace.protocol.replica.held import Integrity
 from headrace.storage.etcd.checked_store import unseal
 from tests.simulator.checks import Checks
 from tests.simulator.network import End
@@ -263,6 +264,14 @@ class Run:
         self.wait(2.0)
         self.restart(*(post.name for post in self.site.of("trainer")))
 
+    def outvote(self, *trainers: str) -> None:
+        """They learn that another digest than theirs is on record, and live on with no version."""
+        for trainer in trainers:
+            driver = self.loop(trainer).driver
+            self.loop(trainer).replica.state += 1
+            driver.machine._held.integrity = Integrity.BLANK
+            driver.on_message(Keep(driver.version, state=1), b"")
+
     def spoil_next_update(self, trainer: str) -> None:
         """Its optimizer gets other bits than everybody else's, once."""
         replica = self.loop(trainer).replica
@@ -300,6 +309,7 @@ def story(
     keepers: int = 3,
     max_age_s: float = 0.0,
     has_trained: bool = True,
+    staging: dict[str, float] | None = None,
     **sizes: Any,
 ) -> Iterator[Run]:
     """A run in which every trainer has had a gradient applied. `homes` has each trainer's stager.
@@ -308,7 +318,7 @@ def story(
     """
     config = Config(
         run=RunSettings(tuple(f"keeper-{n}:7400" for n in range(keepers)), lost_after_s=lost_after_s),
-        staging=StagingSettings(unseen_mb=0.25, reservoir_mb=0.25, group_size=group_size),
+        staging=StagingSettings(unseen_mb=0.25, reservoir_mb=0.25, group_size=group_size, **staging or {}),
         drops=DropSettings(max_age_s=max_age_s),
         training=TrainingSettings(
             checkpoint_every_s=checkpoint_every_s,

@@ -25,9 +25,9 @@ from headrace.core.config import (
 )
 from headrace.feeder import backlog, held_put, sender, uplink
 from headrace.keeper.flow import admission
-from headrace.producer import rank
+from headrace.producer import copier
 from headrace.protocol.log import commit_log
-from headrace.protocol.recovery import checkpoint_schedule, donor
+from headrace.protocol.recovery import commits, donor
 from headrace.protocol.run import membership
 from headrace.stager import view
 from headrace.stager.samples import shuffle
@@ -36,6 +36,7 @@ BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
 BUSY = range(700_000, 800_000)  # in these seeds, trainers are busy for up to minutes: see busy.py
 HOLDING_OUT_FROM = 1_000_000  # seeds from here on hold samples out, and evaluate
+CARRYING = range(1_500_000, 1_600_000)  # all resumed, with faults in the save and load: see saved.py
 CUTTING_FROM = 2_000_000  # and from here on, ranks put whole arrays
 WINDOWS_FROM = 2_500_000  # and from here to the next, samples have several targets
 MISSING_FROM = 3_000_000  # and from here on, most rounds have a miss, and faults are aimed at their phases
@@ -88,7 +89,7 @@ class Scenario:
             (files, "CHUNK_BYTES", 4096),
             (chunks, "LEAST_CHUNK_BYTES", max(16, model_bytes // 5 + 3)),
             (fetch, "WINDOW", 4),
-            (checkpoint_schedule, "LEAST_SHARE_BYTES", 3 * model_bytes // min(self.slices, 8)),
+            (commits, "LEAST_SHARE_BYTES", 3 * model_bytes // min(self.slices, 8)),
             (donor, "LARGE_MODEL_BYTES", 0 if self.threads else model_bytes + 1),
             (donor, "HEADER_BYTES", 8),
             (held_put, "MIN_BLOCK_BYTES", 1),
@@ -98,7 +99,7 @@ class Scenario:
             (sender, "TURN_BYTES", 32 * BLOCK_BYTES),
             (shuffle, "MB", BLOCK_BYTES),
             (shuffle, "WINDOW_BLOCKS", 16),
-            (rank, "CHUNK_BYTES", 512),
+            (copier, "CHUNK_BYTES", 512),
             (admission, "FANOUT", self.fanout),
             (uplink, "FANOUT", self.fanout),
             (membership, "LARGE_GRID", 4),
@@ -189,6 +190,12 @@ def draw(seed: int) -> Scenario:
         rewrite_share=streaming((0.0, 0.0, 0.05, 0.5)),
         threads=streaming((False, True)),
     )
+    if seed in CARRYING:
+        staging = replace(config.staging, carry_over_mb=pick((4, 16, 1024)) * 1024 / MB, carry_over_s=3.0)
+        ending = "stop" if ending == "amid_faults" else ending
+        scenario = dataclasses.replace(
+            scenario, config=replace(config, staging=staging), ending=ending, resumed=True
+        )
     if seed >= MISSING_FROM:
         scenario = _with_misses(scenario, Random(f"missing {seed}"))
         if calm:  # a put has at least 2 samples, and misses halve the intake: the load must be light even so
@@ -205,7 +212,10 @@ def draw(seed: int) -> Scenario:
         return dataclasses.replace(
             scenario, config=config, target_after=after, targets=targets, ring_bytes=ring_bytes
         )
-    return dataclasses.replace(scenario, target_after=pick((0, 1, 1, 3)), ring_bytes=ring_bytes)
+    if (after := pick((0, 1, 1, 3))) and scenario.config.training.held_out_share:
+        training = replace(scenario.config.training, held_out_steps=2 * after)
+        scenario = dataclasses.replace(scenario, config=replace(scenario.config, training=training))
+    return dataclasses.replace(scenario, target_after=after, ring_bytes=ring_bytes)
 
 
 def _with_misses(scenario: Scenario, random: Random) -> Scenario:

@@ -22,6 +22,7 @@ from tests.simulator.meshes import MeshLoop
 from tests.simulator.model import model_spec
 from tests.simulator.network import Network
 from tests.simulator.replicas import check_swap
+from tests.simulator.saved import SavedDisks
 from tests.simulator.scenario import Scenario
 from tests.simulator.simulation import Doorstep, RankLoop
 from tests.simulator.storage import Consensus, Disk, Platter, Store
@@ -59,6 +60,7 @@ class Site:
         self.network = Network(world, scenario.latency_s)
         self.platters = [Platter() for _ in range(keepers)]
         self.truth = Truth(world, model_spec(scenario.witnesses, scenario.dtype), self.platters)
+        self.saved = SavedDisks(self._config.run.seed, lambda: self.truth.pointer, self.truth.counts)
         self.consensus = Consensus(self.network, keepers, self._swapped)
         if check_invariants:
             self.network.invariants = invariants = Invariants(keepers, self.truth.spec.elements)
@@ -68,7 +70,8 @@ class Site:
         self.posts: dict[str, Post] = {}
         self.compacted: dict[int, Segment] = {}  # by number, since the disks may no longer have them
         self.stopping = False
-        self.resuming = False
+        self.resuming = False  # keepers that start now are told to open the close that is below
+        self.close_to_open: int | None = None  # None for the latest
         self._doors: dict[str, tuple[str, Bytes]] = {}  # where each stager's trainers find it
         self._traces: dict[str, int] = {}  # each simulation node's last feeder, as its disk has it
         self.feeders: list[Process] = []  # all that ever ran
@@ -139,7 +142,9 @@ class Site:
             process, self.platters[index], self.platters, self._config.ledger, self.compacted
         )
         end = partial(self._end, process)
-        keeper = Keeper(process, store, disk, self._config, index, self.resuming, end, compactor=compactor)
+        close = self.truth.pointer.closes if self.close_to_open is None else self.close_to_open
+        resume = close if self.resuming else None
+        keeper = Keeper(process, store, disk, self._config, index, resume, end, compactor=compactor)
         self.network.listen(process, self._config.run.keepers[index], keeper, admission.FANOUT + 24)
         return keeper
 
@@ -147,7 +152,10 @@ class Site:
         memory, anywhere = Memory(), f"{process.machine}:0"
         process.on_exit.append(memory.abandon)
         count = partial(self._count_trainers, process.machine)
-        stager = Stager(process, memory, self._config, partial(self._end, process), count_trainers=count)
+        disk = self.saved.folder(process.machine), partial(self.saved.in_thread, process)
+        stager = Stager(
+            process, memory, self._config, partial(self._end, process), *disk, count_trainers=count
+        )
         self.world.say(f"is {stager.view.me}")
         listen = partial(self.network.listen, process, anywhere)
         self._doors[process.machine] = listen(stager.trainers, 256), memory.data

@@ -14,7 +14,7 @@ import numpy as np
 from headrace.core.columns import Bytes
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
-from headrace.core.records import CommitPointer, Phase, Started, Version
+from headrace.core.records import CommitPointer, DecidedVersion, Phase, Started, Version
 from headrace.core.samples import PutId, Span
 from headrace.producer.rank import Receipt
 from headrace.protocol.log.commit_log import VERSION_PREFIX
@@ -72,7 +72,6 @@ class Truth:
         self.steps: dict[int, Step] = {}  # by the state that resulted
         self.states: dict[int, int] = {}  # by version, as loaded
         self.computed: defaultdict[int, set[int]] = defaultdict(set)  # by version, as reached by an update
-        self.backers: Counter[tuple[int, int]] = Counter()  # of each such version and state
         self.updates: dict[int, Step] = {}  # by version, if any trainer applied it
         self.glitched: set[int] = set()  # states from which some optimizer took a wrong step
         self.wrong: Counter[int] = Counter()  # the states that such steps gave, and how often
@@ -160,7 +159,6 @@ class Truth:
             raise Broken("P3", f"{trainer} went back from version {was} to {version}")
         if how == "update":
             self.computed[version].add(state)
-            self.backers[version, state] += 1
         elif self.states.setdefault(version, state) != state:
             raise Broken("P3", f"{trainer} loaded other weights at version {version} than another did")
 
@@ -170,7 +168,7 @@ class Truth:
         pointer = msgspec.msgpack.decode(puts[POINTER_KEY], type=CommitPointer)
         for key, value in puts.items():
             if key.startswith(VERSION_PREFIX):
-                version = msgspec.msgpack.decode(value, type=Version)
+                version = msgspec.msgpack.decode(value, type=DecidedVersion).version
                 if self.decided.setdefault(version.decision.version, version) is not version:
                     raise Broken("P3", f"version {version.decision.version} was decided twice")
         if _summary(pointer) != _summary(self.pointer):

@@ -16,6 +16,7 @@ Size = Annotated[float, Meta(ge=0, le=1e9)]  # in MB; 0 leaves it to memory_budg
 LEAST_MEMORY_MB = 128
 Weight = Annotated[float, Meta(ge=1e-9, le=1e9)]
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
+HeldOutDraw = Literal["digits", "dealt", "lattice", "rank"]
 
 
 class Section(Struct, frozen=True, forbid_unknown_fields=True):
@@ -100,6 +101,9 @@ class StagingSettings(Section, frozen=True):
     # that favours early steps (0.68 of the first was used, and 0.01 of the last). Turn it on to train on all
     # of a run that fits in memory. See journal/fair-over-time.md.
     stock: Literal["steps", "memory"] = "steps"  # what limits the unseen samples under overload
+    carry_over_mb: Annotated[float, Meta(ge=0, le=1e9)] = 256.0  # each stager's save at a close
+    carry_over_s: Annotated[float, Meta(ge=1, le=1e6)] = 30.0
+    carry_over_dir: Annotated[str, Meta(pattern=r"^[^\x00]*$")] = ""  # in place of the run's own directory
 
     def __post_init__(self) -> None:
         _check_memory(self.memory_mb)
@@ -108,6 +112,9 @@ class StagingSettings(Section, frozen=True):
 class TrainingSettings(Section, frozen=True):
     replay_share: Annotated[float, Meta(ge=0, lt=1)] = 0.5
     checkpoint_every_s: Positive = 30.0
+    checkpoint_history_mb: Annotated[float, Meta(ge=0, le=1e9)] = (
+        10_000.0  # on each keeper, beside the latest
+    )
     update_log_mb: Size = 0.0
     grace_ms: Annotated[float, Meta(ge=0, le=1e6)] = 10.0  # the least that a round waits for a straggler
     # "bfloat16" halves the bytes: with 32 trainers and 64 MB, a round took 207 ms in place of 295. It is off
@@ -121,6 +128,7 @@ class TrainingSettings(Section, frozen=True):
     held_out_share: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
     held_out_steps: Annotated[int, Meta(ge=1, le=1 << 62)] = 1  # consecutive ones that are held out together
     held_out_members: tuple[Count, ...] = ()
+    held_out_draw: HeldOutDraw = "digits"  # another only for a run of an earlier release: see migrations.py
     evaluate_every: Annotated[int, Meta(ge=1, lt=1 << 31)] = 20  # versions
     leave_timeout_s: Positive = 300.0  # that `Trainer.close` waits for a commit, beyond the save's own time
     max_replays: Annotated[float, Meta(ge=0, le=1e9)] = (

@@ -9,7 +9,7 @@ from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import Collect, Hello, Message, Snapshot, Stored, WantSnapshot
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.recovery.checkpoint import CheckpointEvent, Collected, Described, DonorLost
-from headrace.protocol.recovery.checkpoint_schedule import AskDonors
+from headrace.protocol.recovery.schedule_events import AskDonors
 from headrace.storage.blobs import CheckpointFiles
 
 
@@ -32,7 +32,7 @@ class CheckpointLinks(Receiver):
         for part, donor in enumerate(donors):
             link = host.dial(donor.address, self)
             link.send(Hello(0, donor.id, "catch_up"))
-            link.send(WantSnapshot(ask.version, Share(part, len(donors)), ask.state, ask.overrules))
+            link.send(WantSnapshot(ask.version, Share(part, len(donors)), ask.state))
             self._donors[link] = donor.id
 
     def step(self, event: CheckpointEvent) -> None:

@@ -42,10 +42,12 @@ from headrace.protocol.log.commit_log_events import Confirm, Decide, FileSegment
 from headrace.protocol.log.election import UNHEARD_SILENCE_S
 from headrace.protocol.log.swap import Contents
 from headrace.protocol.recovery.checkpoint import StartCollecting, StopCollecting
-from headrace.protocol.recovery.checkpoint_schedule import (
+from headrace.protocol.recovery.checkpoint_schedule import CheckpointSchedule
+from headrace.protocol.recovery.leavers import Leavers
+from headrace.protocol.recovery.restores import RestorePhase
+from headrace.protocol.recovery.schedule_events import (
     AskDonors,
     CheckpointRead,
-    CheckpointSchedule,
     CloseAttempt,
     ConsiderCommit,
     ConsiderRestore,
@@ -54,11 +56,11 @@ from headrace.protocol.recovery.checkpoint_schedule import (
     Outlook,
     ReadCheckpoint,
     ReleaseDonors,
-    RestorePhase,
     ScheduleEffect,
     ScheduleEvent,
 )
 from headrace.protocol.round.coordinator import (
+    AbandonVote,
     Coordinator,
     CoordinatorEffect,
     CoordinatorEvent,
@@ -175,7 +177,9 @@ class Leader:
         self._store, self._peers, self._blobs, self._repair = store, peers, blobs, repair
         self._config, self._reopen, self._held_open = config, reopen, held_open
         self._clock = clock = AwakeClock(host, 3 * TICK_S)
-        self.writer = writer = LogWriter(host, store, blobs, peers, contents, self._on_published, self.end)
+        self.writer = writer = LogWriter(
+            host, store, blobs, peers, contents, config.training, self._on_published, self.end
+        )
         now = self._now()
         self.commit_log = commit_log = writer.commit_log
         self._membership = membership = Membership(commit_log, config, now.awake)
@@ -214,8 +218,7 @@ class Leader:
         self._phase = commit_log.pointer.phase  # as last published
         self._feeders_due_at = self._confirmed_at = self._called_at = 0.0
         self._checking_since = float("inf")  # see _has_checked_last_commit
-        self._leaving_since: dict[int, float] = {}  # by trainer
-        self._checked: dict[int, bool] = {}  # see Assignment
+        self._leavers = Leavers(commit_log, self._has_looked)
 
     @property
     def ended(self) -> bool:
@@ -234,11 +237,11 @@ class Leader:
         # keepers whose disks all hang would take turns without pause.
         cannot_compact = min(self._blobs.disk_overdue_s, self._clock()) > MAKE_WAY_AFTER_S
         return LeaderReach(
-            cannot_commit=hears_too_few or self._checkpoints.is_cut_from_donors or cannot_compact,
+            cannot_commit=hears_too_few or self._checkpoints.commits.is_cut_from_donors or cannot_compact,
             hears_no_feeder=self._admission.hears_no_feeder and not self._shutdown.is_near(self._now()),
             is_uncalled=self._clock() - self._called_at > UNCALLED_S,
             feeder=self._admission.children.some_address(),
-            lacks_after=self._checkpoints.lacks_after,
+            lacks_after=self._checkpoints.restores.lacks_after,
         )
 
     def end(self) -> None:
@@ -338,8 +341,8 @@ class Leader:
             )
             self._step_checkpoints(ConsiderCommit(outlook))
             self._step_checkpoints(ConsiderRestore(outlook))
-            self._check_for_leavers(outlook.statuses)
-        saved = self._checkpoints.saved and self._has_checked_last_commit()
+            self._leavers.survey(outlook.statuses, self._checkpoints.commits.is_missing, now.monotonic)
+        saved = self._checkpoints.commits.saved and self._has_checked_last_commit()
         served_s = self._serving_clock()
         self._step_shutdown(ProgressChecked(admission.open_ranks, admission.drained, saved, served_s))
 
@@ -350,16 +353,6 @@ class Leader:
             return commit is None
         self._checking_since = min(self._checking_since, now)
         return self._has_looked(self._checking_since)
-
-    def _check_for_leavers(self, statuses: list[Status]) -> None:
-        """Any trainer that leaves may be the last that could save a lost checkpoint again."""
-        before, now = self._leaving_since, self._host.now()
-        self._leaving_since = {each: before.get(each, now) for status in statuses for each in status.leavers}
-        self._checked = {
-            trainer: not self._checkpoints.is_missing
-            for trainer, since in self._leaving_since.items()
-            if self._has_looked(since)  # I16: a trainer is let go only after a look at the checkpoint
-        }
 
     def _has_looked(self, since: float) -> bool:
         """Whether the latest checkpoint has been read since then. A disk that hangs is not waited for."""
@@ -396,7 +389,7 @@ class Leader:
         for effect in effects:
             match effect:
                 # Events for a machine.
-                case Reported() | RecordState() | ProposeRestore():
+                case Reported() | RecordState() | AbandonVote() | ProposeRestore():
                     self._step_rounds(effect)
                 case Then(event):
                     announce |= self._step_rounds(event)
@@ -407,8 +400,8 @@ class Leader:
                 case HeartbeatBegan():
                     self._on_heartbeat()
                     announce = True
-                case Propose(decision, partials, state, is_base_agreed):
-                    version = Version(decision, partials, self._host.wall(), is_base_agreed)
+                case Propose(decision, partials, state):
+                    version = Version(decision, partials, self._host.wall())
                     self.writer.submit(
                         Decide(version, state), partial(self._step_rounds_and_announce, VersionDecided())
                     )
@@ -485,11 +478,12 @@ class Leader:
                 shutdown.last_samples,
                 bool(shutdown.train_on),
                 shutdown.trains_no_more(self._now()),
-                checkpoints.error,
-                checkpoints.model_may_change,
-                checkpoints.weights,
+                checkpoints.restores.error,
+                checkpoints.commits.offers.model_may_change,
+                checkpoints.commits.offers.weights,
                 self._admission,
-                self._checked,
+                self._leavers.answers,
+                self._config.staging.carry_over_s,
             )
 
     def _answer(self, link: Link, with_history: bool) -> None:
@@ -498,14 +492,17 @@ class Leader:
         status = describe(
             self.commit_log, self._membership, self._rounds, self._broadcaster.links, self._admission
         )
-        error = self._checkpoints.error or self._checkpoints.ruin
+        error = self._checkpoints.restores.error or self._checkpoints.restores.ruin
         status["members"] = describe_members(self._config, self.commit_log.log_state.attendance.ranks)
-        status |= {"etcd_leader": self._store.leader, "error": error or None}
+        status |= {
+            "etcd_leader": self._store.leader,
+            "error": error or None,
+            "close": published.pointer.close,
+        }
         status["stop_pending"] = self.commit_log.is_stop_pending
         status["waiting_for"] = self._checkpoints.waiting_for or None
-        if self._checkpoints.restore_phase is RestorePhase.READING and self._blobs.disk_hangs:
+        if self._checkpoints.restores.phase is RestorePhase.READING and self._blobs.disk_hangs:
             status["waiting_for"] = HUNG_DISK.format(self._peers.index)
-        status["unchecked_checkpoint"] = self._checkpoints.unchecked
         trains_on = bool(self.commit_log.log_state.training_on_from)
         status["training_on"] = status["phase"] == "draining" and trains_on
         # The leader knows only of the feeders that have reported to it, but the metrics history knows of all.

@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from headrace.client.exits import LAUNCHER_LOCK
 from headrace.core.config import Config, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
@@ -23,7 +24,6 @@ from headrace.transport.local import count_ours
 
 Settings = Mapping[str, Mapping[str, Any]]
 
-LAUNCHER_LOCK = "launcher.lock"
 NOTES = {
     "keepers": "1, 3 or 5 of host:port. Each keeper's etcd member takes the next two ports.",
     "id": "Tells this run from any other that has the same secret. Leave it as it is.",
@@ -45,14 +45,19 @@ NOTES = {
     "group_size": "Stagers in a group; 0 picks it from their number.",
     "feeder_links": "The most stagers that a feeder sends to at a time.",
     "held_out_mb": "Each stager's room for held-out samples from the whole run; 0 goes by memory_mb.",
+    "carry_over_mb": "The most that each stager saves for the next job; with 0, no sample is written.",
+    "carry_over_s": "The longest that a close waits for that save.",
+    "carry_over_dir": "Where it goes, if not in the run's directory.",
     "replay_share": "The share of each batch that is replayed.",
     "checkpoint_every_s": "The interval between committed checkpoints.",
+    "checkpoint_history_mb": "Each keeper's room for earlier checkpoints, which you can go back to.",
     "update_log_mb": "Recent updates kept for trainers that fell behind; 0 goes by memory_mb.",
     "grace_ms": "The least that a round waits for a trainer that is late.",
     "wire_dtype": '"bfloat16" halves the bytes of gradients, and keeps 8 bits of their precision.',
     "held_out_share": "The share of the steps that is never trained on, and kept for evaluation.",
-    "held_out_steps": "Steps are held out in stretches of this many. Windows need ten times their span.",
+    "held_out_steps": "Steps are held out in stretches of this many. Give ten times a pair's span.",
     "held_out_members": "Such as [3, 7]: members of an ensemble that are held out whole.",
+    "held_out_draw": "Only for a run that an earlier release began, whose keepers then log what to set.",
     "evaluate_every": "Versions between two evaluations on held-out samples.",
     "leave_timeout_s": "How long a trainer that leaves waits for its commit, before it raises.",
     "max_replays": "Replays stand in for missing fresh samples, up to this many for each fresh one.",

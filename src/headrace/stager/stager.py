@@ -4,7 +4,6 @@ Incoming links are handed to the part that their lane names. Each assignment goe
 order, and a status of them all goes back. A tick does what needs no event, such as the upkeep of memory.
 """
 
-from collections import Counter
 from collections.abc import Callable
 
 from headrace.core.columns import Bytes
@@ -15,17 +14,20 @@ from headrace.core.memory_budget import USUAL_NODE_BYTES
 from headrace.core.messages import Assignment, Hello, Message, Status, Trace, Tracing, demand_weight
 from headrace.core.records import Phase
 from headrace.protocol.recovery.catch_up import UpdateLog
-from headrace.protocol.recovery.donor import BaseWanted, DigestsRecorded, TrainerMoved
-from headrace.protocol.replica.session import wanting_snapshot
+from headrace.protocol.recovery.donor import DigestsRecorded, TrainerMoved
+from headrace.protocol.replica.node import cast_ballots, count_yet_to_vote, wanting_snapshot
 from headrace.protocol.replica.session_events import Ticked
 from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
 from headrace.stager.control import Uplink
 from headrace.stager.metrics import IntakeMeter, MetricsSampler
+from headrace.stager.past.carry_over import CarryOver
+from headrace.stager.past.files import InThread
 from headrace.stager.samples.shuffle import Shuffler
 from headrace.stager.training.catch_up import DonorLinks, JoinerLinks, UpdateLinks
 from headrace.stager.training.reducer import Reducer
 from headrace.stager.training.trainers import Trainers
 from headrace.stager.view import TICK_S, View
+from headrace.storage.sample_files import Folder
 
 EVENTS_EVERY_S = 0.25  # between two sendings of event batches
 FAREWELL_S = 0.3  # for a relay to pass the last assignment on
@@ -40,7 +42,8 @@ class Stager(Receiver):
     """Listens for feeders, stagers and keepers; `trainers` listens for trainers. Then call `start`.
 
     `on_end` is called once: with True if the stager was declared lost, when the process must start afresh
-    with new memory and a new id, and with False when the run has closed.
+    with new memory and a new id, and with False when the run has closed. `on_disk_thread` runs the calls
+    to `folder`, which may hang for good.
     """
 
     def __init__(
@@ -49,12 +52,16 @@ class Stager(Receiver):
         memory: Memory,
         config: Config,
         on_end: Callable[[bool], None],
+        folder: Folder,
+        on_disk_thread: InThread,
         node_bytes: int = USUAL_NODE_BYTES,
         count_trainers: Callable[[], int] = lambda: 0,
     ) -> None:
         self.view = view = View(host, memory, config, new_id(host.random), self._changed, node_bytes)
         self._on_end = on_end
         self._shuffler = Shuffler(view, lambda: self.trainers.serve_batches())
+        reservoirs = self._shuffler.buffer.reservoir, self._shuffler.eval_buffer.reservoir
+        self._carry_over = CarryOver(view, reservoirs, folder, on_disk_thread)
         self._log = UpdateLog()
         self._reducer = Reducer(
             view, lambda *update: self._updates.add(*update), self._on_mean, self._send_status
@@ -66,7 +73,6 @@ class Stager(Receiver):
             to_allreduce=self._reducer.step,
             report=self._send_status,
             on_saved=lambda saved: self._donor.step(saved),
-            keep_base=lambda session: self._donor.step(BaseWanted(session)),
             on_update_sent=lambda: self._donor.step(TrainerMoved()),
             on_trace=lambda trace: self._uplink.send_trace(trace),
             count_alive=count_trainers,
@@ -100,6 +106,8 @@ class Stager(Receiver):
                 self._reducer.links.accept(link, message.sender)
             case "catch_up":
                 link.receiver = self._donor
+            case "past":
+                link.receiver = self._carry_over.giver
             case "assignments":
                 self._uplink.accept_keeper(link)
             case "reports":
@@ -110,6 +118,7 @@ class Stager(Receiver):
         self._trace(before.trace if before else 0, assignment)
         view.adopt(assignment, layout)
         view.event_buffer.confirm(assignment.durable.get(view.me, 0), view.clock())
+        self._carry_over.follow(assignment.past)
         self.trainers.judge_gradients()
         if before and assignment.restore != before.restore:
             self._updates.clear()
@@ -128,10 +137,13 @@ class Stager(Receiver):
         self._joiner.on_assignment()
         if view.closing and not view.event_buffer.signed_off:
             self._shuffler.close()
+            self._carry_over.save()
             # The ledger takes nothing after the close, which waits for this.
-            if not any(map(self._shuffler.eval_buffer.awaits_score, self.trainers.sessions.values())):
+            is_scoring = any(map(self._shuffler.eval_buffer.awaits_score, self.trainers.sessions.values()))
+            if self._carry_over.may_sign_off and not is_scoring:
                 view.event_buffer.sign_off()
         if assignment.phase is Phase.CLOSED:
+            self._carry_over.tidy()
             view.host.after(FAREWELL_S, lambda: self._end(False))
         if before is None or (assignment.term, assignment.heartbeat) != (before.term, before.heartbeat):
             self._changed()
@@ -172,11 +184,14 @@ class Stager(Receiver):
         buffer.resize(view.budget.unseen_bytes, view.budget.reservoir_bytes)
         self._warm(has_shrunk)
         self._idle_memory.tick()
-        holds = max((s.version for s in self.trainers.sessions.values() if not s.dismissed), default=-1)
+        holds = max(
+            (s.replica.version for s in self.trainers.sessions.values() if not s.dismissed), default=-1
+        )
         self._uplink.tick(has_trainers=bool(self.trainers.active()), holds=holds)
         self._reducer.links.tick()
         self.trainers.tick()
         self._donor.step(Ticked())
+        self._carry_over.tick(has_trainers=bool(self.trainers.sessions))
         if not view.closing:
             self._shuffler.tick(idle=not self.trainers.active())
         self._intake.tick(view.clock(), len(self.trainers.active()), buffer.used_bytes, buffer.ready_bytes)
@@ -230,6 +245,7 @@ class Stager(Receiver):
         main = assignment.decision.main if assignment.decision else 0
         candidates = trainers.candidates()
         model, weights = trainers.offer(active)
+        attached = [session.replica for session in trainers.sessions.values() if not session.dismissed]
         self._statuses += 1
         status = Status(
             stager=view.me,
@@ -243,10 +259,10 @@ class Stager(Receiver):
             trainers=len(trainers.sessions) - len(candidates),
             active=len(active),
             blank=len(wanting_snapshot(active, view.facts)),
-            replicas=sum(session.sent >= max(version, 0) for session in active),
-            leaving=max((s.leaving for s in trainers.sessions.values() if not s.dismissed), default=-1),
-            leavers=tuple(s.trainer for s in trainers.sessions.values() if s.awaits_check),
-            votes=dict(Counter(session.state for session in active if session.version == version >= 0)),
+            replicas=sum(session.replica.sent >= max(version, 0) for session in active),
+            leaving=max((replica.leaving for replica in attached), default=-1),
+            leavers=tuple(replica.leaver for replica in attached if replica.leaver),
+            ballots=cast_ballots(trainers.sessions.values(), active, view.facts),
             working=len(working) + trainers.submissions.waiting,
             compute_s=max((session.speed.turnaround_s for session in active), default=0.0),
             extension_s=trainers.extension_s(active),
@@ -268,14 +284,13 @@ class Stager(Receiver):
             older=self._log.older,
             lacks=self._lacks(),
             snapshot_source=self._joiner.machine.source,
-            has_base=self._donor.machine.has_base,
             passes_on=self._donor.machine.passes_on,
-            main=main if any(s.trainer == main and s.leaving < 0 for s in active) else 0,
+            main=main if any(s.trainer == main and s.replica.leaving < 0 for s in active) else 0,
             unseen=self._shuffler.held_samples if assignment.phase is Phase.DRAINING else buffer.ready,
             fill=self._peak_fill + self._overflow,
-            demand_weight=demand_weight(sum(session.scale for session in active), max(0.0, 1 - fill)),
+            demand_weight=demand_weight(sum(session.supply.scale for session in active), max(0.0, 1 - fill)),
             payload=buffer.payload,
-            seen=buffer.seen,
+            seen=buffer.seen or int(self._carry_over.is_loading),
             grain=buffer.grain,
             batch_s=min(filter(None, map(trainers.server.batcher.full_s, active)), default=0.0),
             lateness=trainers.submissions.lateness,
@@ -283,14 +298,21 @@ class Stager(Receiver):
             intake=self._intake.rate,
             capacity=buffer.capacity,
             absent=trainers.absent(),
-            behind=tuple((s.sent, 0 if s.owed else s.state) for s in active if 0 <= s.sent < version),
-            computed=tuple(each for s in trainers.sessions.values() for each in s.computed(s in active)),
+            behind=tuple(
+                (s.replica.sent, 0 if s.replica.owed else s.replica.state)
+                for s in active
+                if 0 <= s.replica.sent < version
+            ),
+            holds=max((session.replica.version for session in active), default=-1),
+            yet_to_vote=count_yet_to_vote(active, view.facts),
         )
         self._uplink.send_status(status)
         self._updates.fetch(status.lacks)
 
     def _end(self, expelled: bool) -> None:
-        if not self._ended:
+        if self._carry_over.is_tidying:
+            self.view.host.after(TICK_S, lambda: self._end(expelled))
+        elif not self._ended:
             self._ended = True
             if not expelled:
                 self.trainers.dismiss_all()  # I16: no trainer is left waiting on a closed run

@@ -50,6 +50,10 @@ def _figures(seen: Overview) -> Iterator[Metric]:
     states = {key: samples.get(key, 0) for key in ("used", "held_out", "in_flight", "open", "unaccounted")}
     yield _gauges("samples", "Samples that are not dropped, by state.", "state", states)
     dropped = {reason.value: 0 for reason in Reason} | samples["dropped"]
+    dropped = {reason: float("nan") if count is None else count for reason, count in dropped.items()}
+    yield _gauge(
+        "processes_lost", "Feeders and stagers that were written off.", seen.get("lost_processes", 0)
+    )
     yield _gauges("samples_dropped", "Samples dropped, by reason.", "reason", dropped)
     rates = {flow: seen["rates"][f"{flow}_bytes_s"] for flow in ("offered", "used")}
     yield _gauges("flow_bytes_per_second", "Bytes of samples a second, lately.", "flow", rates)
@@ -62,6 +66,8 @@ def _figures(seen: Overview) -> Iterator[Metric]:
     yield _gauges(
         "metric", "The latest value of each of the loop's own metrics.", "name", seen.get("metrics", {})
     )
+    forgotten = {use: lost["samples"] for use, lost in seen.get("forgotten", {}).items()}
+    yield _gauges("samples_forgotten", "Samples for which nothing stands any more.", "no_longer", forgotten)
     yield _gauges("trainers", "Trainers, by state.", "state", seen["trainer_states"])
     yield _gauges("trainer_time_ratio", "Where trainers' time goes.", "activity", seen["time_shares"])
     fills = {name: fill["mean"] for name, fill in seen["buffers"].items()}

@@ -10,6 +10,7 @@ from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
+from headrace.core.eras import describe_steps
 from headrace.watch.overview import Overview
 from headrace.watch.panels import duration
 
@@ -76,7 +77,7 @@ def _source(seen: Overview) -> Text:
     if seen["live"]:
         return Text(f"{seen['phase']}, with keeper {seen['keeper']} in charge", "dim")
     whence = "read from the ledger" if seen["exact"] else f"the keeper's running totals: {TO_BE_EXACT}"
-    return Text(f"closed {duration(seen['age_s'])} ago; {whence}", "dim")
+    return Text(f"closed {duration(seen['age_s'])} ago (close {seen.get('close')}); {whence}", "dim")
 
 
 def _printable(value: Any) -> Any:
@@ -121,15 +122,20 @@ def _samples(seen: Overview) -> Iterator[Text]:
         return f"{count:,} {name} ({min(1, count / max(1, samples['offered'])):.0%})"
 
     parts = [
-        f"{samples['offered']:,} offered",
+        f"{'at least ' if seen.get('at_least') else ''}{samples['offered']:,} offered",
         f"{samples['staged']:,} staged",
         part("used", samples["used"]),
     ]
     parts += [f"{samples[key]:,} {key.replace('_', ' ')}" for key in ("held_out", "open") if samples.get(key)]
     text = Text(", ".join([*parts, f"{samples['in_flight']:,} in flight", ""]))
     yield text.append(f"{samples['unaccounted']:,} unaccounted", "bold red" if samples["unaccounted"] else "")
-    by_size = sorted(samples["dropped"].items(), key=lambda item: -item[1])
-    yield Text("dropped: " + (", ".join(part(*item) for item in by_size if item[1]) or "none"))
+    by_size = sorted(samples["dropped"].items(), key=lambda item: -(item[1] or 0))
+    drops = [part(*item) for item in by_size if item[1]]
+    if unknown := [reason for reason, count in by_size if count is None]:
+        lost = seen["lost_processes"]
+        cause = f"{lost:,} process{'es' * (lost > 1)} lost, " if lost else ""
+        drops.append(f"{' and '.join(unknown)} unknown: {cause}see --exact")
+    yield Text("dropped: " + (", ".join(drops) or "none"))
 
 
 def _versions(seen: Overview) -> str:
@@ -137,6 +143,8 @@ def _versions(seen: Overview) -> str:
         return "no version yet"
     losses = {"loss": seen["loss"], "held-out loss": seen.get("held_out_loss")}
     known = "".join(f", {name} {loss:.4g}" for name, loss in losses.items() if loss is not None)
+    if steps := seen.get("held_out_steps"):
+        known += f" on steps {describe_steps(steps)}"
     return f"version {seen['version']:,} (committed {seen['committed']:,}){known}"
 
 

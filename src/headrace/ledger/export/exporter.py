@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from headrace.core.eras import describe_steps
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
 from headrace.core.samples import Permutation
@@ -65,10 +66,15 @@ class Exported(NamedTuple):
 
 
 def export(
-    run: Run, output: Path, selection: Selection, spans_only: bool = False, at_hand: bool = False
+    run: Run,
+    output: Path,
+    selection: Selection,
+    spans_only: bool = False,
+    at_hand: bool = False,
+    close: int | None = None,
 ) -> Exported:
     """An earlier export in `output` is replaced only once this one is whole."""
-    ledger = Source.with_records(run, at_hand).follow(Ledger.of)
+    ledger = Source.with_records(run, at_hand, close).follow(Ledger.of)
     try:
         output.mkdir(mode=0o700, parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix=".exporting-", dir=output) as name:
@@ -152,7 +158,7 @@ def _add_versions(tables: dict[str, Table], ledger: Ledger, chosen: Selection) -
         version, time, restores, survives, state, loss, parts, metrics = described
         if version in chosen.versions:
             score = history.scores.get(version)
-            held_out = (score.loss, score.samples) if score else (None, None)
+            held_out = (score.loss, score.samples, describe_steps(score.steps)) if score else (None,) * 3
             versions.extend([(version, _micros(time), restores, survives, _digest(state), loss, *held_out)])
             contributions.extend((version, *part) for part in parts)
             tables["metrics"].extend((version, *metric) for metric in metrics.items())
@@ -173,6 +179,7 @@ def _small_tables(ledger: Ledger, chosen: Selection) -> dict[str, Iterator[Row]]
             if (gap.rank in chosen.ranks or gap.rank == ANY_RANK)
             and chosen.steps.meets(gap.from_step, math.inf)
         ),
+        "nodes": iter(ledger.nodes()),
         "skipped_steps": (skip for skip in ledger.skipped_steps() if skip.rank in chosen.ranks),
         "unrecorded": (
             (rank, incarnation, *puts)

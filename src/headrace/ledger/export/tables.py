@@ -23,7 +23,7 @@ COLUMNS = {
     },
     "versions": {
         "version": _INT, "time": _TIME, "restores": _INT, "survives": _FLAG, "digest": _TEXT, "loss": _REAL,
-        "held_out_loss": _REAL, "held_out_samples": _INT,
+        "held_out_loss": _REAL, "held_out_samples": _INT, "held_out_steps": _TEXT,
     },
     "contributions": {"version": _INT, "trainer": _INT, "number": _INT, "samples": _INT, "loss": _REAL},
     "metrics": {"version": _INT, "name": _TEXT, "value": _REAL},
@@ -33,6 +33,7 @@ COLUMNS = {
         "member": _INT, "state": _TEXT, "offered": _INT, "used": _INT, "held_out": _INT, "dropped": _INT,
     },
     "open_ranges": {"rank": _INT, "incarnation": _INT, "from_step": _INT},
+    "nodes": {"node": _TEXT, "starts": _INT, "may_lack_starts": _FLAG},
     "unrecorded": {"rank": _INT, "incarnation": _INT, "first_step": _INT, "last_step": _INT, "samples": _INT},
     "skipped_steps": {
         "rank": _INT, "stream": _INT, "first": _INT, "last": _INT, "reason": _TEXT, "after_step": _INT,

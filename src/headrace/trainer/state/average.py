@@ -22,25 +22,25 @@ class WeightAverage:
         self._weights = list(dict.fromkeys(named.values()))  # tied weights have several names
         places = {weight: place for place, weight in enumerate(self._weights)}
         self._places = {name: places[weight] for name, weight in named.items()}
-        self._decay, self._updates = float(decay), 0
+        self._decay, self.updates = float(decay), 0
         # In half precision, a thousandth of a change would be rounded away.
-        self._means = [
+        self.means = [
             torch.zeros_like(w, dtype=torch.promote_types(w.dtype, torch.float32)) for w in self._weights
         ]
 
     @torch.no_grad()
     def update(self) -> None:
         """It is a plain mean until that would be slower, so the untrained weights leave no trace."""
-        self._updates += 1
-        share = max(1 - self._decay, 1 / self._updates)
-        for weight, mean in zip(self._weights, self._means, strict=True):
+        self.updates += 1
+        share = max(1 - self._decay, 1 / self.updates)
+        for weight, mean in zip(self._weights, self.means, strict=True):
             # `lerp_` may fuse the product with the sum in some elements only, depending on the threads (P3).
             as_real(mean).add_(torch.sub(as_real(weight), as_real(mean)).mul_(share))
 
     def state(self, structure: Structure) -> dict[str, Any]:
-        return {"updates": self._updates, "places": structure.as_saved(self._places), "means": self._means}
+        return {"updates": self.updates, "places": structure.as_saved(self._places), "means": self.means}
 
     def load(self, state: dict[str, Any]) -> None:
-        self._updates = state["updates"]
-        for mean, saved in zip(self._means, state["means"], strict=True):
+        self.updates = state["updates"]
+        for mean, saved in zip(self.means, state["means"], strict=True):
             mean.copy_(saved)
