@@ -14,6 +14,8 @@ Eight trainers run the [layered model](measuring-goodput.md#the-layered-workload
 | `ddp_ratio_*`, `general_ratio_25m`, `shared_node_ratio_25m` | Our mean time a version, **divided by participation**, over DDP's. So a round that leaves trainers out gains nothing. Compute takes as long for a short batch as for a full one. |
 | `each_bucket_ratio_*` | The same, over DDP with an optimizer step for each bucket |
 | `real_ratio_25m` | Layers do three real products of 256 rows. The whole run, with keepers, etcd, feeders and ranks, shares eight cores. |
+| `plain_ratio_25m` | Our default path, over eight plain loops that share the machine, meet at a barrier after each step, and exchange nothing |
+| `at_step_ratio_25m` | The gradient is in 300 tensors, and our loop sets `.grad` itself, so nothing can travel before `step`. DDP has one bucket, which it fills during an ordinary backward pass. |
 | `bfloat16_ratio_25m` | Our time with bfloat16 on the wire, over ours with float32 |
 | `pause_ms_25m` | A stager and its trainer are stopped for 2 s, once in each of five phases. The longest that **any** other trainer then waits for a step, less the usual time, until a round after the victim is back. |
 | `missed_round_ratio` | A trainer is two rounds late, twice before its forward pass and twice in the middle of backward. The mean time of those four rounds, over DDP's calm one. |

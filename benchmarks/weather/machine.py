@@ -39,13 +39,14 @@ class Machine(Setting):
         self.trainer = [ROLES, trial.system]
         self.site = site = Site(desk.directory, nodes.names(trial.workload), with_disks=[])
         self._trial, self._slowdowns = trial, slowdowns(desk, trial.workload)
+        gloo = trial.workload.peer.gloo
         for node in site.nodes:
             sh("ip", "link", "set", node, "mtu", MTU)
             sh(*site.enter(node), "ip", "link", "set", "eth0", "mtu", MTU)
             if trial.single_packets:
                 sh(*site.enter(node), "ip", "link", "set", "eth0", "gso_max_segs", 1)
             if trial.system != "headrace":  # torchft makes new links with each quorum, so the route chooses
-                route = f"default via {ROUTER} dev eth0 onlink congctl {trial.workload.peer.gloo.congestion_control}"
+                route = f"default via {ROUTER} dev eth0 onlink congctl {gloo.congestion_control}"
                 sh(*site.enter(node), "ip", "route", "replace", *route.split())
             site.shape(node, trial.mbit_s)
         # torchft dials nodes by name, and PyTorch's store looks up the name of each caller.

@@ -1,7 +1,7 @@
 """Checks that each version's update came from the weighted mean of its contributions, each whole and once.
 
 A gradient is known from its trainer and its number. So this steps Adam itself, in float64, on the weights
-that the trainers probed. It starts each step from their weights, so that no error of rounding adds up in those.
+that the trainers probed. It starts each step from their weights, so that rounding cannot add up in those.
 """
 
 from collections.abc import Iterator

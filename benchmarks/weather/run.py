@@ -11,7 +11,6 @@ from typing import Any
 import msgspec
 
 from benchmarks.harness import nodes
-from check.judge.measured import failures
 from benchmarks.harness.drive import NOTICE_S, run_workload
 from benchmarks.harness.evidence import gather_trainers
 from benchmarks.harness.figures import diagnostics
@@ -23,6 +22,7 @@ from benchmarks.weather.figures import by_stretch
 from benchmarks.weather.machine import Machine, Trial
 from benchmarks.weather.means import wrong_means
 from benchmarks.weather.roles import LIGHTHOUSE
+from check.judge.measured import failures
 
 DRAIN_S = 1.0
 
