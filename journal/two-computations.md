@@ -40,7 +40,7 @@ Processor time of one thread, in ms, with fused Adam in `float32`: the median of
 | 10 M | 15.1 (18.1) | 9.3 (10.8) | 24.7 (29.0) |
 | 25 M | 32.2 (43.2) | 20.2 (25.7) | 56.7 (67.2) |
 
-So on a processor an update takes 1.6 times as long in a run of up to four nodes, and 3.2 to 3.4 times as long for a lone trainer. The forward and backward passes are as before.
+So on a processor an update takes 1.6 times as long in a run of up to four nodes, and 3.2 to 3.4 times as long for a lone trainer. The passes are as before: [told, not guessed](told-not-guessed.md) has whole steps.
 A run of five nodes or more pays nothing while three take part in each round. `test_what_a_calm_run_pays` counts the copies and the repeats. Nothing was measured on a GPU.
 
 **The copy is not hidden,** as it was expected to be. The plan was to take it while the round is being summed. But a version's digest goes on record only with the *next* version,
