@@ -75,7 +75,7 @@ def test_lightning_refuses_a_collective_in_training_but_not_in_a_validation(run,
 
 def test_a_rate_that_is_set_after_making_the_trainer_is_refused(run):
     late = run.trainer(nn.Linear(2, 1), 0.001)
-    late._optimizer.param_groups[0]["lr"] = 0.5
+    late._replica._optimizer.param_groups[0]["lr"] = 0.5
     with pytest.raises(HeadraceError, match="after making the Trainer"):
         next(late.batches(4))
 
