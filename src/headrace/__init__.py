@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from headrace.client.client import status, stop
+    from headrace.client.retrain import retrain
     from headrace.core.columns import Ragged
     from headrace.core.errors import HeadraceError
     from headrace.core.samples import SampleId
@@ -35,6 +36,7 @@ __all__ = [
     "SampleId",
     "Trainer",
     "overview",
+    "retrain",
     "status",
     "stop",
 ]
@@ -53,6 +55,7 @@ _HOMES = {
     "SampleId": "core.samples",
     "Trainer": "trainer.loop.trainer",
     "overview": "watch.overview",
+    "retrain": "client.retrain",
     "status": "client.client",
     "stop": "client.client",
 }

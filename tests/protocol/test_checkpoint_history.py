@@ -95,3 +95,10 @@ def test_no_restore_falls_back_to_one():
         run.start("trainer-0")
         run.until("the trainer is turned away", lambda: run.errors, 30)
         assert "damaged or missing" in run.errors.pop() and not run.restores
+
+
+def test_by_default_even_a_very_large_model_has_four_to_go_back_to():
+    history = new_history()
+    for version in range(1, 20):
+        history.add(Commit(FileRef("checkpoint", version, version, 12_000 * MB + version), version, 0.0), 0)
+    assert len(history.kept()) == 5

@@ -11,8 +11,9 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import BatchRef, Load, MeanArrived, Message, Part, Repeat, Slot, Update
-from headrace.core.records import FirstWeights, Phase
+from headrace.core.records import FileRef, FirstWeights, Phase, RetrainRequest
 from headrace.protocol.replica import Outcome
+from headrace.protocol.replica.first_weights import REPLACED
 from headrace.protocol.replica.session import NO_VERDICT
 from headrace.trainer.loop.driver import Evaluator, ReplicaDriver
 from tests.simulator.model import CHANGED, NOT_REPRODUCIBLE, Replica
@@ -21,6 +22,7 @@ from tests.simulator.truth import Evaluation, Truth
 from tests.simulator.world import Broken, Process
 
 RECONNECT_S = 0.05
+NO_SOURCE = "There is no such checkpoint to retrain from."
 
 
 class TrainingLoop(Receiver):
@@ -40,7 +42,10 @@ class TrainingLoop(Receiver):
         self.driver = ReplicaDriver(
             self.id, name, self.replica, process.now, self._copy, self._on_version, evaluator, self._poll
         )
-        self.driver.weights = FirstWeights(self.replica.digest(), truth.job, truth.replacement)
+        self.driver.weights = FirstWeights(
+            self.replica.digest(), truth.job, truth.replacement, request=truth.request
+        )
+        self.driver.prepare_offer = self._prepare_offer
         self.driver.joins = truth.joins
         self._link: Link | None = None
         self.has_attached = False  # and so holds a seat: see transport/presence.py
@@ -126,6 +131,15 @@ class TrainingLoop(Receiver):
         self._waiting = None
         self._process.after(0.01, self._leave)
 
+    def _prepare_offer(self, source: FileRef | None) -> None:
+        request = self.driver.weights.request
+        if copies := [
+            platter.files[source] for platter in self._truth.platters if source and platter.holds(source)
+        ]:
+            self.replica.load(copies[0])
+        elif request and request.is_of_a_checkpoint:
+            raise HeadraceError(NO_SOURCE)
+
     def _hang_up(self) -> None:
         self.driver.disconnected()
         if self._link:
@@ -136,12 +150,18 @@ class TrainingLoop(Receiver):
         """It may refuse a loop that missed the end, and must if no checkpoint is left."""
         excuses = {
             NO_VERDICT: self._scenario.ending == "amid_faults" and self._truth.pointer.phase is Phase.CLOSED,
+            REPLACED: self._truth.pointer.retrains > (self.driver.weights.request or RetrainRequest()).number,
+            NO_SOURCE: bool(self._truth.damaged) or not self._is_source_kept(),
             "damaged or missing": self._process.now() <= self._truth.ruined_until,
         }
         if not any(excused and words in str(error) for words, excused in excuses.items()):
             raise Broken("Recovery", f"{self._process.name} was turned away: {error}")
         self._process.world.say(f"gives up: {error}")
         self._process.exit()
+
+    def _is_source_kept(self) -> bool:
+        request = self.driver.weights.request or RetrainRequest()
+        return request.source in ["latest", *(each.version for each in self._truth.pointer.history)]
 
     def _connect(self) -> None:
         if self._link is not None:

@@ -101,8 +101,6 @@ def test_it_reads_as_its_own_release_read_it_and_stays_unchanged(name, tmp_path,
 
 @pytest.mark.parametrize("name", RUNS)
 def test_it_resumes_with_its_weights_moments_fates_and_held_out_steps(name, tmp_path):
-    if name == "format-0-closed":
-        pytest.xfail("its digests were taken another way")
     directory, said = unpack(name, tmp_path)
     with resumed(directory):
         pass

@@ -367,7 +367,10 @@ def export(
         )
     if optimizer and output.suffix == ".safetensors":
         raise HeadraceError("safetensors cannot hold an optimizer's settings: export to a .pt file.")
-    commit, data = source.checkpoint(commit, or_later=not is_chosen) if commit else (None, b"")
+    if commit and not is_chosen:
+        commit, data = source.checkpoint(commit)
+    else:
+        data = source.file(commit.file) if commit else b""
     for caveat in source.doubts():
         print(caveat)
     weights: Part = "ema" if ema else "model"
@@ -391,6 +394,7 @@ def export(
 
 
 app.command()(recovery.checkpoints)
+app.command()(recovery.retrain)
 
 
 @app.command()

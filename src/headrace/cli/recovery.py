@@ -6,6 +6,7 @@ from typing import Annotated
 
 from typer import Option
 
+import headrace
 from headrace.cli.tables import AtHand, Close, RunDir
 from headrace.core.run import Run
 
@@ -34,3 +35,18 @@ def checkpoints(
         saved = time.strftime("%b %d %H:%M:%S", time.localtime(row["time"]))
         table.add_row(str(row["version"]), saved, f"{row['nbytes'] / 1e6:,.1f}", *losses, ", ".join(notes))
     Console(highlight=False).print(table)
+
+
+def retrain(
+    run_dir: RunDir,
+    training: Annotated[
+        str | None, Option(metavar="CMD", help="The new trainers' command. The default is the present one.")
+    ] = None,
+    source: Annotated[
+        str,
+        Option("--from", metavar="VERSION|best|FILE|scratch", help="The state that they begin from."),
+    ] = "latest",
+) -> None:
+    """Replace the trainers, while the simulation and the buffers go on."""
+    version = headrace.retrain(run_dir, training=training, source=source)
+    print(f"The new training has taken over at version {version}, which is committed.")

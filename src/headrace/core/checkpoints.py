@@ -15,9 +15,13 @@ def kept_by(pointer: CommitPointer | None) -> tuple[KeptCheckpoint, ...]:
 
 
 def by_held_out_loss(history: Sequence[KeptCheckpoint]) -> list[KeptCheckpoint]:
-    """The best first, and the later of two that are equal. Any that is untrained or unscored is left out."""
+    """The best first, and the later of two that are equal. Any that is untrained or undone is left out."""
     scored = [(each.score.loss, -each.version, each) for each in history if each.score]
-    return [each for _, _, each in sorted(scored) if not each.commit.untrained]
+    return [each for _, _, each in sorted(scored) if not (each.commit.untrained or _is_undone(each, history))]
+
+
+def _is_undone(kept: KeptCheckpoint, history: Sequence[KeptCheckpoint]) -> bool:
+    return history[-1].commit.retraining.undoes(kept.version)
 
 
 def choose(pointer: CommitPointer | None, which: int | Literal["best"]) -> KeptCheckpoint:
@@ -51,7 +55,7 @@ def describe_checkpoints(pointer: CommitPointer | None) -> list[dict[str, Any]]:
             "held_out_version": each.score.version if each.score else None,
             "best": each in best,
             "untrained": bool(each.commit.untrained),
-            "undone": False,
+            "undone": _is_undone(each, history),
         }
         for each in history
     ]

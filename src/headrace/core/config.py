@@ -109,9 +109,7 @@ class StagingSettings(Section, frozen=True):
 class TrainingSettings(Section, frozen=True):
     replay_share: Annotated[float, Meta(ge=0, lt=1)] = 0.5
     checkpoint_every_s: Positive = 30.0
-    checkpoint_history_mb: Annotated[float, Meta(ge=0, le=1e9)] = (
-        10_000.0  # on each keeper, beside the latest
-    )
+    checkpoint_history_mb: Annotated[float, Meta(ge=0, le=1e9)] | Literal["auto"] = "auto"
     update_log_mb: Size = 0.0
     grace_ms: Annotated[float, Meta(ge=0, le=1e6)] = 10.0  # the least that a round waits for a straggler
     # "bfloat16" halves the bytes: with 32 trainers and 64 MB, a round took 207 ms in place of 295. It is off
@@ -142,6 +140,12 @@ class TrainingSettings(Section, frozen=True):
     def __post_init__(self) -> None:
         if (self.train_on_s or self.train_on_versions) and not self.replay_share:
             raise ValueError("set replay_share above 0 to train on after the stream, which is done by replay")
+
+    def history_bytes(self, checkpoint_bytes: float) -> float:
+        """Each keeper's room for earlier checkpoints, beside the latest."""
+        if self.checkpoint_history_mb == "auto":
+            return max(10_000 * MB, 4.1 * checkpoint_bytes)  # four, whose headers differ in length
+        return self.checkpoint_history_mb * MB
 
     @property
     def holds_out(self) -> bool:

@@ -363,7 +363,7 @@ class MetricsHistory(Struct):
                 curve = self.user_metrics.get(name) or Curve()
                 curve.add(entry.decision.version, value, most_bins=USER_CURVE_BINS)
                 keep_latest(self.user_metrics, [(name, curve)])
-        elif isinstance(entry, Version) and not entry.decision.is_first_weights:
+        elif isinstance(entry, Version) and entry.decision.follows < entry.decision.version - 1:
             self.restores = [*self.restores, entry.decision.version][-MOST_RESTORES:]
         elif isinstance(entry, Commit) and entry.overrules:  # what was scored were other weights
             self.held_out.forget(entry.file.number)

@@ -39,7 +39,7 @@ class Reason(StrEnum):
     # Nobody writes the next three in a row: a reader concludes them.
     LINK_LOST = "link_lost"  # sent, and the link broke before it arrived
     LOST = "lost"  # held by a process that was declared lost
-    ROLLED_BACK = "rolled_back"  # used only in versions that a restore undid
+    ROLLED_BACK = "rolled_back"  # used only in versions that a restore or a retrain undid
     # Archives number the reasons by their place here, so new ones go last.
     HELD_OUT_OVERLAP = "held_out_overlap"  # it would put a held-out sample's state in a gradient
     FATAL = "fatal"  # three trainers died with it in their batches
@@ -304,6 +304,7 @@ class PartialSum(Struct, array_like=True):
     fresh_bytes: int
     receipt: bytes  # see pack_spans; empty in a Version if it was filed ahead, in Receipts
     measures: Measures | None = None  # None in a Version, whose decision has them pooled
+    redone: int = 0  # those of the fresh samples whose earlier use a retrain has undone
 
 
 class TrainOn(Struct, frozen=True, array_like=True):
@@ -339,6 +340,14 @@ class Decision(Struct, frozen=True, array_like=True):
     fingerprint: int = 0  # of the trainers that made it: see ModelSpec
     hyperparameters: str = ""  # theirs, as JSON, if the version before has another fingerprint or none
     replaces: bool = False  # it is first weights, which the user has put in place of trained ones
+    # A retrain's: the checkpoint whose history it goes on from, or -1 for none. All else before it is undone.
+    continues: int | None = None
+    undone_samples: int = 0  # how many fewer that history has used. It is negative if it has used more.
+
+    @property
+    def follows(self) -> int:
+        """The version before it in its own history, or -1."""
+        return version_before(self.version, self.restores, self.continues)
 
     @property
     def is_first_weights(self) -> bool:
@@ -349,6 +358,13 @@ class Decision(Struct, frozen=True, array_like=True):
     def is_untrained(self) -> bool:
         """No update has ever been decided before it."""
         return self.is_first_weights and not self.replaces
+
+
+def version_before(version: int, restores: int | None, continues: int | None) -> int:
+    if continues is not None:
+        return continues
+    # What was committed stays in the history, though a script has replaced its weights.
+    return version - 1 if restores is None else min(restores, version - 1)
 
 
 class Receipts(Record):
@@ -383,6 +399,30 @@ class FileRef(Struct, frozen=True, array_like=True):
         return f"{self.number:010d}-{self.digest:016x}"
 
 
+class RetrainRequest(Struct, frozen=True, array_like=True):
+    """What `headrace retrain` has started a trainer for: see protocol/recovery/takeovers.py."""
+
+    number: Int31 = 0  # counts the run's retrains
+    source: Natural | Literal["latest", "scratch", "file"] = "latest"  # a number is a checkpoint's version
+
+    @property
+    def is_of_a_checkpoint(self) -> bool:
+        return self.source not in ("scratch", "file")
+
+
+class Retraining(Struct, frozen=True, array_like=True):
+    """What the run's retrains have done, as of a commit."""
+
+    request: RetrainRequest = RetrainRequest()  # the latest
+    version: int = 0  # that it made
+    # The versions that retrains have left out of this commit's history, as (first, end).
+    undone: tuple[tuple[int, int], ...] = ()
+    abandoned: tuple[int, ...] = ()  # the last few checkpoints that the run went back from
+
+    def undoes(self, version: int) -> bool:
+        return any(first <= version < end for first, end in self.undone)
+
+
 class FirstWeights(Struct, frozen=True, array_like=True):
     """The weights with which a script began its loop."""
 
@@ -390,6 +430,7 @@ class FirstWeights(Struct, frozen=True, array_like=True):
     job: int = 0  # the checksum of its `HEADRACE_JOB`, or 0 if it was started by hand
     replacement: int = 0  # its `replace_weights`. In a commit, the highest that the run has had.
     resumes: int = 0  # in a commit: how often the run had been opened again when it took them
+    request: RetrainRequest | None = None
 
 
 class Commit(Record):
@@ -403,6 +444,7 @@ class Commit(Record):
     overrules: bool = False
     untrained: bool | None = None  # it holds a model's first weights. Older runs do not say.
     first_weights: FirstWeights | None = None  # those that it was trained from. Older runs do not say.
+    retraining: Retraining = Retraining()
 
 
 class KeptCheckpoint(Struct, frozen=True, array_like=True):
@@ -503,6 +545,11 @@ class CommitPointer(Struct, frozen=True):
     def close(self) -> int | None:
         """The number of the close that it shows, if any. Releases that did not count them left close 0."""
         return self.closes if self.phase is Phase.CLOSED else None
+
+    @property
+    def retrains(self) -> int:
+        """The number of the latest retrain, or 0."""
+        return self.commit.retraining.request.number if self.commit else 0
 
     @property
     def is_saved(self) -> bool:

@@ -38,7 +38,14 @@ from headrace.keeper.metrics import MetricsCollector, Tracer, describe
 from headrace.keeper.old_versions import OldVersions
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.effects import Broadcast, Instant, Notice, Propose, RecordState, Soon, Then, Wake
-from headrace.protocol.log.commit_log_events import Confirm, Decide, FileSegment, RecordDigest, TermEnded
+from headrace.protocol.log.commit_log_events import (
+    Confirm,
+    Decide,
+    FileSegment,
+    KeepCheckpoint,
+    RecordDigest,
+    TermEnded,
+)
 from headrace.protocol.log.election import UNHEARD_SILENCE_S
 from headrace.protocol.log.swap import Contents
 from headrace.protocol.recovery.checkpoint import StartCollecting, StopCollecting
@@ -225,6 +232,10 @@ class Leader:
         return self._host.ended
 
     @property
+    def _is_frozen(self) -> bool:
+        return self._shutdown.frozen or self._checkpoints.commits.pauses_rounds
+
+    @property
     def deaf(self) -> bool:
         return self._membership.is_deaf(self._clock())
 
@@ -273,6 +284,8 @@ class Leader:
             link.receiver = Receiver()  # each answer costs a swap in etcd, so a link gets only one
             if isinstance(message, Stop):
                 self._step_shutdown(StopAsked(message))
+            elif message.keep_checkpoint is not None:
+                self.writer.step(KeepCheckpoint(message.keep_checkpoint))
             # A keeper that has been replaced without knowing it must not answer from the past.
             with_history = isinstance(message, Ask) and message.metrics_history
             self.writer.submit(Confirm(), partial(self._answer, link, with_history))
@@ -296,22 +309,22 @@ class Leader:
         elif not self._serving:
             self._serving_clock()  # the time until now does not count
             self._serving, self._reopen = True, False
-            self._step_rounds(Review(self._shutdown.frozen))
+            self._step_rounds(Review(self._is_frozen))
             self._tick()
-        elif self._step_rounds(Review(self._shutdown.frozen)) or phase is not self._phase:
+        elif self._step_rounds(Review(self._is_frozen)) or phase is not self._phase:
             self._announce()
             if phase is not self._phase or not self._admission.crowded:
                 self._admission.broadcast()
         self._phase = phase
 
     def _on_woken(self) -> None:
-        self._step_rounds_and_announce(SurveyDue(self._shutdown.frozen))
+        self._step_rounds_and_announce(SurveyDue(self._is_frozen))
 
     def _tick(self) -> None:
         self._host.after(TICK_S, self._tick)
         rounds, now = self._rounds, self._clock()
         self._tracer.tick()
-        urgent = self._step_rounds(Review(self._shutdown.frozen))
+        urgent = self._step_rounds(Review(self._is_frozen))
         heartbeat = self._step_membership(
             LeaderTicked(rounds.needed, rounds.decided_at, not rounds.suspected)
         )

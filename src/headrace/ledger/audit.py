@@ -137,6 +137,8 @@ def _bad_commits(history: History) -> Iterator[str]:
             if latest.restores is not None:
                 restored_at = latest.version
                 is_first = latest.is_first_weights and latest.replaces == has_trained
+                if latest.continues not in (None, -1, *(each.file.number for each in history.commits)):
+                    yield f"Version {latest.version} goes back to {latest.continues}, which is no checkpoint."
                 if latest.restores != committed and not is_first:
                     yield (
                         f"Version {latest.version} restores {latest.restores}, "

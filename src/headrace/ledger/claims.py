@@ -20,7 +20,9 @@ USED = 0  # the version
 HELD_OUT = 1
 DROPPED = 2  # the reason's place in REASONS
 HELD, DOUBTED = 3, 4  # the process
-SURVIVED, UNDONE = 5, 6  # what USED shrinks to, once its version can no longer be undone or brought back
+# What USED shrinks to. Its value is a later version that survives whenever the one that used it does. Earlier
+# releases left that 0, and had a second kind for a use that was undone.
+SHRUNK, UNDONE = 5, 6
 REASONS = list(Reason)
 
 COLUMNS = {
@@ -65,7 +67,7 @@ class Claims:
 
     @property
     def is_use(self) -> Column:
-        used: Column = (self.what == USED) | (self.what >= SURVIVED)
+        used: Column = (self.what == USED) | (self.what >= SHRUNK)
         return used
 
     @property

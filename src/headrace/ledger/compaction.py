@@ -34,8 +34,7 @@ from headrace.ledger import claims as says
 from headrace.ledger.claims import COLUMNS, Claims, Column
 from headrace.ledger.decoding import NATIVE
 from headrace.ledger.facts import Facts, Range, collect_garbage_rarely, steps_by_rank
-from headrace.ledger.fates import Pieces, survives_in
-from headrace.ledger.history import Survivors
+from headrace.ledger.fates import Pieces
 from headrace.ledger.source import Source
 from headrace.ledger.step_index import StepsByRank, cover
 
@@ -44,14 +43,15 @@ PARTS_SHRUNK_TOGETHER = 16
 SCRATCH = "compacting"  # in the keeper's directory
 
 
-def shrink(claims: Claims, surviving: Survivors) -> Claims:
+def shrink(claims: Claims, forks: list[int]) -> Claims:
     """Shrinks old claims to each sample's state and reason, for `ledger.shrink_after_s`.
 
     What goes is the version that used a sample, and the holders of samples whose fate no holder can decide
     any more. Neighbouring ranges then say the same, and are joined. Every count, state and reason stays as it
     was.
 
-    No version in them may be later than the latest commit, as a restore could still undo it.
+    `forks` are the versions at which a history may end, now or after a retrain, in order. A use survives
+    whenever the next of those does, so that one stands for its version. None may be later than the last.
 
     They need not be all the claims on their puts.
     """
@@ -70,19 +70,18 @@ def shrink(claims: Claims, surviving: Survivors) -> Claims:
         tables.append(dict(zip(COLUMNS, columns, strict=True)))
 
     finals, zeros = np.flatnonzero(~is_holding & ~kept), np.zeros(len(pieces), np.int64)
-    whats = np.where(
-        is_use, np.where(survives_in(claims, surviving), says.SURVIVED, says.UNDONE), claims.what
-    )
+    whats, values = np.where(claims.what == says.USED, says.SHRUNK, claims.what), claims.value.copy()
+    values[is_use] = np.array(forks)[np.searchsorted(forks, values[is_use])]
     winners = pieces.first_cover(finals)
     what = np.append(whats[finals], -1)[winners]
-    add_runs(what >= 0, what, np.append(np.where(is_use, 0, claims.value)[finals], 0)[winners], zeros)
+    add_runs(what >= 0, what, np.append(values[finals], 0)[winners], zeros)
 
     # Totals and bias count the samples that reached a feeder or a stager. A use says that by itself. For
     # the others it is said by a claim with no process, which the final claim on the same priorities
     # overrules.
     held = (claims.what == says.HELD) & ~kept
     fed, staged = (pieces.depth(held & (claims.hop >= hop)) > 0 for hop in (0, 1))
-    add_runs(fed & (what < says.SURVIVED), zeros + says.HELD, zeros, staged.astype(np.int64))
+    add_runs(fed & (what < says.SHRUNK), zeros + says.HELD, zeros, staged.astype(np.int64))
 
     columns = {name: np.concatenate([t[name] for t in tables]).astype(kind) for name, kind in COLUMNS.items()}
     return Claims(claims.puts, claims.offers, claims.arrival, **columns)
@@ -119,7 +118,9 @@ def compact(
     if unsealed:
         facts.seal()
     while settings.shrink_after_s and (due := _due_to_shrink(facts, settings.shrink_after_s)):
-        facts.parts[due] = [_shrunk(facts, facts.parts[due], facts.parts[: due.start])]
+        facts.parts[due] = [
+            _shrunk(facts, facts.parts[due], facts.parts[: due.start], _forks(facts, pointer))
+        ]
         if due.stop - due.start == PARTS_SHRUNK_TOGETHER:
             break  # new segments are waiting
 
@@ -143,8 +144,18 @@ def _due_to_shrink(facts: Facts, after_s: float) -> slice | None:
     return slice(start, stop) if overdue or stop - start == PARTS_SHRUNK_TOGETHER else None
 
 
-def _shrunk(facts: Facts, parts: list[ArchivePart], before: list[ArchivePart]) -> ArchivePart:
-    surviving, weights = Survivors(facts.summary, facts.summary.committed), []
+def _forks(facts: Facts, pointer: CommitPointer) -> list[int]:
+    named = (version for run in facts.summary.versions for version in (run.last, run.restores, run.continues))
+    kept = (each.version for each in pointer.history)
+    # The archive may not have come to the latest retrains yet.
+    left = (first - 1 for each in pointer.history for first, _ in each.commit.retraining.undone if first)
+    return sorted({*filter(None, named), *kept, *left, facts.summary.committed})
+
+
+def _shrunk(
+    facts: Facts, parts: list[ArchivePart], before: list[ArchivePart], forks: list[int]
+) -> ArchivePart:
+    weights = []
     own: StepsByRank = {}
 
     def weighed(batch: Claims) -> Claims:
@@ -153,7 +164,7 @@ def _shrunk(facts: Facts, parts: list[ArchivePart], before: list[ArchivePart]) -
         weights.append(batch.weight)
         return batch
 
-    file = facts.save_claims(map(weighed, facts.map(lambda claims: shrink(claims, surviving), parts=parts)))
+    file = facts.save_claims(map(weighed, facts.map(lambda claims: shrink(claims, forks), parts=parts)))
     joined = replace(
         parts[-1],
         claims=file,

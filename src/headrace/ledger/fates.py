@@ -217,7 +217,7 @@ class Fates:
         if what in (says.HELD, says.DOUBTED):
             return self._held_by(value, certain=what == says.HELD)
         version = value if what == says.USED else None
-        if what == says.SURVIVED or (what == says.USED and value in self.surviving):
+        if use_survives(what, value, self.surviving):
             return Fate("used", None, version)
         return Fate("dropped", Reason.ROLLED_BACK.value, version)
 
@@ -294,8 +294,16 @@ class Fates:
 
 def survives_in(claims: Claims, surviving: Survivors) -> Column:
     """For each claim, whether it is of a use in a version that survives."""
-    used = claims.what == says.USED
-    versions, which = np.unique(claims.value[used], return_inverse=True)
-    survives: Column = claims.what == says.SURVIVED
-    survives[used] = np.array([version in surviving for version in versions.tolist()], bool)[which]
+    survives = np.zeros(len(claims.what), bool)
+    for what in says.USED, says.SHRUNK:
+        versions, which = np.unique(claims.value[chosen := claims.what == what], return_inverse=True)
+        survives[chosen] = np.array([use_survives(what, v, surviving) for v in versions.tolist()], bool)[
+            which
+        ]
     return survives
+
+
+def use_survives(what: int, version: int, surviving: Survivors) -> bool:
+    if what == says.USED or version:
+        return version in surviving
+    return what == says.SHRUNK and not surviving.has_begun_anew

@@ -82,6 +82,7 @@ class VersionRun(Struct, array_like=True, gc=False):
     first: int
     last: int
     restores: int | None
+    continues: int | None = None
 
 
 class Summary(Struct):
@@ -291,7 +292,9 @@ class Fold:
         if known.versions and decision.restores is None and decision.version == known.latest + 1:
             known.versions[-1].last = decision.version
         else:
-            known.versions.append(VersionRun(decision.version, decision.version, decision.restores))
+            known.versions.append(
+                VersionRun(decision.version, decision.version, decision.restores, decision.continues)
+            )
         for partial in entry.partials:
             for contribution in partial.contributions:
                 self.events.trainer_events += contribution.loads

@@ -1,7 +1,7 @@
 """The history of versions and checkpoints on record, and which versions survive all restores.
 
-The surviving history is found from its end: an update follows the version before it, and a restore
-follows its checkpoint, so whatever lies between is never visited, earlier restores included.
+The surviving history is found from its end: an update follows the version before it, and a restore or
+a retrain follows its checkpoint, so whatever lies between is never visited, earlier restores included.
 """
 
 import json
@@ -50,14 +50,16 @@ class Survivors:
 
     def __init__(self, summary: Summary, version: int) -> None:
         self._ranges: list[range] = []
+        self.has_begun_anew = False  # a retrain has left out all that came before it
+        self.retrains = [run.first for run in summary.versions if run.continues is not None]
         trained_from = next((run.first for run in summary.versions if run.last > run.first), version)
         for run in reversed(summary.versions):
             if run.first <= version:
                 self._ranges.append(range(run.first, min(run.last, version) + 1))
+                self.has_begun_anew = run.continues == -1
                 if run.restores == run.first and run.first <= trained_from:  # any before never trained
                     break
-                # What was committed stays in the history, though the user has replaced its weights.
-                version = run.first - 1 if run.restores is None else min(run.restores, run.first - 1)
+                version = records.version_before(run.first, run.restores, run.continues)
 
     def __contains__(self, version: int) -> bool:
         return any(version in versions for versions in self._ranges)

@@ -385,7 +385,7 @@ class Ledger:
 
     @cached_property
     def _survey(self) -> Survey:
-        return Survey(self.judged(), Holdout(self._config))
+        return Survey(self.judged(), Holdout(self._config), self._fates.surviving)
 
     @cached_property
     def _whole(self) -> JudgedSpans:

@@ -279,14 +279,15 @@ class Source:
                     return any(each.is_untrained and each.version == commit.file.number for each in made)
         return False
 
-    def checkpoint(self, commit: Commit, or_later: bool = True) -> tuple[Commit, bytes]:
+    def file(self, file: FileRef) -> bytes:
+        with closing(self):
+            return self._read(file)
+
+    def checkpoint(self, commit: Commit) -> tuple[Commit, bytes]:
         """Reads this checkpoint or, if the run has moved on and deleted it, a later one, and says which."""
         try:
-            with closing(self):
-                return commit, self._read(commit.file)
+            return commit, self.file(commit.file)
         except MissingFile:
-            if not or_later:
-                raise
             now = Source(self._run, await_keepers(self._run))
             if now.pointer and now.pointer.commit and now.pointer.commit.file.number > commit.file.number:
                 return now.checkpoint(now.pointer.commit)

@@ -3,7 +3,7 @@
 It keeps a little for each rank and step, and nothing for a put.
 """
 
-from bisect import bisect_right
+from bisect import bisect, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
@@ -15,7 +15,8 @@ from headrace.core.records import Reason
 from headrace.core.samples import Holdout, PutId
 from headrace.ledger import claims as says
 from headrace.ledger.claims import Claims, describe_put
-from headrace.ledger.fates import DROPPED, Fate, JudgedSpans
+from headrace.ledger.fates import DROPPED, Fate, JudgedSpans, use_survives
+from headrace.ledger.history import Survivors
 
 MAX_BLOCK_MS = 500
 MOST_SENTENCES = 20  # for each promise
@@ -85,8 +86,8 @@ class Findings:
 
 
 class Survey:
-    def __init__(self, batches: Iterable[JudgedSpans], holdout: Holdout) -> None:
-        self._holdout = holdout
+    def __init__(self, batches: Iterable[JudgedSpans], holdout: Holdout, surviving: Survivors) -> None:
+        self._holdout, self._surviving = holdout, surviving
         self.states: Counter[str] = Counter()  # without "dropped"
         self.dropped: Counter[str] = Counter()
         self.staged = 0
@@ -149,7 +150,7 @@ class Survey:
                 if rival.first != put.first:
                     sentence = f"The put of {describe_put(put)} shares indices with that from {rival.first}."
                 self.second_fates.add(arrival, sentence)
-            for count, what in _overlaps(claims, place) if contested[place] else ():
+            for count, what in _overlaps(claims, place, self._surviving) if contested[place] else ():
                 self.second_fates.add(arrival, f"{count} samples of {describe_put(put)} were {what}.")
 
     def _find_leaks(self, claims: Claims) -> None:
@@ -181,11 +182,12 @@ def _add_in_order(siblings: list[PutId], put: PutId) -> PutId | None:
     return None
 
 
-def _overlaps(claims: Claims, place: int) -> Iterator[tuple[int, str]]:
-    """What is wrong with a contested put, if anything: a row may repeat."""
+def _overlaps(claims: Claims, place: int, surviving: Survivors) -> Iterator[tuple[int, str]]:
+    """What is wrong with a contested put, if anything: a row may repeat, and so may a use after a retrain."""
     rows = np.flatnonzero(claims.put == place)
     columns = (column[rows].tolist() for column in (claims.lo, claims.hi, claims.what, claims.value))
-    used, dropped, held_out = BitMap(), BitMap(), []
+    used, survivors, dropped, held_out = BitMap(), BitMap(), BitMap(), []
+    between_retrains: defaultdict[int, BitMap] = defaultdict(BitMap)
     by_reason: defaultdict[str, BitMap] = defaultdict(BitMap)
     for lo, hi, what, value in zip(*columns, strict=True):
         if what == says.DROPPED:
@@ -193,9 +195,12 @@ def _overlaps(claims: Claims, place: int) -> Iterator[tuple[int, str]]:
         elif what == says.HELD_OUT:
             held_out.append((lo, hi))
         elif what not in (says.HELD, says.DOUBTED):
-            if again := used.range_cardinality(lo, hi):
+            rivals = [between_retrains[bisect(surviving.retrains, value)]]
+            rivals += [survivors] * use_survives(what, value, surviving)
+            if again := max(each.range_cardinality(lo, hi) for each in rivals):
                 yield again, f"used fresh a second time in {_name_version(what, value)}"
-            used.add_range(lo, hi)
+            for each in used, *rivals:
+                each.add_range(lo, hi)
     for reason, priorities in by_reason.items():
         if both := used.intersection_cardinality(priorities):
             yield both, f"both used and dropped as {reason}"

@@ -65,6 +65,7 @@ class Invariants:
         self._pointer = CommitPointer()
         self._versions: dict[int, Version] = {}
         self._states: dict[int, int] = {}  # by version, once on record
+        self._unseen_again: defaultdict[PutId, BitMap] = defaultdict(BitMap)  # since a retrain
         self._restored_at = 0  # the latest version that is a restore
         self._synced: defaultdict[FileRef, set[int]] = defaultdict(set)  # by which keepers
         self._segments: dict[FileRef, bytes] = {}  # synced, and not yet named
@@ -218,7 +219,9 @@ class Invariants:
             self._on_segment(new.segment, now)
         if new.decision and new.decision.is_first_weights and new.decision != old.decision:
             was_trained = bool(old.decision and not old.decision.is_untrained)
-            is_asked = new.decision.replaces and _replacement(new) > _replacement(old)
+            is_asked = new.decision.replaces and (
+                _replacement(new) > _replacement(old) or new.retrains > old.retrains
+            )
             require("C4", is_asked == was_trained, "a trained run began afresh")
             version = Version(new.decision, [], now)
         require("I1", new.decision == (version.decision if version else old.decision), "a version changed")
@@ -264,6 +267,8 @@ class Invariants:
         if decision.restores is not None:
             latest = new.commit and (new.commit.file.number, new.commit.state)
             require("C5", latest == (decision.restores, new.state), "a restore is not of the latest commit")
+            if decision.continues is not None:
+                self._on_retrain(decision.continues, old, new)
             return self._undo(decision.version, decision.restores)
         self._record(decision.version - 1, decision.base_state)
         self._require_alive(version)
@@ -330,14 +335,33 @@ class Invariants:
 
     def _use(self, part: Part, version: int) -> None:
         span, used = part.span, self._ever_used[part.span.put]
-        if part.fresh:
+        if part.is_redone:
+            is_due = self._unseen_again[span.put].contains_range(span.lo, span.hi)
+            require("I13", is_due, "a sample is fresh again, though no retrain has undone its use")
+            self._unseen_again[span.put].remove_range(span.lo, span.hi)
+            self._fresh.setdefault(version, []).append(span)
+        elif part.fresh:
             require("I13", not used.range_cardinality(span.lo, span.hi), "a sample is fresh twice")
             used.add_range(span.lo, span.hi)
             self._fresh.setdefault(version, []).append(span)
         else:
             require("I13", used.contains_range(span.lo, span.hi), "a sample was replayed before it was used")
-            undone = self._rolled_back[span.put].range_cardinality(span.lo, span.hi)
+            undone = (self._rolled_back[span.put] | self._unseen_again[span.put]).range_cardinality(
+                span.lo, span.hi
+            )
             require("I13", not undone, "a sample that was rolled back was replayed")
+
+    def _on_retrain(self, continues: int, old: CommitPointer, new: CommitPointer) -> None:
+        assert old.commit is not None and new.commit is not None
+        require("I20", old.is_saved, "a retrain abandoned a version that was not committed")
+        is_kept = any(each.commit == old.commit for each in new.history)
+        require("C6", is_kept or continues == old.commit.file.number, "the abandoned checkpoint is not kept")
+        self._unseen_again.clear()
+        undoes = new.commit.retraining.undoes
+        for version in sorted(self._fresh, key=undoes, reverse=True):
+            for span in self._fresh[version]:
+                again = self._unseen_again[span.put]
+                (again.add_range if undoes(version) else again.remove_range)(span.lo, span.hi)
 
     def _undo(self, version: int, checkpoint: int) -> None:
         self._restored_at = version

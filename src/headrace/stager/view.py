@@ -80,6 +80,10 @@ class View:
             self.facts = replace(self.facts, budget=budget)
         return budget.error
 
+    def release_room(self) -> None:
+        self._models = Models()
+        self.make_room_for(Models(self.layout.model.nbytes if self.layout.model else 0))
+
     def _divide_memory(self, models: Models) -> None:
         self._models = models
         self.budget = divide_trainer_node(self.config, self._node_bytes, models)

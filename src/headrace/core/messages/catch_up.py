@@ -21,6 +21,7 @@ class WantSnapshot(Message):
     version: int
     share: Share = WHOLE
     state: int = 0  # from the leader: that version's digest on record, which the stager may never have heard
+    source: FileRef | None = None  # see Save
 
 
 class Snapshot(Message):

@@ -68,6 +68,7 @@ class Ask(Message):
     """The leader sends an Answer; the others, Unavailable."""
 
     metrics_history: bool = False
+    keep_checkpoint: Natural | None = None  # a retrain is about to need it, so the next commit must leave it
 
 
 class Stop(Message):

@@ -8,7 +8,7 @@ from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.samples import Stocking
 from headrace.core.messages.trainers import LeaveAnswer
 from headrace.core.metrics import StagerMetrics
-from headrace.core.records import Decision, EventBatch, FileRef, FirstWeights, PartialSum, Phase
+from headrace.core.records import Decision, EventBatch, FileRef, FirstWeights, PartialSum, Phase, Retraining
 
 
 class StagerJoin(Message):
@@ -69,6 +69,7 @@ class RunWeights(Struct, frozen=True, array_like=True):
     first: FirstWeights | None = FirstWeights()  # as in the latest commit
     has_closed: bool = False  # the run has, since it took those
     is_held: bool | None = None  # some live trainer has the run's state; None while that is not known
+    retraining: Retraining = Retraining()  # as in the latest commit
 
     @property
     def replacement(self) -> int:

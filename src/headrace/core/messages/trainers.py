@@ -9,7 +9,7 @@ from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec
 from headrace.core.measures import Measures
 from headrace.core.messages.base import Message
-from headrace.core.records import Decision, FirstWeights
+from headrace.core.records import Decision, FileRef, FirstWeights
 from headrace.core.samples import Span
 
 MOST_OUTSTANDING = 4  # batches that a training loop has taken and not stepped; one more may be on its way
@@ -50,6 +50,7 @@ class Part(Struct, array_like=True, gc=False):
     fresh: bool
     extents: list[tuple[int, int]]  # (start, stop) of each column
     chance: float = 1.0  # that each sample had of being kept
+    is_redone: bool = False  # it is fresh once more, as a retrain has undone its use
 
 
 class BatchRef(Message):
@@ -192,6 +193,7 @@ class Save(Message):
     share: Share
     offset: int
     room: int
+    source: FileRef | None = None  # the checkpoint that a new trainer is to make its first weights of
 
 
 class Saved(Message):

@@ -13,7 +13,7 @@ from statistics import fmean
 from msgspec.structs import replace
 
 from headrace.core.checkpoints import by_held_out_loss
-from headrace.core.config import MB, TrainingSettings
+from headrace.core.config import TrainingSettings
 from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, KeptCheckpoint
 
 MOST_KEPT = 16  # every swap and every keeper's heartbeat carries the list
@@ -30,6 +30,7 @@ class CheckpointHistory:
         self._settings, self._kept = settings, list(pointer.history)
         if pointer.commit and not self._kept:  # an earlier release kept no history
             self._kept = [KeptCheckpoint(pointer.commit, 1, used)]
+        self.wanted: int | None = None  # a version that the next commit must leave
         self._losses: OrderedDict[int, float] = OrderedDict()  # of this term's latest updates
         self._scores = {each.version: each for each in [*(k.score for k in self._kept if k.score), *scores]}
 
@@ -76,15 +77,20 @@ class CheckpointHistory:
         return replace(kept, score=score if math.isfinite(score.loss) else None)
 
     def _thin(self) -> None:
-        room = self._settings.checkpoint_history_mb * MB
         kept = list(self.kept())
+        room = self._settings.history_bytes(max(each.commit.file.nbytes for each in kept))
         best = by_held_out_loss(kept)[:BEST_FEW]
+        abandoned = kept[-1].commit.retraining.abandoned
+        needed, self.wanted = (self.wanted, *abandoned[-1:]), None  # these stay, even beyond the bound
 
-        def worth(place: int) -> tuple[int, bool, float]:
+        def worth(place: int) -> tuple[int, bool, bool, float]:
             each, age = kept[place], kept[-1].number - kept[place].number
             gap_without = kept[place + 1].number - (kept[place - 1].number if place else 0)
-            return BEST_FEW - best.index(each) if each in best else 0, age < LATEST_FEW, gap_without / age
+            merit = BEST_FEW - best.index(each) if each in best else 0
+            return merit, each.version in abandoned, age < LATEST_FEW, gap_without / age
 
         while len(kept) > MOST_KEPT or sum(each.commit.file.nbytes for each in kept[:-1]) > room:
-            del kept[min(range(len(kept) - 1), key=worth)]
+            if not (spare := [place for place, each in enumerate(kept[:-1]) if each.version not in needed]):
+                break
+            del kept[min(spare, key=worth)]
         self._kept = kept

@@ -56,6 +56,7 @@ from headrace.protocol.log.commit_log_events import (
     Decide,
     FileIfAsked,
     FileSegment,
+    KeepCheckpoint,
     LogEffect,
     LogEvent,
     NameArchive,
@@ -217,6 +218,8 @@ class CommitLog:
             case NoteLostNode(name):
                 # One more, as a version that is being decided may yet reach it.
                 log_state.lost_nodes[name] = self.version + (self._proposed is not None)
+            case KeepCheckpoint(version):
+                self.history.wanted = version
             case SetKeepRate(rate, doubted_load):
                 log_state.keep_rate, log_state.doubted_load = rate, doubted_load
             case SetStop(patience_s, deadline, train_on, undo_at, drains):

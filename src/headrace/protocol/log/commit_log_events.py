@@ -29,6 +29,13 @@ class SetLayout:
 
 
 @dataclass(slots=True)
+class KeepCheckpoint:
+    """A retrain is about to need it, so the next commit leaves it in the history."""
+
+    version: int
+
+
+@dataclass(slots=True)
 class NoteLostNode:
     """Its stager has been declared dead, but its trainers may live, and hold the latest version."""
 
@@ -72,6 +79,7 @@ Write = (
     | BatchesArrived
     | SetLayout
     | NoteLostNode
+    | KeepCheckpoint
     | SetKeepRate
     | SetStop
     | BeginTrainingOn

@@ -378,7 +378,8 @@ class LogState(Struct):
 
     def _enter_score(self, score: Evaluated) -> None:
         restored_at, checkpoint = self.restore
-        if checkpoint < score.version < restored_at or not math.isfinite(score.loss):
+        is_replaced = score.version < restored_at == checkpoint  # by first weights
+        if is_replaced or checkpoint < score.version < restored_at or not math.isfinite(score.loss):
             return
         earlier = self.scores.get(score.version)
         self.scores[score.version] = earlier.pooled(score) if earlier else score
@@ -388,7 +389,7 @@ class LogState(Struct):
     def _enter_version(self, version: Version) -> None:
         number = version.decision.version
         if version.decision.restores is not None:
-            undone = sum(samples for _, samples in self.uncommitted)
+            undone = sum(samples for _, samples in self.uncommitted) + version.decision.undone_samples
             self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
             self.is_set_back |= undone > 0 or self.phase is Phase.DRAINING
             if self.training_on_from:  # version numbers go on through a restore, but undone ones do not count
@@ -398,7 +399,7 @@ class LogState(Struct):
                 self.training_on_from = since, number - kept
             self.uncommitted, self.restore = [], (number, version.decision.restores)
             self.lost_nodes = {}
-            self.scores = {v: score for v, score in self.scores.items() if v <= version.decision.restores}
+            self.scores = {v: score for v, score in self.scores.items() if v <= version.decision.follows}
             return
         keep_latest(self.metrics, version.decision.metrics)
         counts: Counter[str] = Counter()
@@ -407,7 +408,8 @@ class LogState(Struct):
             used.setdefault(partial.stager, []).append(partial.id)
             counts["used"] += partial.fresh
             counts["used_bytes"] += partial.fresh_bytes
-            self.accounts[partial.stager].holding -= partial.fresh
+            counts[f"dropped/{Reason.ROLLED_BACK}"] -= partial.redone
+            self.accounts[partial.stager].holding -= partial.fresh - partial.redone
             for contribution in partial.contributions:
                 self.last_applied.pop(contribution.trainer, None)  # so that the oldest come first
                 self.last_applied[contribution.trainer] = contribution.number, number

@@ -107,6 +107,8 @@ class CheckpointSchedule:
                 later = later or self.absences.holding_more_than(-1)
             awaited = later or [each for each in self.absences.awaited if is_ending and not each.is_node]
             self.waiting_for = describe(awaited) if awaited else self._describe_catching_up(outlook, now)
+        if self.commits.takeover and not self.waiting_for:
+            self.waiting_for = "a retrain's checkpoints to be stored: end the new trainers to call it off"
         return (
             [Notice(logging.INFO, f"Waiting for {self.waiting_for}")]
             if self.waiting_for and not before

@@ -17,10 +17,10 @@ from headrace.core.config import Config
 from headrace.core.files import transfer_time_s
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Snapshot, Status
-from headrace.core.records import Commit, Decision, FileRef, FirstWeights, Phase, Version
+from headrace.core.records import Commit, Decision, FileRef, FirstWeights, Phase, Retraining, Version
 from headrace.protocol.effects import Instant, Notice, RecordState
 from headrace.protocol.log.commit_log import CommitLog
-from headrace.protocol.log.commit_log_events import Append, FileSegment
+from headrace.protocol.log.commit_log_events import Append, FileSegment, KeepCheckpoint
 from headrace.protocol.recovery.absences import Absences
 from headrace.protocol.recovery.checkpoint import (
     Checkpoint,
@@ -40,7 +40,8 @@ from headrace.protocol.recovery.schedule_events import (
     ReleaseDonors,
     ScheduleEffect,
 )
-from headrace.protocol.replica.first_weights import is_held
+from headrace.protocol.recovery.takeovers import Takeover, takeover_in
+from headrace.protocol.replica.first_weights import is_held, needs_rewriting
 from headrace.protocol.round.coordinator import Coordinator
 from headrace.protocol.run.membership import Membership, SetModel
 
@@ -58,6 +59,7 @@ class _CommitAttempt:
     model: ModelSpec | None
     weights: FirstWeights | None
     asked_at: float  # by the monotonic clock
+    takeover: Takeover | None
 
 
 class Commits:
@@ -76,6 +78,7 @@ class Commits:
         self._config, self._copies, self._random = config, copies, random
         self._is_restoring = is_restoring
         self.offers = Offers(commit_log, rounds)
+        self.takeover: Takeover | None = None  # that a new trainer is waiting for
         self._retry_at = 0.0  # for a commit or a restore
         self._attempt: _CommitAttempt | None = None
         self._entered = commit_log.pointer.commit  # the latest, which may not be in the commit pointer yet
@@ -105,6 +108,13 @@ class Commits:
         if pointer.commit.file == self._missing and self._can_save_again:
             return False
         return pointer.is_saved
+
+    @property
+    def pauses_rounds(self) -> bool:
+        """From a retrain's offer until the stagers have its model."""
+        return (
+            self.takeover is not None or self._rounds.layout.model != self._commit_log.log_state.layout.model
+        )
 
     @property
     def is_missing(self) -> bool:
@@ -169,11 +179,18 @@ class Commits:
         self._missing = outlook.missing if now.awake >= self._missing_from else None
         holders = absences.holding_more_than(self._commit_log.version - 1) if final else []
         self._can_save_again = bool(donors or holders)
+        self.takeover = next(filter(None, (takeover_in(each, self._commit_log) for each in statuses)), None)
         effects = self._watch(donors, outlook, now) + self._consider_other_model(outlook, now)
+        if self.takeover and self.takeover.source:
+            effects.append(KeepCheckpoint(self.takeover.source.version))
         committed = pointer.commit.file.number if pointer.commit else -1
         is_left = any(status.leaving > committed for status in statuses)
         due = final or is_left or self.is_ruined(outlook) or now.monotonic >= self._due_at
-        due = due or (self.is_missing and any(status.leavers for status in statuses))
+        due = (
+            due
+            or self.takeover is not None
+            or (self.is_missing and any(status.leavers for status in statuses))
+        )
         wanted = (due and not self.saved) or (pointer.decision is None and not outlook.frozen)
         if donors and wanted and self.can_ask(self._commit_log.version, now):
             effects += self._ask(donors, self._commit_log.version, outlook, now)
@@ -228,17 +245,28 @@ class Commits:
         working_s = 3 * max(donor.compute_s for donor in chosen) + 4 * self._membership.patience_s
         answer_by = now.awake + (self._timeout_s + working_s + saving_s)
         machine = Checkpoint([donor.stager for donor in chosen], self._copies, answer_by, now.awake)
-        self._attempt = _CommitAttempt(machine, version, chosen[0].model, chosen[0].weights, now.monotonic)
+        first, takeover = chosen[0], takeover_in(chosen[0], self._commit_log) if version < 0 else None
+        self._attempt = _CommitAttempt(machine, version, first.model, first.weights, now.monotonic, takeover)
         members = [self._membership.seen[donor.stager].member for donor in chosen]
         ask = AskDonors(machine, members, version, state or self._commit_log.states.get(version, 0))
+        ask.source = self._source_for(self._attempt)
         return [*effects, ask, *self._watch(donors, outlook, now)]
+
+    def _source_for(self, attempt: _CommitAttempt) -> FileRef | None:
+        """The checkpoint of which a new trainer is to make its first weights, if any."""
+        if attempt.takeover:
+            return attempt.takeover.source.commit.file if attempt.takeover.source else None
+        own, model, runs = attempt.weights, attempt.model, self._rounds.layout.model
+        if attempt.version >= 0 or self.offers.is_untrained or not (own and model and runs and self._entered):
+            return None
+        return self._entered.file if needs_rewriting(own, model, runs, self.offers.weights) else None
 
     def _is_moving(self, donors: list[Status], outlook: Outlook, now: Instant) -> bool:
         """Whether another version is likely to be decided soon."""
         if donors and all(donor.leaving >= 0 for donor in donors):  # I18: those who leave make no version
             return False
         round_s = 4 * max((donor.compute_s for donor in donors), default=0.0) + self._membership.patience_s
-        return not outlook.frozen and now.awake - self._rounds.decided_at < round_s
+        return not (outlook.frozen or self.takeover) and now.awake - self._rounds.decided_at < round_s
 
     def _watch(self, donors: list[Status], outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         """Closes an attempt that can no longer lead to a commit, and tells any other who is answering."""
@@ -307,6 +335,14 @@ class Commits:
             first_weights = replace(
                 offered, replacement=replacement, resumes=self._commit_log.log_state.resumes
             )
+        number, takeover = snapshot.file.number, attempt.takeover
+        first = Decision(number, restores=number, replaces=not is_untrained)
+        retraining = self._entered.retraining if self._entered else Retraining()
+        if takeover:
+            latest, is_untrained = self._commit_log.pointer.history[-1], takeover.is_untrained
+            undone = latest.used - (takeover.source.used if takeover.source else 0)
+            first = replace(first, continues=takeover.continues, undone_samples=undone)
+            retraining = takeover.record(number, latest)
         self._entered = Commit(
             snapshot.file,
             snapshot.state,
@@ -314,22 +350,23 @@ class Commits:
             used_since,
             untrained=is_untrained,
             first_weights=first_weights,
+            retraining=retraining,
         )
         text = f"Committing version {snapshot.file.number}, from {snapshot.share.parts} shares"
         effects.append(Notice(logging.INFO, text))
         if snapshot.version >= 0:
             return [*effects, Append(self._entered), FileSegment()]
-        number = snapshot.file.number
-        first = Version(Decision(number, restores=number, replaces=not is_untrained), [], now.wall)
-        return [*effects, Append(first), Append(self._entered), SetModel(attempt.model), FileSegment()]
+        version = Version(first, [], now.wall)
+        return [*effects, Append(version), Append(self._entered), SetModel(attempt.model), FileSegment()]
 
     def _may_start_afresh(self, attempt: _CommitAttempt) -> bool:
         """The new model's trainer is still there, and no update of the old one can be under way (I1)."""
         rounds, log_state = self._rounds, self._commit_log.log_state
         offering = self.offers.offering_weights(rounds.last_statuses(), self.saved)
         is_wanted = any((each.model, each.weights) == (attempt.model, attempt.weights) for each in offering)
-        is_idle = not rounds.deciding and rounds.round.planned is None and not is_held(rounds.last_statuses())
-        return is_wanted and is_idle and log_state.phase is not Phase.CLOSING
+        is_idle = not rounds.deciding and rounds.round.planned is None
+        is_free = attempt.takeover.is_sound if attempt.takeover else not is_held(rounds.last_statuses())
+        return is_wanted and is_idle and is_free and log_state.phase is not Phase.CLOSING
 
     def _is_new(self, snapshot: Snapshot) -> bool:
         if self._entered is None:

@@ -115,6 +115,7 @@ class AskToSave:
     untrained: bool
     share: Share
     room_bytes: int
+    source: FileRef | None = None  # see Save
 
 
 DonorEvent = (ReaderAsked | ReaderGone | DigestsRecorded | TrainerMoved | ShareSaved | NoRoomToSave) | (
@@ -139,12 +140,13 @@ class _HeldShare:
     used_at: float
     from_peer: bool = False
     offer: tuple[ModelSpec, FirstWeights] | None = None  # of the trainer that saved it, if on this node
+    source: FileRef | None = None  # see Save
     readers: dict[Reader, list[int]] = field(default_factory=dict)  # and the offsets that each waits for
 
     def answers(self, wanted: WantSnapshot) -> bool:
         snapshot = self.snapshot
         recent = wanted.version <= snapshot.version and (wanted.version < 0) == (snapshot.version < 0)
-        return recent and snapshot.share == wanted.share
+        return recent and (snapshot.share, self.source) == (wanted.share, wanted.source)
 
 
 class SnapshotDonor:
@@ -249,7 +251,9 @@ class SnapshotDonor:
     def _ask_to_save(self, session: TrainerSession, wanted: WantSnapshot, now: float) -> Effects:
         file_bytes = max(self._file_bytes, session.state_bytes + HEADER_BYTES)  # Saved says if it is too few
         self._saved.append(session.replica.sent)
-        ask = AskToSave(session, wanted.version < 0, wanted.share, wanted.share.room(file_bytes))
+        ask = AskToSave(
+            session, wanted.version < 0, wanted.share, wanted.share.room(file_bytes), wanted.source
+        )
         return [*self._make_room(wanted.share, now), ask]
 
     def _on_saved(self, event: ShareSaved, run: RunFacts, now: float) -> Effects:
@@ -263,7 +267,10 @@ class SnapshotDonor:
         file = FileRef("checkpoint", number, saved.checksum, saved.nbytes)
         snapshot = Snapshot(file, saved.version, saved.state, event.share)
         phase = SharePhase.READY if saved.version < 0 else SharePhase.UNCONFIRMED
-        return self._hold(_HeldShare(snapshot, event.room, phase, file.nbytes, now, offer=event.offer), now)
+        held = _HeldShare(
+            snapshot, event.room, phase, file.nbytes, now, offer=event.offer, source=event.source
+        )
+        return self._hold(held, now)
 
     # Holding shares against the record.
 

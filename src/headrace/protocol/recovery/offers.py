@@ -10,8 +10,9 @@ from collections import Counter
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Status
 from headrace.core.messages.rounds import RunWeights
-from headrace.core.records import FirstWeights
+from headrace.core.records import FirstWeights, Retraining
 from headrace.protocol.log.commit_log import CommitLog
+from headrace.protocol.recovery.takeovers import takeover_in
 from headrace.protocol.replica.first_weights import Choice, choose, fits, is_held
 from headrace.protocol.round.coordinator import Coordinator
 
@@ -44,8 +45,9 @@ class Offers:
         is_changing = (
             self._commit_log.is_starting_afresh or self._rounds.layout.model != log_state.layout.model
         )
+        retraining = commit.retraining if commit else Retraining()
         has_closed = log_state.resumes > (first.resumes if first else 0)
-        return RunWeights(first, has_closed, None if is_changing else self._is_held)
+        return RunWeights(first, has_closed, None if is_changing else self._is_held, retraining)
 
     @property
     def is_untrained(self) -> bool:
@@ -55,8 +57,11 @@ class Offers:
     def offering_weights(self, statuses: list[Status], is_saved: bool) -> list[Status]:
         """Those whose first weights may take the place of the run's state now."""
         model, decision, weights = self._rounds.layout.model, self._commit_log.pointer.decision, self.weights
-        # I20: first weights replace nothing that is unsaved, or that a live trainer may hold.
-        if not (model and decision and is_saved and weights.is_held is False):
+        if not (model and decision and is_saved):  # I20: first weights replace nothing that is unsaved
+            return []
+        if taking_over := [each for each in statuses if takeover_in(each, self._commit_log)]:
+            return taking_over
+        if weights.is_held is not False:  # I20: only a retrain replaces what a live trainer may hold
             return []
         return [
             each

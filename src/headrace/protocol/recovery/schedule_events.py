@@ -6,7 +6,7 @@ from headrace.core.layout import Member
 from headrace.core.messages import Status
 from headrace.core.records import FileRef
 from headrace.protocol.effects import Notice, RecordState
-from headrace.protocol.log.commit_log_events import Append, FileSegment
+from headrace.protocol.log.commit_log_events import Append, FileSegment, KeepCheckpoint
 from headrace.protocol.recovery.checkpoint import (
     Checkpoint,
     CheckpointEvent,
@@ -74,7 +74,8 @@ class AskDonors:
     machine: Checkpoint
     donors: list[Member]
     version: int
-    state: int  # see WantSnapshot
+    state: int  # see WantSnapshot, as for the next
+    source: FileRef | None = None
 
 
 @dataclass(slots=True)
@@ -104,4 +105,5 @@ class LookUpDigest:
 ScheduleEffect = (
     AskDonors | StartCollecting | StopCollecting | ReleaseDonors | CloseAttempt | ReadCheckpoint
     | LookUpDigest | RecordState | AbandonVote | ProposeRestore | SetModel | Append | FileSegment | Notice
+    | KeepCheckpoint
 )  # fmt: skip

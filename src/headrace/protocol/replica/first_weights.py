@@ -7,6 +7,8 @@ trainer's. Later ones take the next number, and are taken only while no trainer 
     never trained      from a trainer with another model, which could not load the run's
     closed untrained   from a trainer with other weights, as the script may have been corrected
 
+A retrain's are taken even from trainers that hold it: see recovery/takeovers.py.
+
 That leaves other weights in an untrained run that has not closed. They may be a correction, or the random
 draw of a trainer that only means to join. So it loads if it came with those that gave or hold the run's, or
 if it says so, and is refused otherwise.
@@ -26,16 +28,17 @@ OLD_NEWS_S = 1.0  # for the leader to hear that a trainer has come or gone, and 
 WRONG_MODEL = (
     "This trainer's model, optimizer or scheduler does not reproduce the run's known step: "
     "use the same code, settings, PyTorch build and kind of processor (CPU or GPU) as its first trainer. "
-    "To change hyperparameters, stop the run and start it again; for another model, use a new run directory."
+    "To change the hyperparameters or the model, use `headrace retrain`."
 )
 OTHER_WEIGHTS = (
     "The run has first weights that it has not trained yet, and this trainer has others: stop the run and "
     "start it again to use these, or set HEADRACE_JOIN=1 to load the run's."
 )
 STILL_HELD = (
-    "replace_weights cannot take effect while other trainers hold the run's weights: end all of them, or "
-    "stop the run, and then start this script."
+    "replace_weights cannot take effect while other trainers hold the run's weights: end all of them and "
+    "then start this script, or use `headrace retrain`."
 )
+REPLACED = "This trainer has been replaced by `headrace retrain`: do not start its script again."
 
 
 class Choice(Enum):
@@ -52,15 +55,28 @@ def fits(model: ModelSpec, runs: ModelSpec, weights: RunWeights) -> bool:
     return model == runs or model.could_succeed(runs, any_structure=weights.first is None)
 
 
+def takes_over(own: FirstWeights, weights: RunWeights) -> bool:
+    """Whether a trainer was started for a retrain that the run has yet to make."""
+    return own.request is not None and own.request.number > weights.retraining.request.number
+
+
+def needs_rewriting(own: FirstWeights, model: ModelSpec, runs: ModelSpec, weights: RunWeights) -> bool:
+    """Whether the run is from before formats had numbers, when digests were taken another way.
+
+    No trainer can hold such a version. So one loads the checkpoint, and offers that as first weights.
+    """
+    return weights.first is None and not (runs.structure or own.replacement) and bool(model.structure)
+
+
 def choose(
     own: FirstWeights, model: ModelSpec, runs: ModelSpec, decision: Decision, weights: RunWeights
 ) -> Choice:
     """For a new trainer with these weights and this model. The rest is the run's."""
     first = weights.first or FirstWeights()
-    if own.replacement > first.replacement:
+    if own.replacement > first.replacement or takes_over(own, weights):
         return Choice.OFFER
-    if not decision.is_untrained:
-        return Choice.LOAD
+    if own.request or not decision.is_untrained:
+        return Choice.OFFER if needs_rewriting(own, model, runs, weights) else Choice.LOAD
     if own.digest == first.digest:
         return Choice.LOAD if model == runs else Choice.OFFER
     if weights.has_closed or not (model == runs or model.could_succeed(runs)):
@@ -85,9 +101,24 @@ class Newcomer:
     def choice(self, run: RunFacts) -> Choice:
         if not (run.model and run.assignment and run.assignment.decision):
             return Choice.LOAD
-        if self._joins and self.fits(run) and not self._replaces(run):
+        is_rewritten = needs_rewriting(self._weights, self._model, run.model, run.assignment.weights)
+        if (
+            self._joins
+            and self.fits(run)
+            and not (self._replaces(run) or self.takes_over(run) or is_rewritten)
+        ):
             return Choice.LOAD
         return choose(self._weights, self._model, run.model, run.assignment.decision, run.assignment.weights)
+
+    def takes_over(self, run: RunFacts) -> bool:
+        return run.assignment is not None and takes_over(self._weights, run.assignment.weights)
+
+    def is_replaced(self, run: RunFacts, held: int) -> bool:
+        """Whether a retrain has come since the trainer had this version, or since the one that started it."""
+        if run.assignment is None:
+            return False
+        own, latest = self._weights.request, run.assignment.weights.retraining
+        return 0 <= held < latest.version or (own is not None and own.number < latest.request.number)
 
     def fits(self, run: RunFacts) -> bool:
         return not (run.model and run.assignment) or fits(self._model, run.model, run.assignment.weights)
@@ -113,7 +144,7 @@ class Newcomer:
         choice = self.choice(run)
         if choice is Choice.UNKNOWN and is_sure:  # I18: one whose wish is unknown does not wait for ever
             return OTHER_WEIGHTS
-        if choice is Choice.OFFER and is_sure and self._is_held:
+        if choice is Choice.OFFER and is_sure and self._is_held and not self.takes_over(run):
             return STILL_HELD if self._replaces(run) else WRONG_MODEL
         if choice is Choice.LOAD and self.waits(run):
             has_hope = run.assignment.model_may_change if self.fits(run) else self._is_held is None

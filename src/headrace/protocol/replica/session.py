@@ -15,6 +15,7 @@ import math
 from dataclasses import dataclass
 from random import Random
 
+from headrace.core.files import transfer_time_s
 from headrace.core.messages import (
     Abandon,
     Attach,
@@ -45,7 +46,7 @@ from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Phase, TrainerEvent, TrainerNews
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica import session_events as ev
-from headrace.protocol.replica.first_weights import WRONG_MODEL, Choice, Newcomer
+from headrace.protocol.replica.first_weights import REPLACED, WRONG_MODEL, Choice, Newcomer
 from headrace.protocol.replica.node import wanting_snapshot
 from headrace.protocol.replica.remote_replica import RemoteReplica
 from headrace.protocol.replica.session_events import Effects, RunFacts
@@ -124,7 +125,9 @@ class TrainerSession:
 
     def _is_hung(self, run: RunFacts, now: float) -> bool:
         """It is not reading. So it is sent no news that is soon outdated, which would only pile up."""
-        is_silent = now - self.heard_at > max(run.lost_after_s, 3 * self.speed.compute_s)
+        is_reading = self.saving is not None and self._is_new and self._newcomer.takes_over(run)
+        reading_s = transfer_time_s(self.state_bytes) - transfer_time_s(0) if is_reading else 0.0
+        is_silent = now - self.heard_at > max(run.lost_after_s, 3 * self.speed.compute_s) + reading_s
         return is_silent and (self.obliged or self.dismissed)
 
     def is_candidate(self, run: RunFacts) -> bool:
@@ -134,6 +137,10 @@ class TrainerSession:
     def offers_its_start(self, run: RunFacts, now: float) -> bool:
         """A candidate that hangs when it is asked to save must not hold up the others on its node."""
         return self._is_new and self._newcomer.choice(run) is Choice.OFFER and not self._is_hung(run, now)
+
+    def stalls_a_retrain(self, run: RunFacts, now: float) -> bool:
+        """Rounds are paused for its offer, which must therefore not stand while it hangs."""
+        return self._newcomer.takes_over(run) and self._is_hung(run, now)
 
     def offers_its_settings(self, run: RunFacts) -> bool:
         return self.is_candidate(run) and self._newcomer.choice(run) is Choice.LOAD
@@ -270,8 +277,11 @@ class TrainerSession:
                 effects = self._on_abandon(message)
             case Saved() if self.saving:
                 asked, self.saving, self.has_begun_save = self.saving, None, False
+                request = asked.request
                 effects = [
-                    ev.ShareSaved(asked.request.share, asked.room, asked.request.room, message, self.offer)
+                    ev.ShareSaved(
+                        request.share, asked.room, request.room, message, self.offer, request.source
+                    )
                 ]
             case Leave(version, state):
                 self.replica.leaver, self.supply.wants = Leaver(self.trainer, version, state), False
@@ -420,6 +430,9 @@ class TrainerSession:
         assignment = run.assignment
         if assignment is None or self.dismissed:
             return []
+        # I12: a trainer of the old script never holds a retrain's version.
+        if self._newcomer.is_replaced(run, max(self.replica.furthest, self.replica.sent)):
+            return self._dismiss(REPLACED)
         if not assignment.error and self._is_new:
             if error := self._newcomer.review(run, now):
                 return self._refuse(error)

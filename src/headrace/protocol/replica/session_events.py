@@ -12,7 +12,7 @@ from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec, Routes
 from headrace.core.memory_budget import Budget
 from headrace.core.messages import Assignment, Begin, Gradient, Message, Part, Save, Saved, Snapshot, Written
-from headrace.core.records import Decision, FirstWeights, Reason, TrainerEvent
+from headrace.core.records import Decision, FileRef, FirstWeights, Reason, TrainerEvent
 from headrace.protocol.effects import Buffer
 
 
@@ -264,6 +264,7 @@ class ShareSaved:
     room_bytes: int
     saved: Saved
     offer: tuple[ModelSpec, FirstWeights] | None = None  # the trainer's
+    source: FileRef | None = None  # see Save
 
 
 @dataclass(slots=True)

@@ -45,7 +45,7 @@ from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine
 LONGEST_BATCH_S = 1e6
 
 
-# Events. `frozen` is true once the run is closing, and no further update may be made (shutdown.py).
+# Events. `frozen` is true while no update may be made: the run is closing, or a retrain is taking it over.
 
 
 @dataclass(slots=True)

@@ -137,7 +137,7 @@ class DonorLinks(Receiver):
             room = memory.take(ask.room_bytes)
         except MemoryError:
             return self.step(donor.NoRoomToSave())
-        request = Save(ask.untrained, ask.share, memory.locate(room), len(room))
+        request = Save(ask.untrained, ask.share, memory.locate(room), len(room), ask.source)
         self._trainers.step(ask.session, SaveWanted(request, room))
 
     def _send_updates(self, link: Link, wanted: WantUpdates) -> None:

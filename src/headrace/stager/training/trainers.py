@@ -117,6 +117,7 @@ class Trainers(Receiver):
         """For the status: the foremost waiting trainer's model, and its weights unless it will load."""
         run, now = self._view.facts, self._view.clock()
         waiting = active if run.version < 0 else self.candidates()
+        waiting = [each for each in waiting if not each.stalls_a_retrain(run, now)]
         if (first := max(waiting, key=lambda each: each.offers_its_start(run, now), default=None)) is None:
             return None, None
         return (first.model, None) if first.offers_its_settings(run) else first.offer
@@ -237,6 +238,13 @@ class Trainers(Receiver):
         for session in self.wanting_snapshot():
             self.step(session, ev.SnapshotAtHand(snapshot, data, self._view.memory.locate(data), len(data)))
         self.send_updates()
+
+    def release_room(self) -> None:
+        """After a retrain, for which the old trainers and the new had to fit side by side."""
+        self._view.release_room()
+        for session in self.sessions.values():
+            if not session.dismissed:
+                self._make_room_for(session)
 
     def revoke_replays(self) -> None:
         self._step_all(ev.RolledBack())

@@ -15,8 +15,8 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.measures import Measures
-from headrace.core.messages import Abandon, BatchRef, Message, Written
-from headrace.core.records import FirstWeights
+from headrace.core.messages import Abandon, BatchRef, Message, Save, Written
+from headrace.core.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine
@@ -84,6 +84,8 @@ class ReplicaDriver(Generic[BatchT]):
         self._private: Callable[[int, int], Bytes] | None = None
         self.hands_off = False  # another thread may be computing on the model, so it is only read
         self.weights, self.joins = FirstWeights(), False  # see Attach
+        # Called before first weights are saved, with the checkpoint that they are to be made of, if any.
+        self.prepare_offer: Callable[[FileRef | None], None] = lambda source: None
         self._copies: dict[int, BatchT] = {}  # by the batch's number
         self._draft: Draft | None = None
         self._saving: Saving | None = None
@@ -253,6 +255,8 @@ class ReplicaDriver(Generic[BatchT]):
             case ev.LoadSnapshot(load):
                 replica.load(self._memory[load.offset : load.offset + load.nbytes])
             case ev.ReadDigest(message):
+                if isinstance(message, Save):
+                    self.prepare_offer(message.source)
                 return ev.DigestRead(message, replica.digest())
             case ev.StartSave(request, wait):
                 room = self._memory[request.offset : request.offset + request.room]

@@ -5,40 +5,62 @@ protocol/replica/first_weights.py decides whether the run takes them.
 
 import logging
 import os
-from collections.abc import Callable
-from typing import Any
 
 from msgspec.structs import replace
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from headrace.core import retraining
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Committed, Message
-from headrace.core.records import FirstWeights
+from headrace.core.records import FileRef, FirstWeights
+from headrace.core.run import Run
+from headrace.ledger.source import Source
 from headrace.trainer.optimizer.hyperparameters import request_number
 from headrace.trainer.optimizer.optimizing import parameters_of
+from headrace.trainer.state import sources
+from headrace.trainer.state.replica import TorchReplica
 
 log = logging.getLogger(__name__)
 
 
 class OwnWeights:
     def __init__(
-        self, model: nn.Module, optimizer: Optimizer, digest: Callable[[Any], int], replace_weights: int
+        self, run: Run, model: nn.Module, optimizer: Optimizer, replica: TorchReplica, replace_weights: int
     ) -> None:
-        self._model, self._optimizer, self._digest_of = model, optimizer, digest
+        self._run, self._model, self._optimizer, self._replica = run, model, optimizer, replica
+        request, self._file = retraining.requested()
+        self._loaded: FileRef | None = None  # the checkpoint that it has made its first weights of
         job, joins = os.environ.get("HEADRACE_JOB"), os.environ.get("HEADRACE_JOIN", "")
         if joins not in ("", "0", "1"):
             raise HeadraceError(f"HEADRACE_JOIN is {joins!r}: set it to 1 or 0.")
         self.joins = joins == "1"
         replacement = request_number("replace_weights", replace_weights)
-        self._offer = FirstWeights(job=checksum(os.fsencode(job)) if job else 0, replacement=replacement)
+        self._offer = FirstWeights(
+            job=checksum(os.fsencode(job)) if job else 0, replacement=replacement, request=request
+        )
         self._has_version = False
         self._replacements = 0  # the highest `replace_weights` that the run has had
 
     def begin_loop(self) -> FirstWeights:
         self._offer = replace(self._offer, digest=self._digest())
         return self._offer
+
+    def prepare_offer(self, source: FileRef | None) -> None:
+        """Loads what a retrain begins from. Only the one trainer that is asked for first weights reads it."""
+        request = self._offer.request
+        if self._file:
+            sources.load_file(self._replica, self._file)
+            self._file = None
+        elif source and source != self._loaded:
+            data = Source.with_records(self._run, at_hand=True).file(source)
+            sources.load_checkpoint(self._replica, data, source.number)
+            self._loaded = source
+        elif not source and request and request.is_of_a_checkpoint:
+            raise HeadraceError(
+                f"The run keeps no checkpoint {request.source}: choose one from `headrace checkpoints`."
+            )
 
     def note(self, message: Message | None, version: int) -> None:
         """After a message has left the model at this version. Says once that its weights have given way."""
@@ -47,10 +69,11 @@ class OwnWeights:
         if self._has_version or version < 0:
             return
         self._has_version = True
-        if self._digest() != self._offer.digest:
+        if not self._offer.request and self._digest() != self._offer.digest:
             log.warning(
                 "This script's weights were replaced by the run's, at version %d. To train from the script's "
-                "own instead, end every trainer and give the Trainer replace_weights=%d.",
+                "own instead, use `headrace retrain --from scratch`, or end every trainer and give the "
+                "Trainer replace_weights=%d.",
                 version,
                 self._replacements + 1,
             )
@@ -58,4 +81,6 @@ class OwnWeights:
     def _digest(self) -> int:
         tensors = [each for each in self._model.state_dict().values() if isinstance(each, Tensor)]
         inside = set(self._model.parameters())
-        return self._digest_of([tensors, [p for p in parameters_of(self._optimizer) if p not in inside]])
+        return self._replica.device.digest(
+            [tensors, [p for p in parameters_of(self._optimizer) if p not in inside]]
+        )

@@ -150,7 +150,8 @@ class Trainer:
             self._poll,
         )
         self._access, self._outstanding = Access(), Outstanding(replica, driver, scaling)
-        own_weights = OwnWeights(model, optimizer, replica.device.digest, replace_weights)
+        own_weights = OwnWeights(self._run, model, optimizer, replica, replace_weights)
+        driver.prepare_offer = own_weights.prepare_offer
         self._parts = parts = Parts(
             self._run, node, replica, driver, scaling, self._access, self._outstanding, own_weights, tracer
         )

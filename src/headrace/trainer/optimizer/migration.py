@@ -8,6 +8,7 @@ longer called ahead of time. A scheduler that has functions is therefore compare
 import inspect
 from typing import Any
 
+from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
 from headrace.trainer.optimizer.schedulers import Scheduling, annealed_in_place, parts_of
 
@@ -24,6 +25,25 @@ def has_same_scheduler(state: dict[str, Any], built: Any, scheduling: Scheduling
     parts = parts_of(scheduling.scheduler)
     arguments = OUR_ARGUMENTS.union(*(inspect.signature(type(part)).parameters for part in parts))
     return scheduling.has_function and _agree(state["scheduler"], built, arguments - NO_CONSTANTS)
+
+
+def from_unnumbered(saved: dict[str, Any], own: dict[str, Any]) -> dict[str, Any]:
+    """The optimizer's parts of a state from before formats had numbers, which has no note of its settings.
+
+    So all of the script's are adopted. With a scheduler, its first rates show whether they are the same.
+    """
+    record, groups = own["hyperparameters"], [state["optimizer"]["param_groups"] for state in (saved, own)]
+    rates = [[(each["params"], each.get("initial_lr")) for each in side] for side in groups]
+    if rates[0] != rates[1] or set(saved["scheduler"] or ()) != set(own["scheduler"] or ()):
+        raise HeadraceError(
+            "This run is of an early release, and this script has another optimizer, scheduler or first "
+            "rate: resume it once with the script that trained it."
+        )
+    noted = [{k: v for k, v in each.items() if k.endswith("lr")} for each in record["in_force"]["groups"]]
+    in_force = record["in_force"] | {"groups": [each if own["scheduler"] else {} for each in noted]}
+    return {part: saved[part] for part in ("optimizer", "scheduler")} | {
+        "hyperparameters": record | {"in_force": in_force}
+    }
 
 
 def refuse_annealed(state: dict[str, Any], built: Any, scheduling: Scheduling) -> None:

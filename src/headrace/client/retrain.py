@@ -1,0 +1,122 @@
+"""`headrace.retrain`: has new trainers started, and waits until they have taken the run over."""
+
+import os
+import shlex
+import sys
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from headrace.client.client import GIVE_UP_S, REPLY_S
+from headrace.client.close_detector import latest_pointer
+from headrace.core.checkpoints import choose
+from headrace.core.errors import HeadraceError
+from headrace.core.messages import Answer, Ask
+from headrace.core.records import CommitPointer, Phase, RetrainRequest
+from headrace.core.retraining import as_variable
+from headrace.core.run import Run
+from headrace.transport.keepers import ask
+
+POLL_S = 0.2
+
+
+def retrain(
+    run_dir: str | os.PathLike[str] | None = None,
+    *,
+    training: str | Sequence[str] | None = None,
+    source: int | str | os.PathLike[str] = "latest",
+) -> int:
+    """Replace a live run's trainers, while the simulation and the buffers go on.
+
+    If the new script fails before it reaches its loop, this raises, and the old training goes on. Where no
+    launcher runs the trainers, it prints how to start the new ones, and waits for them.
+
+    Args:
+        run_dir: The run's directory. The default is `HEADRACE_RUN`.
+        training: The new trainers' command. The default is the present one, started afresh.
+        source: What they begin from: `"latest"`, a version that `headrace checkpoints` lists, `"best"`, a
+            file of weights, or `"scratch"` for the script's own.
+
+    Returns:
+        The version that has that state. It is committed.
+    """
+    run = Run.open(run_dir)
+    argv = _split(training) if training is not None else None
+    pointer = _ask_leader(run, Ask()).pointer
+    _require_open(pointer)
+    if pointer.commit is None:
+        raise HeadraceError("No trainer has joined the run yet, so there is none to replace: wait for one.")
+    request, file = _request(pointer, source)
+    env = as_variable(request, file)
+    words = [f"{name}={shlex.quote(value)}" for name, value in env.items()]
+    print(
+        "No launcher runs this run's trainers. Start the new ones beside the old, on each training node:\n"
+        f"    {' '.join(words)} {shlex.join(argv) if argv else 'YOUR_TRAINING_COMMAND'}",
+        file=sys.stderr,
+        flush=True,
+    )
+    return _await_takeover(run, request, lambda: "")
+
+
+def _split(training: str | Sequence[str]) -> list[str]:
+    try:
+        argv = shlex.split(training) if isinstance(training, str) else [*map(str, training)]
+    except ValueError as error:
+        raise HeadraceError(f"Cannot read the training command ({error}): mend its quotes.") from None
+    if not argv:
+        raise HeadraceError("The training command is empty: leave it out to start the present one afresh.")
+    return argv
+
+
+def _request(
+    pointer: CommitPointer, source: int | str | os.PathLike[str]
+) -> tuple[RetrainRequest, Path | None]:
+    number = pointer.retrains + 1
+    if isinstance(source, int) or (isinstance(source, str) and source.isdecimal()):
+        return RetrainRequest(number, choose(pointer, int(source)).version), None
+    if source == "best":
+        return RetrainRequest(number, choose(pointer, "best").version), None
+    if source in ("latest", "scratch"):
+        return RetrainRequest(number, "latest" if source == "latest" else "scratch"), None
+    if not (file := Path(source).absolute()).is_file():
+        raise HeadraceError(
+            f"There is no file {file}: begin from a version, best, latest, scratch or a file."
+        )
+    return RetrainRequest(number, "file"), file
+
+
+def _await_takeover(run: Run, request: RetrainRequest, failure: Callable[[], str]) -> int:
+    """`failure` says how the new script ended, once it has."""
+    question = Ask(keep_checkpoint=request.source if isinstance(request.source, int) else None)
+    while True:
+        failed, answer = failure(), _ask_leader(run, question)
+        if (commit := answer.pointer.commit) and answer.pointer.retrains >= request.number:
+            if commit.retraining.request != request:
+                raise HeadraceError("Another retrain came first: see `headrace checkpoints`, and try again.")
+            return commit.retraining.version
+        if failed:
+            raise HeadraceError(f"The new training failed to start, so the old one goes on. {failed}")
+        _require_open(answer.pointer)
+        if error := answer.status.get("error"):
+            raise HeadraceError(error)
+        time.sleep(POLL_S)
+
+
+def _require_open(pointer: CommitPointer) -> None:
+    if pointer.phase in (Phase.CLOSING, Phase.CLOSED):
+        raise HeadraceError("The run has closed, and was not retrained: launch it again, and then retrain.")
+
+
+def _ask_leader(run: Run, question: Ask) -> Answer:
+    give_up_at = time.monotonic() + GIVE_UP_S
+    while not (replies := ask(run, question, REPLY_S)).answer:
+        if not replies.alive and (pointer := latest_pointer(run)):
+            _require_open(pointer)
+        if replies.error or time.monotonic() > give_up_at:
+            raise HeadraceError(
+                replies.error
+                or f"No keeper of {run.directory} is in charge: start the run's keepers, and then look at "
+                "`headrace checkpoints` before you retrain again."
+            )
+        time.sleep(POLL_S)
+    return replies.answer
