@@ -11,6 +11,10 @@ ROUND_INVARIANTS = (
 RECOVERY_INVARIANTS = "I3_OneStateAVersion P3_Gapless P4_CommitsLast C4_OnlyUntrainedStartsAfresh"
 SALVAGE_INVARIANTS = "I20_WhatIsHeldIsKept"
 AGREEMENT_INVARIANTS = "I3_NoWrongStateOnRecord I20_ACopyLosesOneStep"
+RETRAIN_INVARIANTS = (
+    "C6_GoesWhereAsked C6_AbandonedIsKept C6_OnlyTheNewScript "
+    "I13_FreshOnceInAHistory I13_ReplaysOnlyWhatIsUsed"
+)
 ROUND_FAULTS = "diverge grad weights abandon reconnect cutoff replan restore takeover expel crash"
 RECOVERY_FAULTS = "misstep corrupt restore takeover twice"
 
@@ -30,6 +34,11 @@ def a_round(
         "MaxFaults": most,
     }
     return Case("Round", {**constants, "Bug": "none"}, ROUND_INVARIANTS.split())
+
+
+def a_retrain(versions: int, samples: int = 1) -> Case:
+    constants = {"Samples": frozenset(range(1, samples + 1)), "MaxVersion": versions, "Bug": "none"}
+    return Case("Retrain", constants, RETRAIN_INVARIANTS.split())
 
 
 def a_recovery(replicas: int, versions: int, faults: str = "", most: int = 1, commits: int = 2) -> Case:
@@ -132,6 +141,12 @@ BUGS = {
     "judges_a_snapshot_once": (a_recovery(1, 2, "restore"), "P4_CommitsLast"),
     "restores_past_a_commit": (a_recovery(1, 2, "restore"), "P4_CommitsLast"),
     "commits_unfenced": (a_recovery(1, 2, "takeover"), "P4_CommitsLast"),
+    "takes_an_earlier_offers_weights": (a_retrain(5), "C6_GoesWhereAsked"),
+    "abandons_what_is_unsaved": (a_retrain(5), "C6_AbandonedIsKept"),
+    "thins_the_abandoned": (a_retrain(5), "C6_AbandonedIsKept"),
+    "keeps_the_old_trainers": (a_retrain(5), "C6_OnlyTheNewScript"),
+    "forgets_what_came_back": (a_retrain(5), "I13_FreshOnceInAHistory"),
+    "replays_what_was_undone": (a_retrain(5), "I13_ReplaysOnlyWhatIsUsed"),
     "trusts_one_computation": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
     "trusts_one_node": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
     "ignores_a_second_result": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),

@@ -34,6 +34,7 @@ from headrace.stager.samples import shuffle
 
 BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
+RETRAINED = range(7_000_000, 7_100_000)  # as the usual seeds, with retrains amid the faults
 BUSY = range(700_000, 800_000)  # in these seeds, trainers are busy for up to minutes: see busy.py
 HOLDING_OUT_FROM = 1_000_000  # seeds from here on hold samples out, and evaluate
 CUTTING_FROM = 2_000_000  # and from here on, ranks put whole arrays

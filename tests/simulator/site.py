@@ -2,14 +2,16 @@
 
 import zlib
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
+
+from msgspec.structs import replace
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import Answer, Ask, Message, Stop
-from headrace.core.records import Segment
+from headrace.core.records import RetrainRequest, Segment
 from headrace.feeder import uplink
 from headrace.feeder.feeder import Feeder
 from headrace.keeper.flow import admission
@@ -46,6 +48,7 @@ class Post:
     program: Any = None  # what `build` made
     holds: int = 0  # faults that keep it from being restarted
     retired: bool = False
+    request: RetrainRequest = field(default_factory=RetrainRequest)  # that a trainer is started with
 
     @property
     def alive(self) -> bool:
@@ -88,8 +91,10 @@ class Site:
     def of(self, *roles: str) -> list[Post]:
         return [post for post in self.posts.values() if post.role in roles and not post.retired]
 
-    def add_trainer(self, machine: str, name: str) -> Post:
-        return self._add("trainer", machine, partial(self._trainer, name))
+    def add_trainer(self, machine: str, name: str, request: RetrainRequest | None = None) -> Post:
+        post, commit = self._add("trainer", machine, partial(self._trainer, name)), self.truth.pointer.commit
+        post.request = request or (commit.retraining.request if commit else post.request)
+        return post
 
     def restart(self, post: Post) -> None:
         self.world.after(self.world.random.uniform(0.01, 0.4), partial(self._start, post))
@@ -117,6 +122,9 @@ class Site:
         return post
 
     def _start(self, post: Post) -> None:
+        post.retired |= (
+            post.role == "trainer" and not post.alive and post.request.number < self.truth.pointer.retrains
+        )
         if not (post.alive or post.holds or post.retired):
             post.process = Process(self.network, post.name, post.machine, partial(self._on_exit, post))
             self.world.running = post.process
@@ -196,7 +204,12 @@ class Site:
             return self._doors[post.machine] if post.process and post.process.awake else None
 
         loop = UnevenLoop if self.scenario.late_share else TrainingLoop
-        return loop(process, self.scenario, self.truth, name, find)
+        program, request = (
+            loop(process, self.scenario, self.truth, name, find),
+            self.posts[process.name].request,
+        )
+        program.driver.weights = replace(program.driver.weights, request=request if request.number else None)
+        return program
 
 
 class Client(Receiver):
@@ -204,6 +217,7 @@ class Client(Receiver):
 
     def __init__(self, process: Process, site: Site) -> None:
         self._process, self._site = process, site
+        self.keep_checkpoint: int | None = None
         self._links: dict[Link, int] = {}  # with the latest commit that anyone had seen when it was dialled
         self._ask()
 
@@ -214,7 +228,7 @@ class Client(Receiver):
             self.on_down(next(iter(self._links)))
         for address in site.scenario.config.run.keepers:
             link = self._process.dial(address, self)
-            link.send(Stop(PATIENCE_S) if site.stopping else Ask())
+            link.send(Stop(PATIENCE_S) if site.stopping else Ask(keep_checkpoint=self.keep_checkpoint))
             self._links[link] = site.truth.seen_commit
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:

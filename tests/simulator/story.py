@@ -19,7 +19,8 @@ from tests.simulator.checks import Checks
 from tests.simulator.faults import Faults
 from tests.simulator.network import End
 from tests.simulator.phases import watch_phases
-from tests.simulator.scenario import BUSY, Scenario, draw
+from tests.simulator.retraining import retrain_now_and_then
+from tests.simulator.scenario import BUSY, RETRAINED, Scenario, draw
 from tests.simulator.site import Site
 from tests.simulator.world import Broken, World
 
@@ -102,6 +103,8 @@ def _play(site: Site, faults: Faults, result: Result) -> None:
         world.after(
             scenario.faults_s * world.random.uniform(0.2, 0.8), lambda: setattr(site, "stopping", True)
         )
+    if result.seed in RETRAINED:
+        retrain_now_and_then(site, result.seed, scenario.faults_s)
     world.run(scenario.faults_s)
     world.say("HEAL")
     faults.heal()

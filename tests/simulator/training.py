@@ -42,9 +42,7 @@ class TrainingLoop(Receiver):
         self.driver = ReplicaDriver(
             self.id, name, self.replica, process.now, self._copy, self._on_version, evaluator, self._poll
         )
-        self.driver.weights = FirstWeights(
-            self.replica.digest(), truth.job, truth.replacement, request=truth.request
-        )
+        self.driver.weights = FirstWeights(self.replica.digest(), truth.job, truth.replacement)
         self.driver.prepare_offer = self._prepare_offer
         self.driver.joins = truth.joins
         self._link: Link | None = None

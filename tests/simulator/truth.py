@@ -14,7 +14,7 @@ import numpy as np
 from headrace.core.columns import Bytes
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
-from headrace.core.records import CommitPointer, DecidedVersion, Phase, RetrainRequest, Started, Version
+from headrace.core.records import CommitPointer, DecidedVersion, Phase, Started, Version
 from headrace.core.samples import PutId, Span
 from headrace.producer.rank import Receipt
 from headrace.protocol.log.commit_log import VERSION_PREFIX
@@ -69,7 +69,6 @@ class Truth:
         self.initial: set[int] = set()
         self.replaced: dict[int, int] = {}  # by a script's own state: the commit whose place it took
         self.job, self.replacement, self.joins = 1, 0, False  # of the trainers that start from now on
-        self.request: RetrainRequest | None = None  # likewise
         self.steps: dict[int, Step] = {}  # by the state that resulted
         self.states: dict[int, int] = {}  # by version, as loaded
         self.computed: defaultdict[int, set[int]] = defaultdict(set)  # by version, as reached by an update

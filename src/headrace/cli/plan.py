@@ -23,6 +23,7 @@ from headrace.keeper.flow.admission import FANOUT as KEEPER_FANOUT
 from headrace.keeper.flow.admission import TARGET_FILL
 from headrace.keeper.relays import RELAYS
 from headrace.producer.rank import MIN_CAPACITY_BYTES, STEPS_OF_ROOM
+from headrace.protocol.log.checkpoint_history import MOST_KEPT
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
 
 # Costs on one core, as measured on loopback.
@@ -78,6 +79,7 @@ class Prediction(Struct):
     slices: int
     sockets: dict[str, int]
     memory_mb: dict[str, int]
+    checkpoints_mb: int
     model_copies: float
     peak_model_copies: float
     round_ms: float
@@ -135,6 +137,7 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
         slices=routes.slices,
         sockets=_sockets(config, job, routes, stages),
         memory_mb=_memory_mb(config, job, models, budget, min(ring, max(MIN_CAPACITY_BYTES, used))),
+        checkpoints_mb=math.ceil(_checkpoints_bytes(config, models.state_bytes) / 1e6),
         model_copies=round(_calm_bytes(models) / (4 * job.parameters), 1),
         peak_model_copies=round(models.nbytes / (4 * job.parameters), 1),
         round_ms=round(1000 * round_s, 1),
@@ -162,11 +165,17 @@ def describe(prediction: Prediction, job: Job) -> str:
         + ("" if job.targets else ": if a kind has targets, give --target-after and --targets"),
         "model": f"{p.model_copies:g} copies on a trainer node beside the plain loop's and the log; "
         f"up to {p.peak_model_copies:g} around a checkpoint",
+        "disk": f"up to {p.checkpoints_mb:,} MB of checkpoints on each keeper",
         "round": f"{p.round_ms:,.0f} ms after the backward pass, so a version every {p.cycle_ms:,.0f} ms",
         "goodput": f"{p.goodput_mb_s:,.0f} MB/s, set by {p.limit}",
         "dropped": f"{p.drop_rate:.1%}",
     }
     return "\n".join(["Predicted, not measured:", *(f"  {k:9}{v}" for k, v in rows.items()), *p.warnings])
+
+
+def _checkpoints_bytes(config: Config, each: float) -> float:
+    """The history, the latest, and one that is being stored."""
+    return min(config.training.history_bytes(each) // each + 2, MOST_KEPT + 1) * each
 
 
 def _tail_s(job: Job, wire_bytes: int, exchange_s: float, stages: int, network: Network) -> float:

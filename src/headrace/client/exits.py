@@ -24,6 +24,7 @@ from msgspec.structs import replace
 
 from headrace.client.close_detector import last_close
 from headrace.core.errors import HeadraceError
+from headrace.core.migrations import former_launch_marks
 from headrace.core.records import FileRef
 from headrace.core.run import Run, is_held
 
@@ -116,21 +117,6 @@ def _try_to_write(directory: Path, exits: Exits) -> OSError | None:
 def handed_on(run: Run) -> Lasting:
     exits = last_launch(run)
     return (exits and exits.lasting) or msgspec.convert(former_launch_marks(run.directory), Lasting)
-
-
-def former_launch_marks(directory: Path) -> dict[str, Any]:
-    """What is now `Lasting`, in the record of a launch, had a file for each fact."""
-    restarts: dict[str, int] = {}
-    starts = directory / "simulation-starts"  # lines of: date, time, "job", its id, name, perhaps "finished"
-    for line in starts.read_text().splitlines() if starts.exists() else ():
-        name, *has_finished = line.split()[4:] or ["simulation"]
-        restarts[name] = 0 if has_finished else restarts.get(name, 0) + 1
-    jobs = {start.stem: False for start in sorted(directory.glob("jobs/*"), key=os.path.getmtime)}
-    return {
-        "goes_on": (directory / "pausing").exists(),
-        "restarts": {name: count for name, count in restarts.items() if count},
-        "jobs": jobs | {mark.parent.stem: True for mark in directory.glob("jobs/*/stop-asked")},
-    }
 
 
 def last_launch(run: Run) -> Exits | None:

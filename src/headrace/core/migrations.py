@@ -12,6 +12,7 @@ This module names records, and imports none: it is handed the type that is wante
 """
 
 import json
+import os
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import cache
 from pathlib import Path
@@ -220,7 +221,26 @@ def first_keepers(directory: Path) -> tuple[str, ...]:
     return msgspec.json.decode((directory / "keepers.json").read_bytes(), type=tuple[str, ...])
 
 
-# Checkpoints. Their bits name a version, so a replica takes them as they are.
+# A launcher's files.
+
+
+def former_launch_marks(directory: Path) -> dict[str, Any]:
+    """What is now `Lasting`, in the record of a launch, had a file for each fact."""
+    restarts: dict[str, int] = {}
+    starts = directory / "simulation-starts"  # lines of: date, time, "job", its id, name, perhaps "finished"
+    for line in starts.read_text().splitlines() if starts.exists() else ():
+        name, *has_finished = line.split()[4:] or ["simulation"]
+        restarts[name] = 0 if has_finished else restarts.get(name, 0) + 1
+    jobs = {start.stem: False for start in sorted(directory.glob("jobs/*"), key=os.path.getmtime)}
+    return {
+        "goes_on": (directory / "pausing").exists(),
+        "restarts": {name: count for name, count in restarts.items() if count},
+        "jobs": jobs | {mark.parent.stem: True for mark in directory.glob("jobs/*/stop-asked")},
+    }
+
+
+# Checkpoints. Their bits name a version, so a replica takes them as they are. What needs PyTorch, such as
+# their notes of the optimizer's settings, is in trainer/optimizer/migration.py.
 
 
 def unnumbered_checksum(

@@ -1,0 +1,152 @@
+"""New trainers take a run over from a state of the user's choice, in one swap, or not at all (C6, I13)."""
+
+from contextlib import contextmanager
+
+import pytest
+from msgspec.structs import replace
+
+from headrace.core.messages import Attach, Collect, Dismiss, Save, Saved, Snapshot
+from headrace.protocol.replica.first_weights import REPLACED
+from tests.protocol.script import KEEPERS, story
+from tests.simulator.retraining import retrain
+from tests.simulator.training import NO_SOURCE
+
+OLD = "trainer-0", "trainer-1"
+
+
+@contextmanager
+def trained(**options):
+    with story(homes=(0, 1), same_start=False, checkpoint_every_s=0.5, **options) as run:
+        run.until("there are several checkpoints", lambda: run.pointer.history[-1].number > 3)
+        run.train(2)
+        yield run
+        run.errors[:] = [error for error in run.errors if error != REPLACED]
+
+
+def begin(run, source, **model):
+    run.site.truth.spec = replace(run.site.truth.spec, **model)
+    return [post.name for post in retrain(run.site, source)]
+
+
+def until_training(run, trainers):
+    since, posts = run.now, [run.site.posts[name] for name in trainers]
+    run.until("they train", lambda: all(p.alive and p.program.contributed_at > since for p in posts), 60)
+
+
+def landing(run):
+    """The pointers on either side of the latest retrain's swap."""
+    pointers = run.site.truth.pointers
+    at = [each.retrains for each in pointers].index(run.pointer.retrains)
+    return pointers[at - 1], pointers[at]
+
+
+@pytest.mark.parametrize("model", [{}, {"fingerprint": 2}], ids=str)
+@pytest.mark.parametrize("source", ["earlier", "latest", "scratch"])
+def test_the_chosen_state_is_the_next_version_and_no_held_sample_goes_untrained(source, model):
+    with trained() as run:
+        earlier, reached = run.pointer.history[1], run.version
+        until_training(run, begin(run, earlier.version if source == "earlier" else source, **model))
+        before, after = landing(run)
+        assert after.commit.file.number == after.decision.version == before.commit.file.number + 1 > reached
+        states = {"earlier": {earlier.commit.state}, "latest": {before.state}}
+        assert after.state in states.get(source, run.site.truth.initial)
+        assert run.errors == [REPLACED, REPLACED]
+        ledger = run.close_and_audit().ledger
+        survives = {each.version: each.survives for each in ledger.versions()}
+        assert (survives[earlier.version], survives[reached]) == (source != "scratch", source == "latest")
+        assert "rolled_back" not in ledger.totals()["dropped"]
+        live = run.site.posts[run.leader].program.leader.commit_log.log_state.figures()["samples"]
+        assert (live["used"], live["dropped"]) == (ledger.totals()["used"], ledger.totals()["dropped"])
+
+
+def test_the_abandoned_checkpoint_outlasts_the_bound_and_can_be_gone_back_to():
+    with trained(waits={"checkpoint_history_mb": 0.0}) as run:
+        until_training(run, begin(run, "scratch", fingerprint=2, structure=1))
+        abandoned, commits = landing(run)[0].commit, run.pointer.history[-1].number
+        run.until("more is committed", lambda: run.pointer.history[-1].number > commits + 2)
+        assert [each.commit for each in run.pointer.history] == [abandoned, run.pointer.commit]
+        until_training(run, begin(run, abandoned.file.number, fingerprint=1, structure=0))
+        assert landing(run)[1].state == abandoned.state
+        assert "rolled_back" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+def test_what_is_no_longer_held_is_recorded_as_rolled_back():
+    with trained() as run:
+        run.restart("stager-0")
+        until_training(run, begin(run, "scratch"))
+        assert run.close_and_audit().ledger.totals()["dropped"]["rolled_back"]
+
+
+STEPS = {
+    "attaching": (Attach, lambda attach: attach.weights.request),
+    "saving the old": (Saved, lambda saved: saved.version >= 0),
+    "asked to load": (Save, lambda save: save.untrained),
+    "saving the new": (Saved, lambda saved: saved.version < 0),
+    "describing it": (Snapshot, lambda snapshot: snapshot.version < 0),
+}
+
+
+def reach(run, step):
+    """Returns what lets the retrain go on."""
+    commits = run.site.posts[run.leader].program.leader._checkpoints.commits
+    if step != "attaching":
+        run.until("rounds are paused", lambda: commits.takeover)
+    if step in ("in the swap", "after the swap"):
+        swap = run.catch_swap(lambda pointer: pointer.retrains)
+        if step == "in the swap":
+            return swap.release
+        swap.release()
+        run.until("it is in the pointer", lambda: run.pointer.retrains)
+        return lambda: None
+    later = {"storing it": (Collect, lambda each: each.file.number > run.version), "dismissing": (Dismiss,)}
+    hold = run.hold(*(STEPS | later)[step])
+    run.until("it has got that far", lambda: hold.caught)
+    return hold.release
+
+
+@pytest.mark.parametrize("victims", ["leader", "stagers", "old", "new", "all"])
+@pytest.mark.parametrize("step", [*STEPS, "storing it", "in the swap", "after the swap", "dismissing"])
+def test_anybody_may_crash_at_any_step(step, victims):
+    with trained() as run:
+        earlier = run.pointer.history[1]
+        new = begin(run, earlier.version)
+        go_on = reach(run, step)
+        names = {"leader": [run.leader], "stagers": ["stager-0", "stager-1"], "old": OLD, "new": new}
+        run.restart(*names.get(victims, [*KEEPERS, *names["stagers"], *OLD, *new]))
+        go_on()
+        until_training(run, new)
+        assert run.pointer.retrains == 1 and landing(run)[1].state == earlier.commit.state
+        run.close_and_audit()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_the_old_training_goes_on_whole_if_the_new_trainers_fail_first(fault):
+    with trained() as run:
+        new = begin(run, "scratch")
+        go_on = reach(run, "asked to load")
+        getattr(run, fault)(*new)
+        go_on()
+        until_training(run, OLD)
+        run.kill(*new)
+        versions = run.close_and_audit().ledger.versions()
+        assert not run.pointer.retrains and not run.errors and all(each.survives for each in versions)
+
+
+def test_a_version_that_is_not_kept_is_not_taken_for_another():
+    with trained() as run:
+        begin(run, 10**6)
+        run.until("both have failed", lambda: run.errors == [NO_SOURCE, NO_SOURCE])
+        run.errors.clear()
+        until_training(run, OLD)
+        assert not run.pointer.retrains
+
+
+def test_a_node_that_sleeps_through_two_retrains_replays_nothing_that_they_undid():
+    with trained(lost_after_s=60.0) as run:
+        run.pause("stager-1")
+        for source in run.pointer.history[1].version, "latest":
+            new = begin(run, source)
+            until_training(run, new[:1])
+        run.resume("stager-1")
+        until_training(run, new)
+        run.close_and_audit()
