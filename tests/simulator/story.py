@@ -20,7 +20,7 @@ from tests.simulator.faults import Faults
 from tests.simulator.network import End
 from tests.simulator.phases import watch_phases
 from tests.simulator.retraining import retrain_now_and_then
-from tests.simulator.scenario import BUSY, RETRAINED, Scenario, draw
+from tests.simulator.scenario import BUSY, CARRYING, RETRAINED, Scenario, draw
 from tests.simulator.site import Site
 from tests.simulator.world import Broken, World
 
@@ -49,6 +49,8 @@ def simulate(
     world.say(str(scenario))
     site = Site(world, scenario, check_invariants)
     faults = Faults(site, seed)
+    if seed in CARRYING and not scenario.calm:
+        site.saved.be_faulty()
 
     def show(end: End, message: object) -> None:
         if messages and messages[0] <= world.now <= messages[1]:
@@ -61,6 +63,7 @@ def simulate(
             _play(site, faults, result)
             if scenario.resumed:
                 world.say("RESUME")
+                site.saved.damage_some()
                 site.resume()
                 _play(site, faults, result)
             checks = Checks(site)

@@ -16,6 +16,7 @@ from headrace.core.messages.samples import (
     Taken,
     demand_weight,
 )
+from headrace.core.messages.past import PastBlock, PastSent, WantPast
 from headrace.core.messages.relay import (
     Farewell,
     FeederJoin,
@@ -142,6 +143,8 @@ __all__ = [
     "Message",
     "NewLayout",
     "Part",
+    "PastBlock",
+    "PastSent",
     "Plan",
     "Present",
     "Probe",
@@ -169,6 +172,7 @@ __all__ = [
     "WantChunk",
     "WantEvalBatch",
     "WantFile",
+    "WantPast",
     "WantSlices",
     "WantSnapshot",
     "WantTrace",

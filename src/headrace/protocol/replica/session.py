@@ -229,7 +229,8 @@ class TrainerSession:
             case ev.OrphanFound(base):
                 self.submitted_on, self.orphaned_gradient, self._is_unjudged = base, 0, True
             case ev.RolledBack():
-                if any(not part.fresh for batch in self.supply.batches.values() for part in batch.parts):
+                parts = (part for batch in self.supply.batches.values() for part in batch.parts)
+                if any(part.is_redone or not part.fresh for part in parts):
                     return self.supply.revoke()
             case ev.Welcomed(error):
                 effects = [self._record("attached"), *self.replica.tell_committed(run)]
