@@ -20,7 +20,6 @@ VARIABLES log,       \* by version from 1: its history, its script, and the samp
           seen,      \* the samples that it would replay. It would serve the others as fresh.
           retrains   \* each that was made
 
-vars == <<log, kept, held, offer, attempt, heard, seen, retrains>>
 Guard(name, condition) == Bug = name \/ condition
 Scratch == 0
 Latest == -1
@@ -34,9 +33,10 @@ Made(from, script, fresh, replayed) ==
     Append(log, [history |-> History(from) \cup {version + 1}, script |-> script, fresh |-> fresh, replayed |-> replayed])
 Abandoned == {r.version - 1 : r \in {r \in retrains : \A other \in retrains : other.version <= r.version}}
 
+\* First weights, and one update.
 Init ==
-    /\ log = <<[history |-> {1}, script |-> 0, fresh |-> 0, replayed |-> 0]>> /\ kept = {1} /\ held = TRUE
-    /\ offer = None /\ attempt = NoAttempt /\ heard = 1 /\ seen = {} /\ retrains = {}
+    /\ log = [v \in 1..2 |-> [history |-> 1..v, script |-> 0, fresh |-> v - 1, replayed |-> 0]]
+    /\ kept = {1} /\ held = TRUE /\ offer = None /\ attempt = NoAttempt /\ heard = 2 /\ seen = {1} /\ retrains = {}
 
 \* Rounds pause for an offer, but the leader may hear of that late, so nothing here rests on the pause.
 Update ==
@@ -44,8 +44,8 @@ Update ==
         /\ version < MaxVersion /\ held /\ heard = version
         /\ Guard("keeps_the_old_trainers", script = Cardinality(retrains))
         /\ log' = IF sample \in seen THEN Made(version, script, 0, sample) ELSE Made(version, script, sample, 0)
-        /\ seen' = seen \cup {sample} /\ heard' = version + 1
-        /\ UNCHANGED <<kept, held, offer, attempt, retrains>>
+        /\ seen' = seen \cup {sample} /\ heard' = version + 1 /\ attempt' = NoAttempt
+        /\ UNCHANGED <<kept, held, offer, retrains>>
 
 Hear ==
     /\ heard < version /\ heard' = version
@@ -67,7 +67,7 @@ OldTrainersDie == held' = (commit = version) /\ UNCHANGED <<log, kept, offer, at
 Restore ==
     /\ version < MaxVersion /\ ~held /\ held' = TRUE
     /\ log' = Made(commit, Cardinality(retrains), 0, 0) /\ kept' = kept \cup {version + 1}
-    /\ UNCHANGED <<offer, attempt, heard, seen, retrains>>
+    /\ attempt' = NoAttempt /\ UNCHANGED <<offer, heard, seen, retrains>>
 
 NewTrainersStart ==
     /\ offer = None /\ offer' \in kept \cup {Latest, Scratch}

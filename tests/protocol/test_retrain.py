@@ -111,6 +111,7 @@ def test_anybody_may_crash_at_any_step(step, victims):
         earlier = run.pointer.history[1]
         new = begin(run, earlier.version)
         go_on = reach(run, step)
+        run.until("both have started", lambda: all(run.site.posts[name].alive for name in new))
         names = {"leader": [run.leader], "stagers": ["stager-0", "stager-1"], "old": OLD, "new": new}
         run.restart(*names.get(victims, [*KEEPERS, *names["stagers"], *OLD, *new]))
         go_on()
