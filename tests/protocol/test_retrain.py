@@ -5,7 +5,7 @@ from contextlib import contextmanager
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.messages import Attach, Collect, Dismiss, Save, Saved, Snapshot
+from headrace.core.messages import Assignment, Attach, Collect, Dismiss, FileChunk, Save, Saved, Snapshot
 from headrace.protocol.replica.first_weights import REPLACED
 from tests.protocol.script import KEEPERS, story
 from tests.simulator.retraining import retrain
@@ -151,3 +151,14 @@ def test_a_node_that_sleeps_through_two_retrains_replays_nothing_that_they_undid
         run.resume("stager-1")
         until_training(run, new)
         run.close_and_audit()
+
+
+def test_a_snapshot_that_was_on_its_way_to_an_old_trainer_goes_to_no_new_one():
+    with trained() as run:
+        chunks = run.hold(FileChunk, receiver="stager-1")
+        run.restart("trainer-1")
+        run.until("a snapshot is on its way", lambda: chunks.caught)
+        new = begin(run, run.pointer.history[1].version)
+        run.next(Assignment, lambda assignment: assignment.weights.retraining.version, receiver="stager-1")
+        chunks.release()
+        until_training(run, new)

@@ -155,6 +155,7 @@ class TrainingLoop(Receiver):
         if not any(excused and words in str(error) for words, excused in excuses.items()):
             raise Broken("Recovery", f"{self._process.name} was turned away: {error}")
         self._process.world.say(f"gives up: {error}")
+        self._process.finished = str(error) == NO_SOURCE  # a launcher does not start it again
         self._process.exit()
 
     def _is_source_kept(self) -> bool:

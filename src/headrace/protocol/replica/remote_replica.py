@@ -104,9 +104,12 @@ class RemoteReplica:
         message = Repeat(update) if decision.version == self.sent else update
         return self._move(decision.version, message, at_hand.vector)
 
-    def load(self, at_hand: ev.SnapshotAtHand) -> Load | None:
+    def load(self, at_hand: ev.SnapshotAtHand, run: RunFacts) -> Load | None:
         version, state = at_hand.snapshot.version, at_hand.snapshot.state
         if version < self.furthest:  # I12: no snapshot takes a trainer back
+            return None
+        retrained_at = run.assignment.weights.retraining.version if run.assignment else 0
+        if version < retrained_at:  # I12: a snapshot that was fetched for an old trainer goes to no new one
             return None
         if version <= self.sent:
             return None

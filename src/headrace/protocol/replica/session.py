@@ -218,7 +218,7 @@ class TrainerSession:
             case ev.Ticked() if run.assignment and run.assignment.phase is Phase.DRAINING:
                 return self._watch_in_drain(run, now)
             case ev.SnapshotAtHand():
-                load = self.replica.load(event)
+                load = self.replica.load(event, run)
                 return [load, self._record_load(load)] if load else []
             case ev.SaveWanted(request):
                 self.saving = event

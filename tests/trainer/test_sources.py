@@ -1,0 +1,89 @@
+"""What a retrain's first trainer makes of a checkpoint or a file is what plain PyTorch would load."""
+
+import copy
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+from torch import nn
+
+from headrace import HeadraceError
+from headrace.core import retraining
+from headrace.trainer.state import sources
+from headrace.trainer.state.replica import TorchReplica
+
+
+def build(seed, kind=torch.optim.Adam, rate=0.1, width=3):
+    torch.manual_seed(seed)
+    model = nn.Sequential(nn.Linear(2, width), nn.BatchNorm1d(width))
+    return model, kind(model.parameters(), rate)
+
+
+def step_plainly(model, optimizer):
+    for parameter in model.parameters():
+        parameter.grad = torch.ones_like(parameter)
+    optimizer.step()
+
+
+@pytest.fixture
+def trained():
+    model, optimizer = build(0)
+    model(torch.randn(8, 2)).sin().sum().backward()
+    optimizer.step()
+    optimizer.zero_grad()
+    return model, optimizer
+
+
+@pytest.mark.parametrize("source", ["checkpoint", "whole.pt", "weights.pt", "weights.safetensors", "for sgd"])
+def test_it_trains_on_at_the_scripts_rate_with_the_moments_that_the_source_has(source, trained, tmp_path):
+    kind = torch.optim.SGD if source == "for sgd" else torch.optim.Adam
+    (model, optimizer), plain = build(1, kind, 0.01), build(2, kind, 0.01)
+    replica, path = TorchReplica(model, optimizer), tmp_path / source
+    weights, moments = (copy.deepcopy(each.state_dict()) for each in trained)
+    if path.suffix:
+        save = torch.save if path.suffix == ".pt" else safetensors.torch.save_file
+        save({"model": weights, "optimizer": moments} if source == "whole.pt" else weights, path)
+        sources.load_file(replica, path)
+    else:
+        sources.load_checkpoint(replica, TorchReplica(*trained).save(), 7)
+    plain[0].load_state_dict(weights)
+    if source in ("checkpoint", "whole.pt"):
+        plain[1].load_state_dict(moments)
+        plain[1].param_groups[0]["lr"] = 0.01
+
+    mean = np.zeros(replica.spec.elements, "f4")
+    mean[: sum(parameter.numel() for parameter in model.parameters())] = 1
+    replica.apply(mean, 0.0)
+    step_plainly(*plain)
+    torch.testing.assert_close(model.state_dict(), plain[0].state_dict())
+
+
+@pytest.mark.parametrize(
+    ("content", "words"),
+    [
+        (b"", "Cannot read"),
+        (b"not weights", "Cannot read"),
+        ([1, 2], "holds a list"),
+        ({"state_dict": {}}, "0.bias is absent there"),
+        (build(0, width=4)[0].state_dict(), r"0.bias is \[4\] there and \[3\] here"),
+        (
+            {"model": build(0)[0].state_dict(), "optimizer": build(0, torch.optim.SGD)[1].state_dict()},
+            "moments",
+        ),
+    ],
+)
+def test_a_file_that_does_not_fit_is_refused_and_changes_nothing(content, words, tmp_path):
+    replica, path = TorchReplica(*build(1)), tmp_path / "weights.pt"
+    before = replica.digest()
+    path.write_bytes(content) if isinstance(content, bytes) else torch.save(content, path)
+    with pytest.raises(HeadraceError, match=words):
+        sources.load_file(replica, path)
+    assert replica.digest() == before
+
+
+@pytest.mark.parametrize("text", ["1", "0:latest", "x:3", "1:best", "1:model.pt", "1:-3"])
+def test_a_mistyped_variable_is_refused(text, monkeypatch):
+    monkeypatch.setenv("HEADRACE_RETRAIN", text)
+    with pytest.raises(HeadraceError, match="HEADRACE_RETRAIN"):
+        retraining.requested()
