@@ -16,7 +16,7 @@ from headrace.trainer.state.replica import TorchReplica
 
 def build(seed, kind=torch.optim.Adam, rate=0.1, width=3):
     torch.manual_seed(seed)
-    model = nn.Sequential(nn.Linear(2, width), nn.BatchNorm1d(width))
+    model = nn.Sequential(nn.Linear(2, width), nn.LayerNorm(width))
     return model, kind(model.parameters(), rate)
 
 
@@ -52,9 +52,7 @@ def test_it_trains_on_at_the_scripts_rate_with_the_moments_that_the_source_has(s
         plain[1].load_state_dict(moments)
         plain[1].param_groups[0]["lr"] = 0.01
 
-    mean = np.zeros(replica.spec.elements, "f4")
-    mean[: sum(parameter.numel() for parameter in model.parameters())] = 1
-    replica.apply(mean, 0.0)
+    replica.apply(np.ones(replica.spec.elements, "f4"), 0.0)
     step_plainly(*plain)
     torch.testing.assert_close(model.state_dict(), plain[0].state_dict())
 
