@@ -28,4 +28,5 @@ Each run in `tests/stored/packed` was made by its own commit, which also wrote d
 
 - **Formats 3 and 4 gave one name, "member", to two draws.** I had copied d9f578cf's reader, which knew one. The audit of the format 3 run then failed, with
   "held out, yet in a gradient" from step 1,014. The format's number tells them apart, but a resume overwrites that, so the settings are written anew first.
-- **283ceb9 took its checksums and digests another way,** which is why its checkpoints seemed damaged.
+- **283ceb9 took its checksums and digests another way,** which is why its checkpoints seemed damaged. Nothing that is digested today can match its record. So
+  its resume loads the checkpoint into one trainer, and commits that as the next version, as [a retrain](retraining.md) does.

@@ -10,6 +10,7 @@ import signal
 import statistics
 import sys
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -55,10 +56,13 @@ def rank(job: Job, progress: np.memmap) -> None:
             progress[STEP] = step
 
 
-def trainer(job: Job, progress: np.memmap) -> None:
+def trainer(job: Job, progress: np.memmap, factor: Callable[[int], float] = lambda done: 1.0) -> None:
+    """`factor` multiplies the rate, after so many updates."""
     from headrace.examples.turbulence.surrogate import build
 
     model, optimizer, scheduler = build(job.seed, round(job.steps * ROUNDS_PER_STEP))
+    (schedule,) = scheduler.lr_lambdas
+    scheduler.lr_lambdas = [lambda done: schedule(done) * factor(done)]
     training = headrace.Trainer(model, optimizer, scheduler, evaluate=lambda batch: model.loss(batch.kinds))
     for batch in training.batches(BATCH // job.nodes):
         loss = model.loss(batch.kinds)
@@ -105,9 +109,6 @@ def _kill_in_turn(run: headrace.LocalRun, progress: np.memmap, job: Job, kills: 
 
 
 def compare_jobs(seed: int, steps: int, directory: Path) -> dict:
-    from benchmarks.learning.offline import Stream
-    from benchmarks.learning.roles import Experiment
-
     whole = Job(seed, steps)
     ledgers = {
         "one_job": train(whole, directory / "one-job", (NODES,)),
@@ -115,16 +116,7 @@ def compare_jobs(seed: int, steps: int, directory: Path) -> dict:
         "churn": train(whole, directory / "churn", (NODES,), kills=2 * NODES),
         "unsaved": train(whole, directory / "unsaved", CHANGING_NODES, carry_over_mb=0),
     }
-    stream = Stream(Experiment(seed, steps, RANKS))
-    holdout = Holdout(Run.open(directory / "one-job").config)
-    held_out = [step for step in range(steps) if PutId(0, 1, step, "tiles", 1) in holdout]
-    losses = {name: _losses_by_step(ledger, stream, held_out) for name, ledger in ledgers.items()}
-    thirds = {
-        name: [
-            statistics.mean(loss for step, loss in own.items() if 3 * step // steps == n) for n in range(3)
-        ]
-        for name, own in losses.items()
-    }
+    losses, thirds = true_losses(ledgers, whole, directory / "one-job")
 
     def reported_error(name: str, scores: int = LAST_SCORES) -> float:
         last = ledgers[name].held_out_losses()[-scores:]
@@ -140,6 +132,25 @@ def compare_jobs(seed: int, steps: int, directory: Path) -> dict:
         "jobs_rounds": {name: ledger.committed for name, ledger in ledgers.items()},
         "loss_by_third": thirds,
     }
+
+
+def true_losses(ledgers: dict[str, headrace.Ledger], job: Job, any_run: Path) -> tuple[dict, dict]:
+    """Each committed model's held-out loss: by step, and by third of the run."""
+    from benchmarks.learning.offline import Stream
+    from benchmarks.learning.roles import Experiment
+
+    seed, steps = job.seed, job.steps
+    stream = Stream(Experiment(seed, steps, RANKS))
+    holdout = Holdout(Run.open(any_run).config)
+    held_out = [step for step in range(steps) if PutId(0, 1, step, "tiles", 1) in holdout]
+    losses = {name: _losses_by_step(ledger, stream, held_out) for name, ledger in ledgers.items()}
+    thirds = {
+        name: [
+            statistics.mean(loss for step, loss in own.items() if 3 * step // steps == n) for n in range(3)
+        ]
+        for name, own in losses.items()
+    }
+    return losses, thirds
 
 
 def _losses_by_step(ledger: headrace.Ledger, stream, held_out: list[int]) -> dict[int, float]:

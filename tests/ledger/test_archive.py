@@ -19,12 +19,14 @@ from headrace import HeadraceError, Ledger
 from headrace.core.config import MB, Config, LedgerSettings
 from headrace.core.records import (
     SEGMENT_START_BYTES,
+    Commit,
     CommitPointer,
     Doubted,
     Dropped,
     EventBatch,
     Held,
     HeldOut,
+    KeptCheckpoint,
     Lost,
     Offered,
     Phase,
@@ -86,6 +88,8 @@ def compacted(book, directory, settings, every=20):
         data = msgspec.msgpack.encode(segments[-1])
         pointer = replace(pointer, segment=book.file("segment", number, data))
         disk.files[pointer.segment] = data
+        kept = (KeptCheckpoint(each) for each in segments[-1].entries if isinstance(each, Commit))
+        pointer = replace(pointer, history=(*pointer.history, *kept))
         if number % every == 0:
             archive, files = compact(pointer, *records_of(pointer, [disk]), settings, directory)
             disk.files |= {file: (directory / file.name).read_bytes() for file in files}

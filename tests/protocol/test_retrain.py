@@ -1,4 +1,7 @@
-"""New trainers take a run over from a state of the user's choice, in one swap, or not at all (C6, I13)."""
+"""New trainers take a run over from a state of the user's choice, in one swap, or not at all.
+
+The invariants are C6, I12, I13 and I20.
+"""
 
 from contextlib import contextmanager
 
