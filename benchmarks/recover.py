@@ -65,7 +65,7 @@ def await_verdict(run: headrace.LocalRun) -> int:
     give_up_at = time.monotonic() + LONGEST_S
     while time.monotonic() < give_up_at and not run.closed:
         seen = headrace.overview(run.directory)
-        if any(finding["key"] == "diverging" for finding in seen["findings"]):
+        if seen.get("diverging"):
             return seen["version"]
         time.sleep(0.05)
     raise RuntimeError("The run was never said to diverge.")
