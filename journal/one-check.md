@@ -10,7 +10,7 @@ in each, no run combined their parts, and `make test` never ran `tests/outside`.
 | **Keep the cluster, model and judge of `tests/outside`; add the observer's ways in and chaos's faults** | Chosen. Each gradient has a column to itself, so nothing is fitted. |
 | Judge the frozen workloads with it too | They have their own model and millions of samples, and must not change. Their checks only moved, to `judge/measured.py`. |
 
-The join came to about 6,300 lines without tests, from 9,400. Every fault of both decks is there by name, and chaos deals its cards from the same list.
+The join came to about 6,500 lines without tests, from 9,400. Every fault of both decks is there by name, and chaos deals its cards from the same list.
 Each planted violation of the old checkers has a counterpart in `tests/check`. Two things went: the solver's own tests, and the observer's allowance for records
 that a lost machine cut short. All records are now written on one machine, so a record that is cut short is always a violation.
 
@@ -47,7 +47,7 @@ Steps are held out in whole stretches, so their count is no binomial. These are 
 | 300 | 2.40 | 0.8% | 1.6% |
 | 1,000 | 3.05 | 0.3% | 2.9% |
 
-H5 now counts stretches, and allows `1.25 + 0.75 log10(stretches)`, which no start exceeded up to 3,000, at shares of 0.15 and 0.25. That is tighter than 6 sigma from about 75 stretches, and looser below.
+H5 now counts stretches, and allows `1.25 + 0.75 log10(stretches)`, which no start exceeded up to 3,000, at shares of 0.15 and 0.25. That is tighter than 6 sigma from about 90 stretches, and looser below.
 It also demands that no stretch has steps on both sides, so one misplaced step fails, where dozens passed before.
 
 ## The rules that came after
