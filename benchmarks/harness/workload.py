@@ -75,6 +75,8 @@ class Simulation(Section, frozen=True):
     heavy_ranks: Annotated[int, Meta(ge=0)] = 0
     heavy_factor: Positive = 1.0
     move_every_steps: Count | None = None  # each rank's load then passes to the next rank
+    burst_steps: tuple[int, ...] = ()
+    burst_factor: Positive = 1.0  # how many times the load those steps have
     reserve_steps: NotNegative = 1.0  # how many steps' worth of room a rank reserves
     pool_kb: Count = 4096  # see samples.py
 
@@ -94,6 +96,10 @@ class Training(Section, frozen=True):
     layers: Count | None = None  # if given, gradients appear one layer at a time: see layered.py
     trainer_options: dict[str, Any] = {}  # more keyword arguments for `headrace.Trainer`; needs `layers`
     by_bytes: bool = False  # a full batch is the bytes of `batch` mean samples, and compute follows bytes
+    by_count: bool = False  # with `by_bytes`, a batch is still limited to `batch` samples, and not by bytes
+    first_batch_s: NotNegative = (
+        0.0  # if not 0, each trainer's first batch takes this long, as if it compiled
+    )
     slow_every: Count | None = None  # one trainer in this many is slow
     slow_factor: Positive = 1.0  # how many times as long a slow trainer computes
     noise: NotNegative = 0.0  # the sigma of a log-normal factor, with mean 1, on each batch's compute
@@ -116,12 +122,22 @@ class Gloo(Section, frozen=True):
     congestion_control: str = "cubic"
 
 
+class Torchft(Section, frozen=True):
+    """The size of torchft's sums, and how long it waits before it goes on without a replica."""
+
+    bucket_mb: Positive = 4.0
+    sum_ms: Count = 250  # for a peer, within a sum
+    heartbeat_ms: Count = 200  # for a sign of life
+    join_ms: Count = 1000  # for a live replica to ask for the next quorum
+
+
 class Peer(Section, frozen=True):
     """The best settings found for SST into DDP on this workload."""
 
     piece_kb: Count = 4096
     unshed_steps: Annotated[int, Meta(ge=0)] = 0  # the first steps are sent whole, to fill the buffers sooner
     gloo: Gloo = Gloo()
+    torchft: Torchft = Torchft()
 
 
 class Fault(Section, frozen=True):
@@ -171,6 +187,8 @@ class Workload(Section, frozen=True):
     def compute_s(self, trainer: int, number: int, samples: int, nbytes: int) -> float:
         """How long this trainer computes on its batch of this number."""
         training = self.training
+        if number == 1 and training.first_batch_s:
+            return training.first_batch_s
         work = nbytes / self.batch_bytes if training.by_bytes else samples / training.batch
         if sigma := training.noise:
             work *= np.random.default_rng([self.seed, trainer, number]).lognormal(-(sigma**2) / 2, sigma)
@@ -202,6 +220,8 @@ class Workload(Section, frozen=True):
         if simulation.move_every_steps:
             loads = np.roll(loads, step // simulation.move_every_steps)
         samples = loads / loads.sum() * self.step_bytes / self.sample_bytes
+        if step in simulation.burst_steps:
+            samples *= simulation.burst_factor
         return np.outer(samples, [kind.share for kind in self.kinds]).round().astype(np.int64)
 
     def run_settings(self) -> dict[str, dict[str, Any]]:
@@ -220,6 +240,20 @@ def parse_options(words: list[str]) -> dict[str, Any]:
         return tomllib.loads("\n".join(words))
     except ValueError as error:
         raise SystemExit(f"Write each option as KEY=VALUE, with a value as in TOML: {error}.") from None
+
+
+def changed(workload: Workload, changes: dict[str, Any]) -> Workload:
+    """With the keys of `changes`, which is laid out as a workload file is, in place of its own."""
+
+    def merged(old: Any, new: Any) -> Any:
+        if isinstance(old, dict) and isinstance(new, dict):
+            return old | {key: merged(old.get(key), value) for key, value in new.items()}
+        return new
+
+    try:
+        return msgspec.convert(merged(msgspec.to_builtins(workload), changes), Workload)
+    except msgspec.ValidationError as error:
+        raise SystemExit(f"Correct the change to the workload: {error}.") from None
 
 
 def load_workload(path: Path) -> Workload:
