@@ -76,7 +76,11 @@ class CheckpointSchedule:
     def _survey(self, outlook: Outlook, now: Instant) -> None:
         statuses, absences = outlook.statuses, self.absences
         has_donors = bool(self.commits.donors(statuses))
-        is_needed = outlook.final or any(status.active or status.model for status in statuses)
+        is_needed = outlook.final or any(status.active or status.weights for status in statuses)
+        # A trainer that is about to be refused is no reason to restore.
+        is_needed = is_needed or (
+            any(each.model for each in statuses) and self.commits.offers.model_may_change
+        )
         is_ending = self._commit_log.log_state.phase is Phase.DRAINING
         absences.survey(statuses, has_donors, is_needed or is_ending, outlook.past_deadline, now.awake)
         self.restores.note_donors(has_donors, is_needed, now)
