@@ -272,7 +272,11 @@ class ReplayAllowance:
             return False
         lacking = min(self._batcher.usual_size(session) - self._buffer.ready, self._buffer.seen)
         is_recent = self._view.version <= self._had_fresh_at + DRAIN_VERSIONS
-        return self._is_unlimited() or (is_recent and self._balance() >= lacking)
+        return (
+            self._is_unlimited()
+            or self._buffer.undone.samples > 0
+            or (is_recent and self._balance() >= lacking)
+        )
 
     def _has_replays(self, session: TrainerSession) -> bool:
         buffer = self._buffer
@@ -288,7 +292,7 @@ class ReplayAllowance:
             # I18: a drain's replays are counted from the last fresh samples, though they left no shortage.
             self._had_fresh_at = self._view.version
         self._settle()
-        self._allowance -= sum(draw.hi - draw.lo for draw in draws if not draw.fresh)
+        self._allowance -= sum(draw.hi - draw.lo for draw in draws if not (draw.fresh or draw.is_redone))
 
     def _settle(self) -> None:
         self._allowance, self._credited = self._balance(), self._buffer.used
