@@ -16,3 +16,6 @@ If a put of the later step was dropped, the pair is dropped too: otherwise the p
 So the rank copies every box of a step that any window waits for, whatever the keep rate.
 
 One hash table serves all of a step's boxes. With one for each pair of boxes, the work would grow with the square of their number.
+
+**A wrong guess:** that `box` then no longer matters. The bridge and the plugin also change it at a rewind that the rank's own steps do not show, so particles of two histories
+were paired. Its upper half now says which puts belong together, and its lower half is the place in the step.

@@ -373,7 +373,9 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
         }
     }
     for (Box &box : boxes) {
-        if (rewinds && kind.target_after)
+        if (rewinds && is_matched_by_id(kind)) // only the upper half is shared with targets: see docs/ring.md
+            box.identity = (static_cast<int64_t>(rewinds + 1) << 32) + (&box - boxes.data());
+        else if (rewinds && kind.target_after)
             box.identity = identity_of({box.identity ? box.identity : &box - boxes.data(), rewinds});
         if (!box.stand_in) complete(kind, frame, root, box);
         else if (box.stand_in->origin.empty()) box.origin.clear();

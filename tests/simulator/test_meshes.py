@@ -24,7 +24,7 @@ def _long_stretch(monkeypatch):
     monkeypatch.setattr(
         Holdout,
         "_has",
-        lambda self, put, step: step >= 4 if step <= 10 else step > 20 and has(self, put, step),
+        lambda self, put, step: step >= 1 if step <= 10 else step > 20 and has(self, put, step),
     )
 
 

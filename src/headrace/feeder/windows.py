@@ -23,10 +23,8 @@ from headrace.feeder.backlog import Backlog
 from headrace.feeder.cutter import Arrays, Cutter
 from headrace.feeder.held_put import HeldPut
 from headrace.feeder.matching import Population
-from headrace.ring.declaration import Recipe
+from headrace.ring.declaration import PLACE_BITS, Recipe
 from headrace.ring.layout import TallyEntry
-
-ANY_BOX = -1
 
 
 class WholeCopy:
@@ -174,7 +172,7 @@ class Windows:
         put, cut = copy.put, copy.recipe.cut
         if not cut.target_after:
             return self._send(_Window(copy, held)) if held else None
-        box = (put.kind, ANY_BOX) if cut.id_field else copy.box
+        box = (put.kind, copy.box[1] >> PLACE_BITS) if cut.id_field else copy.box
         waiting, windows = self._waiting[box], []
         if waiting and waiting[0].target_step == put.step:
             if cut.id_field:

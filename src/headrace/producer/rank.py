@@ -32,7 +32,7 @@ from headrace.producer.room import FEW_PIECES, Need, Room
 from headrace.producer.turns import Crowds, Earlier, Turns
 from headrace.producer.whole import Whole, split_origin
 from headrace.ring import layout as ring
-from headrace.ring.declaration import Cut, Declaration
+from headrace.ring.declaration import PLACE_BITS, Cut, Declaration
 from headrace.ring.layout import Ending, Geometry, PutEntry
 from headrace.ring.writer import PublishedEntry, RingWriter, WrittenChunk
 
@@ -511,7 +511,8 @@ def _box(cut: Cut, origin: tuple[int, ...], earlier_puts: int, layout: Sequence[
     if cut.target_after and not cut.id_field:
         return checksum(struct.pack(f"<{cut.axes + len(layout)}q", *origin, *layout)) >> 1
     if layout:
-        return checksum(struct.pack(f"<{1 + len(layout)}q", earlier_puts, *layout)) >> 1
+        shared = checksum(struct.pack(f"<{len(layout)}q", *layout)) >> (PLACE_BITS + 1)
+        return shared << PLACE_BITS | earlier_puts
     return earlier_puts
 
 

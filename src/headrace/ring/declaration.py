@@ -23,6 +23,8 @@ MAX_DIMENSIONS = 31  # of an array that is cut: NumPy must have one more for the
 MAX_SAMPLE_BYTES = 1 << 30
 MAX_CUT_BYTES = 1 << 51  # of a put, as it is counted: a whole ring of them must add up within 64 bits
 MAX_ATTRIBUTES_BYTES = 64 << 10
+# With ids, so many low bits of a put's box are its place in the step. It shares the rest with its targets.
+PLACE_BITS = 32
 MAX_NUMBER = 1 << 61  # so that an origin and a size add up within 64 bits
 TARGET = "target/"
 BY_ROW = "@row"  # as `match`: the user's word that a row is the same particle in every step
