@@ -2,11 +2,13 @@
 
 from contextlib import contextmanager
 from random import Random
+from statistics import fmean
 
 import pytest
 
 from headrace.core.messages import Answer, PastBlock
 from headrace.core.records import Phase
+from headrace.stager.past.sharing import PAUSES_S
 from tests.protocol.script import KEEPERS, story
 from tests.simulator.saved import DAMAGES
 
@@ -43,11 +45,11 @@ def shares_from(run, earlier):
     truth = run.site.truth
     replays = [part for _, _, parts in truth.applied[-20:] for part in parts if not part.fresh]
     scored = [part for evaluation in truth.evaluations[-10:] for part in evaluation.parts]
-    return [
-        sum(len(part.span) for part in parts if part.span.put in earlier)
-        / sum(len(part.span) for part in parts)
-        for parts in (replays, scored)
-    ]
+    return [share_from(parts, earlier) for parts in (replays, scored)]
+
+
+def share_from(parts, earlier):
+    return fmean([part.span.put in earlier for part in parts], [len(part.span) for part in parts])
 
 
 def jobs_saved(run):
@@ -120,8 +122,11 @@ def test_a_stager_that_is_killed_as_it_loads_loads_again():
         run.until("it loads", lambda: run.site.posts["stager-0"].program._carry_over.is_loading, 20)
         run.wait(0.25)
         run.restart(*STAGERS)
+        run.wait(0.1)
+        since = sum(put.count for put in set(run.site.truth.puts) - earlier)  # these died with both stagers
         run.train(30, within_s=20)
-        assert min(shares_from(run, earlier)) > 0.3 and status(run)["forgotten"] == {}
+        assert min(shares_from(run, earlier)) > 0.3
+        assert sum(lost["samples"] for lost in status(run)["forgotten"].values()) <= since
 
 
 def test_the_past_outlives_every_stager_if_they_are_replaced_in_turn():
@@ -130,7 +135,10 @@ def test_the_past_outlives_every_stager_if_they_are_replaced_in_turn():
         for stager in STAGERS:
             run.restart(stager)
             run.train(12, within_s=10)
-        assert shares_from(run, earlier) == pytest.approx([0.5, 0.5], abs=0.25)
+            run.wait(2 * PAUSES_S[1])  # it asks again, for what was used while it was away
+        used = [part for _, _, parts in run.site.truth.applied[:-10] for part in parts if part.fresh]
+        due = [share_from(used, earlier), len(earlier) / len(run.site.truth.puts)]
+        assert shares_from(run, earlier) == pytest.approx(due, abs=0.25)
         assert status(run)["forgotten"] == {} and jobs_saved(run) == []
         run.close_and_audit()
 
