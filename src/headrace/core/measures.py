@@ -11,10 +11,11 @@ from typing import Annotated, TypeVar
 
 from msgspec import Meta, Struct
 
-from headrace.core.bounds import Weight
+from headrace.core.bounds import Natural, Weight
 
 MOST_METRICS, LONGEST_METRIC_NAME, LARGEST_METRIC = 16, 64, 1e200
 MOST_MAXIMA, MOST_WEIGHT = 2048, 1 << 48
+MOST_RANGES, MOST_FIELDS = 8, 256  # in one message, and in a run
 
 MetricName = Annotated[str, Meta(min_length=1, max_length=LONGEST_METRIC_NAME)]
 MetricValue = Annotated[float, Meta(ge=-LARGEST_METRIC, le=LARGEST_METRIC)]
@@ -22,6 +23,9 @@ MetricValue = Annotated[float, Meta(ge=-LARGEST_METRIC, le=LARGEST_METRIC)]
 Maxima = Annotated[
     tuple[tuple[Annotated[int, Meta(ge=0, lt=MOST_MAXIMA)], float], ...], Meta(max_length=MOST_MAXIMA)
 ]
+# Of the samples' fields: a checksum of kind and name, and the least and greatest value that a stager has seen.
+# Only those that have just widened are listed.
+Ranges = Annotated[tuple[tuple[Natural, MetricValue, MetricValue], ...], Meta(max_length=MOST_RANGES)]
 T = TypeVar("T")
 
 
@@ -29,19 +33,25 @@ class Measures(Struct, frozen=True, array_like=True):
     # Each of the user's metrics: its name, its mean, and how many samples that is over.
     metrics: Annotated[tuple[tuple[MetricName, MetricValue, Weight], ...], Meta(max_length=MOST_METRICS)] = ()
     maxima: Maxima = ()
+    ranges: Ranges = ()  # the stager adds these
 
 
 def pool(parts: Iterable[Measures | None]) -> Measures | None:
     """A metric's mean is over those who gave it. None stands for nothing, which keeps messages short."""
     given: dict[str, list[tuple[float, int]]] = {}
     maxima: dict[int, float] = {}
+    ranges: dict[int, tuple[int, float, float]] = {}
     for part in filter(None, parts):
         for name, mean, samples in part.metrics:
             given.setdefault(name, []).append((mean, samples))
         for place, value in part.maxima:
             maxima[place] = max(value, maxima.get(place, -math.inf))
+        for field, low, high in part.ranges:
+            _, least, most = ranges.get(field, (field, low, high))
+            ranges[field] = field, min(low, least), max(high, most)
     metrics = tuple((name, *_weighted_mean(given[name])) for name in sorted(given)[:MOST_METRICS])
-    return Measures(metrics, tuple(sorted(maxima.items()))) if metrics or maxima else None
+    pooled = Measures(metrics, tuple(sorted(maxima.items())), tuple(ranges.values())[:MOST_RANGES])
+    return pooled if metrics or maxima or ranges else None
 
 
 def keep_latest(known: dict[str, T], news: Iterable[tuple[str, T]]) -> None:

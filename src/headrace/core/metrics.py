@@ -21,6 +21,7 @@ from pyroaring import BitMap
 
 from headrace.core import migrations
 from headrace.core.bounds import Amount, Int31, Name, Seconds
+from headrace.core.divergence import LossWatch
 from headrace.core.measures import keep_latest
 from headrace.core.records import (
     NOT_BLOCKED,
@@ -343,12 +344,15 @@ class MetricsHistory(Struct):
     since_opened: SinceOpened = field(default_factory=SinceOpened)
     user_metrics: dict[str, Curve] = field(default_factory=dict)
     periods: Periods = field(default_factory=Periods)
+    loss_watch: LossWatch = field(default_factory=LossWatch)
     format: int = migrations.FORMAT
 
     def enter(self, entry: Entry) -> None:
         if isinstance(entry, PhaseChange) and entry.phase is Phase.RUNNING:
             self.since_opened = SinceOpened()
         self.since_opened.enter(entry)
+        if isinstance(entry, Version):
+            self.loss_watch.enter(entry.decision)
         if isinstance(entry, EventBatch):
             self.blocks.note_unexcused(entry.longest_unexcused)
             for rank, step, offered, kept, blocked_ms in entry.puts:

@@ -18,7 +18,7 @@ from headrace.core import migrations
 from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.eras import Kept, Recollection, Steps, united
-from headrace.core.measures import Maxima, Measures
+from headrace.core.measures import Maxima, Measures, Ranges
 from headrace.core.migrations import FORMAT
 from headrace.core.samples import MAX_COUNT, PutId, Span
 
@@ -346,6 +346,7 @@ class Decision(Struct, frozen=True, array_like=True):
     fingerprint: int = 0  # of the trainers that made it: see ModelSpec
     hyperparameters: str = ""  # theirs, as JSON, if the version before has another fingerprint or none
     replaces: bool = False  # it is first weights, which the user has put in place of trained ones
+    ranges: Ranges = ()
 
     @property
     def is_first_weights(self) -> bool:

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec, Routes
 from headrace.core.memory_budget import Budget
+from headrace.core.measures import Measures
 from headrace.core.messages import Assignment, Begin, Gradient, Message, Part, Save, Saved, Snapshot, Written
 from headrace.core.records import Decision, FirstWeights, Reason, TrainerEvent
 from headrace.protocol.effects import Buffer
@@ -41,6 +42,7 @@ class ServedBatch:
     nbytes: int
     served_at: float
     revoked: bool = False  # its samples went back to the buffer, so its gradient must not count
+    measures: Measures | None = None  # of its samples, to go with its gradient's
 
 
 # Events.

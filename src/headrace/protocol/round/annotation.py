@@ -37,6 +37,7 @@ def annotate(
         decision,
         metrics=tuple((name, mean) for name, mean, _ in measures.metrics),
         maxima=measures.maxima,
+        ranges=measures.ranges,
         main=_choose_main(previous.main, partials, statuses),
         step=step,
         offered=log_state.counts.get("offered", 0),

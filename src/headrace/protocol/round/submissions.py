@@ -231,6 +231,6 @@ class Submissions:
             fresh=sum(len(part.span) for part in fresh),
             fresh_bytes=sum(stop - start for part in fresh for start, stop in part.extents),
             receipt=pack_spans([part.span for part in fresh]),
-            measures=pool(each.gradient.measures for each in members),
+            measures=pool(some for each in members for some in (each.gradient.measures, each.batch.measures)),
         )
         self._sealed[partial.id] = partial, members

@@ -15,6 +15,7 @@ from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import BatchServed, ServedBatch
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, fits, lay_out
+from headrace.stager.samples.ranges import FieldRanges
 from headrace.stager.samples.replay_buffer import MOST_OPEN, ReplayBuffer
 from headrace.stager.view import View
 
@@ -42,7 +43,7 @@ class BatchServer:
         self._view, self._buffer = view, buffer
         self.batcher = Batcher(view, buffer, lambda each: view.most_batch_bytes(len(each.supply.batches) + 1))
         self._allowance = ReplayAllowance(view, buffer, self.batcher)
-        self._batches = 0
+        self._batches, self._ranges = 0, FieldRanges()
         self._empty_at = 0.0  # when the buffer was last seen with nothing to serve
 
     def serve(self, sessions: Iterable[TrainerSession]) -> Iterator[tuple[TrainerSession, BatchServed]]:
@@ -110,7 +111,7 @@ class BatchServer:
         view.make_room_for_batch(nbytes, len(session.supply.batches) + 1)
         parts, schemas = lay_out(draws, view.memory, buffer.schemas)
         self._batches += 1
-        batch = ServedBatch(parts, draws, _count(draws), nbytes, view.clock())
+        batch = ServedBatch(parts, draws, _count(draws), nbytes, view.clock(), measures=self._ranges.news_in(draws))
         return BatchServed(self._batches, batch, schemas, scale, filled_share)
 
 

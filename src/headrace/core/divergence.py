@@ -1,0 +1,86 @@
+"""Tells a training that diverges from one whose simulation has changed its regime.
+
+Both raise the loss. But samples of the same size as before can make a model only about as bad as an untrained
+one, and larger samples only as much worse as the square of their growth. So the loss has a *ceiling*, which
+rises for a while whenever a field's range widens. A loss that stays above it is the model's own doing.
+journal/diverging.md has the rules that were tried, and how often this one is right.
+"""
+
+from statistics import median_low
+
+from msgspec import Struct, field
+
+from headrace.core.measures import MOST_FIELDS
+from headrace.core.records import Decision
+
+WINDOW = 21  # versions, whose median loss is the *level*
+ABOVE_WORST = 3.0  # the ceiling is so many times the highest level that the samples explain,
+ABOVE_BEST = 300.0  # or the lowest, if that is more: a run may begin with weights that are already trained
+FADING = 0.99  # of the allowance for growth, in each version
+NEW_FIELD_GROWTH = 10.0  # for a field that had no range before
+GOOD = 2.0  # a level that is within this factor of the usual is good
+USUAL_RISE = 1.002  # the most in one version, so that a slow divergence does not become the usual
+HUGE = 1e150  # stands for a loss that is not finite
+
+
+class Onset(Struct, array_like=True):
+    version: int  # the first whose level was above the ceiling
+    last_good: int  # the last version before the loss began to rise, or -1
+    good_loss: float
+
+
+class LossWatch(Struct):
+    """A fold of the versions' decisions."""
+
+    recent: list[float] = field(default_factory=list)
+    ranges: dict[int, tuple[float, float]] = field(default_factory=dict)  # by field: see core/measures.py
+    allowance: float = 1.0  # the square of their recent growth
+    worst: float = 0.0
+    best: float = 0.0
+    usual: float = 0.0
+    last_good: int = -1
+    onset: Onset | None = None  # while the training diverges
+
+    @property
+    def level(self) -> float:
+        return median_low(self.recent)
+
+    def enter(self, decision: Decision) -> None:
+        if decision.restores is None:
+            self._allow_for(decision)
+            self._judge(decision.version, min(decision.loss, HUGE) if decision.loss > -HUGE else HUGE)
+        elif decision.is_first_weights:  # perhaps of another model, with another loss
+            self.recent, self.worst, self.last_good, self.onset = [], 0.0, decision.version, None
+        elif decision.restores <= self.last_good:
+            self.recent, self.last_good, self.onset = [], decision.version, None
+
+    def _allow_for(self, decision: Decision) -> None:
+        growth = 1.0
+        for name, low, high in decision.ranges:
+            least, most = self.ranges.pop(name, (low, low))
+            low, high = self.ranges[name] = min(low, least), max(high, most)
+            if high > low and self.worst:
+                growth = max(growth, (high - low) / (most - least) if most > least else NEW_FIELD_GROWTH)
+        while len(self.ranges) > MOST_FIELDS:
+            del self.ranges[next(iter(self.ranges))]
+        self.allowance = min(HUGE, max(1.0, FADING * self.allowance) * growth * growth)
+
+    def _judge(self, version: int, loss: float) -> None:
+        if not self.worst:
+            self.worst = self.best = abs(loss)
+            self.usual = loss
+        self.recent = [*self.recent[1 - WINDOW :], loss]
+        if len(self.recent) < WINDOW:
+            return
+        level = self.level
+        if level <= self.usual + (GOOD - 1) * abs(self.usual):
+            self.last_good, self.onset = max(self.last_good, version - WINDOW), None
+        if self.onset:
+            return
+        if level > self.allowance * max(ABOVE_WORST * self.worst, ABOVE_BEST * self.best) > 0:
+            self.onset = Onset(version, self.last_good, self.usual)
+            return
+        if level <= self.allowance * self.worst:
+            self.worst = max(self.worst, level)
+        self.best = min(self.best, abs(level))
+        self.usual = min(level, self.usual + (USUAL_RISE - 1) * abs(self.usual))
