@@ -1,6 +1,7 @@
 """Runs made to have each bottleneck: the verdict must name it, and the setting that would help."""
 
 import os
+import re
 import signal
 import time
 
@@ -11,6 +12,7 @@ import headrace
 from headrace.core.config import Config
 from headrace.core.metrics import CurrentState, Interval, MetricsHistory, Node, StagerMetrics, TrainerMetrics
 from headrace.core.run import Run
+from headrace.keeper.metrics import LONGER_S, LONGER_STEPS, RecentWindow, Totals
 from headrace.watch.overview import compose
 from tests.watch.rig import finish, launch, see
 
@@ -183,3 +185,22 @@ def test_what_is_hard_to_bring_about_is_told_from_a_scene_made_by_hand(tmp_path,
         "verdict"
     ]
     assert verdict["level"] == level and words in verdict["sentence"]
+
+
+@pytest.mark.parametrize("step_s", [0.5, 3])
+def test_the_share_shed_stays_near_the_truth_as_a_backlog_is_thinned_at_once(tmp_path, step_s):
+    lately, longer, shares = RecentWindow(), RecentWindow(LONGER_S, LONGER_STEPS), []
+    status = {"live": True, "phase": "running", "trainers": 1, "ranks": 1, "loss": 0.5, "exact": False}
+    for now in (half / 2 for half in range(300)):
+        offered = round(100 * step_s * (now // step_s))
+        counts = {
+            "offered": offered,
+            "used": round(60 * now),
+            "dropped/buffer_full": (now > 36) * offered * 2 // 5,
+        }
+        totals = Totals(now, counts, {"computing": now}, 0.0, (0.0, 0, 0))
+        current = CurrentState(lately=lately.add(totals, step_s), longer=longer.add(totals, step_s))
+        history = MetricsHistory(current=replace(current, overall=CALM, step_s=step_s))
+        seen = compose(Run(tmp_path, Config(), b""), status | {"samples": counts}, history, 1.0)
+        shares += map(int, re.findall(r"(\d+)% of samples shed", seen["verdict"]["sentence"]))
+    assert len(shares) > 220 and 33 <= min(shares) <= max(shares) <= 45

@@ -24,7 +24,6 @@ HUGE = 1e150  # stands for a loss that is not finite
 
 
 class Onset(Struct, array_like=True):
-    version: int  # the first whose level was above the ceiling
     last_good: int  # the last version before the loss began to rise, or -1
     good_loss: float
 
@@ -44,6 +43,15 @@ class LossWatch(Struct):
     @property
     def level(self) -> float:
         return median_low(self.recent)
+
+    def divergence(self, gradients_are_refused: bool) -> Onset | None:
+        """A loss may overflow in fewer versions than the level takes to follow, and then no more are made."""
+        if not self.onset and gradients_are_refused and self.recent and self._is_too_high(self.recent[-1]):
+            return Onset(self.last_good, self.usual)
+        return self.onset
+
+    def _is_too_high(self, loss: float) -> bool:
+        return loss > self.allowance * max(ABOVE_WORST * self.worst, ABOVE_BEST * self.best) > 0
 
     def enter(self, decision: Decision) -> None:
         if decision.restores is None:
@@ -77,8 +85,8 @@ class LossWatch(Struct):
             self.last_good, self.onset = max(self.last_good, version - WINDOW), None
         if self.onset:
             return
-        if level > self.allowance * max(ABOVE_WORST * self.worst, ABOVE_BEST * self.best) > 0:
-            self.onset = Onset(version, self.last_good, self.usual)
+        if self._is_too_high(level):
+            self.onset = Onset(self.last_good, self.usual)
             return
         if level <= self.allowance * self.worst:
             self.worst = max(self.worst, level)

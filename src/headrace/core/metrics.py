@@ -289,6 +289,7 @@ class CurrentState(Struct):
     sockets: dict[str, tuple[int, int]] = field(default_factory=dict)  # a role's busiest: now, and ever
     swap_s: float = 0.0  # what etcd usually takes to decide a version
     sync_s: float = 0.0  # and the leader's disk for one sync
+    longer: Interval | None = None  # than `lately`, for the share that is shed
 
 
 class SinceOpened(Struct, array_like=True):

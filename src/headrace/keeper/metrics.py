@@ -84,7 +84,7 @@ class MetricsCollector:
         self._history: MetricsHistory | None = None  # until it has been loaded
         self._heard: dict[int, StagerMetrics] = {}  # heard since the last measurement
         self._feeder_names: dict[int, str] = {}
-        self._recent = RecentWindow()
+        self._recent, self._longer = RecentWindow(), RecentWindow(LONGER_S, LONGER_STEPS)
         self._blocked = NOT_BLOCKED  # the worst since the last measurement, less what is excused
         self._raw_block_ms = 0.0  # and with it
         self._losses: list[float] = []  # of the versions since then
@@ -254,6 +254,7 @@ class MetricsCollector:
             history.periods.add(self._period(current, last, totals))
         self._losses, self._raw_block_ms = [], 0.0
         current.lately, self._blocked = self._recent.add(totals, current.step_s), NOT_BLOCKED
+        current.longer = self._longer.add(totals, current.step_s)
 
     def _period(self, current: CurrentState, before: "Totals", after: "Totals") -> Period:
         def more(key: str) -> int:
@@ -281,6 +282,7 @@ class MetricsCollector:
 
 
 LATELY_S, LATELY_STEPS = 10.0, 3
+LONGER_S, LONGER_STEPS = 60.0, 12
 MOST_TOTALS = 1200
 
 
@@ -295,7 +297,8 @@ class Totals(NamedTuple):
 class RecentWindow:
     """What has happened lately, as the difference between the running totals at two times."""
 
-    def __init__(self) -> None:
+    def __init__(self, least_s: float = LATELY_S, least_steps: int = LATELY_STEPS) -> None:
+        self._least_s, self._least_steps = least_s, least_steps
         self._window: deque[Totals] = deque(maxlen=MOST_TOTALS)
 
     @property
@@ -304,7 +307,7 @@ class RecentWindow:
 
     def add(self, totals: Totals, step_s: float) -> Interval:
         """Returns the last few steps or seconds, whichever is longer."""
-        window, window_s = self._window, max(LATELY_S, LATELY_STEPS * step_s)
+        window, window_s = self._window, max(self._least_s, self._least_steps * step_s)
         # A step may take an hour. Totals are then kept far enough apart to reach back all the same.
         if len(window) > 1 and window[-1].at - window[-2].at < 2 * window_s / MOST_TOTALS:
             totals = totals._replace(blocked=max(totals.blocked, window.pop().blocked))

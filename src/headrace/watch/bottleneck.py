@@ -19,6 +19,7 @@ STRAGGLER = 1.5  # times the median batch
 HEAVY_MODEL_BYTES = MB  # below this a round is all latency, and fewer bytes gain nothing
 SLOW_SYNC_S = 0.01  # a local SSD takes about a millisecond
 LEAST_EVIDENCE_S, LEAST_STEPS = 2.0, 2.0
+SHED = (Reason.KEEP_RATE, Reason.BUFFER_FULL, Reason.TOO_OLD)
 
 # With these the run loses samples that its trainers have time for.
 WASTEFUL = ("copying", "ring", "network", "buffers", "max_age", "straggler", "disk")
@@ -31,14 +32,14 @@ def bottleneck(run: Situation) -> Finding | None:
     shares = run.time_shares
     if not any(shares.values()) or run.current.overall.seconds < LEAST_EVIDENCE_S:
         return None
-    shed = run.dropped(Reason.KEEP_RATE, Reason.BUFFER_FULL, Reason.TOO_OLD)
     if run.spare_share > HUNGRY:
-        return _why_starved(run, shed)
-    taken = (run.count("used") + run.count("held_out")) / max(1, run.offered)
+        return _why_starved(run, run.dropped(*SHED))
+    longer = run.current.longer or run.current.lately
+    shed, taken = _shed_and_taken(longer.counts)
     if shed > NOTICEABLE:  # while full buffers are run down, more is taken than kept
         return _why_busy(run, max(1 - shed, taken), f"{shed:.0%} of samples shed")
     # Samples are offered in bursts and taken steadily, so the two may differ by a step and mean nothing.
-    steps = run.current.lately.seconds / run.current.step_s if run.current.step_s else 0.0
+    steps = longer.seconds / run.current.step_s if run.current.step_s else 0.0
     if not run.finished and steps < LEAST_STEPS:
         return None
     if not run.finished and taken < 0.9 - 1 / steps:
@@ -52,6 +53,14 @@ def bottleneck(run: Situation) -> Finding | None:
         f"{_lost(shed)}, and trainers computing {shares['computing']:.0%} of the time",
         "change nothing",
     )
+
+
+def _shed_and_taken(counts: dict[str, int]) -> tuple[float, float]:
+    """As shares of what was offered. A backlog is shed all at once, so no more counts than was not taken."""
+    offered = counts.get("offered", 0) - counts.get(f"dropped/{Reason.RUN_ENDED}", 0)
+    taken = max(0, counts.get("used", 0)) + counts.get("held_out", 0)
+    shed = min(sum(counts.get(f"dropped/{reason}", 0) for reason in SHED), offered - taken)
+    return max(0, shed) / max(1, offered), taken / max(1, offered)
 
 
 def _at_the_source(run: Situation) -> Finding | None:

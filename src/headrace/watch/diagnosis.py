@@ -13,6 +13,7 @@ from headrace.core.eras import describe_forgotten
 from headrace.core.records import Reason
 from headrace.core.run import Run
 from headrace.transport.keepers import Replies
+from headrace.watch import diverging
 from headrace.watch.bottleneck import NOTICEABLE, WASTEFUL, bottleneck
 from headrace.watch.panels import BLOCK_LIMIT_MS, duration
 from headrace.watch.situation import Finding, Situation, few, plural
@@ -141,6 +142,8 @@ def _failures(run: Situation) -> Iterator[Finding]:
             f"rank {rank} for {blocked_ms:,.0f} ms in step {step:,}, less its freezes and waits for a core",
             "see that it has memory to itself, or lower simulation.deadline_ms",
         )
+    if run.diverging:
+        yield diverging.finding(run.diverging)
     if not run.count("used") and (refused := _refused(run)):
         yield refused._replace(what="Not learning")
     if status["phase"] in ("running", "draining") and status["samples"]["offered"]:

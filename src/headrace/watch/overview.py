@@ -24,7 +24,7 @@ from headrace.ledger.reading import Reading, read_records
 from headrace.ledger.source import ASK_S, ELECTION_S, MissingFile, Source, pointers_on_disk
 from headrace.protocol.log.log_state import FinalAttendance
 from headrace.transport.keepers import Replies, ask
-from headrace.watch import panels
+from headrace.watch import diverging, panels
 from headrace.watch.diagnosis import judge, out_of_touch, succeeded, unreadable
 from headrace.watch.situation import Situation
 
@@ -156,6 +156,7 @@ def _compose_reading(
     counts = {key: n for key, n in current.overall.counts.items() if not key.startswith("dropped/")}
     counts |= {f"dropped/{reason}": n for reason, n in samples.pop("dropped").items() if n} | samples
     current.lately = replace(current.overall, counts=counts, blocked=metrics_history.blocks.worst_unexcused)
+    current.longer = None
     if ledger:
         metrics_history.coverage = Coverage()
         for put, used in ledger.each_puts_use():
@@ -175,6 +176,7 @@ def compose(
     grid = panels.grid(current, finished=closed)
     attendance = FinalAttendance.unpack(pointer.attendance) if pointer and pointer.attendance else None
     situation = Situation(status, current, grid, run.config, metrics_history.since_opened, exits, attendance)
+    situation.diverging = diverging.figures(metrics_history, pointer, run.directory)
     rates = panels.rates(current.lately)
     if closed or not live:
         rates |= panels.average_rates(metrics_history.pace, status["samples"]["used"])
@@ -185,6 +187,7 @@ def compose(
         "stale": not live and not closed,
         "verdict": judge(situation),
         "succeeded": succeeded(situation),
+        "diverging": situation.diverging,
         "blocks": panels.blocks(metrics_history.blocks),
         "curves": panels.curves(metrics_history),
         "periods": panels.periods(metrics_history.periods.all, current.step_s),

@@ -66,6 +66,10 @@ def _figures(seen: Overview) -> Iterator[Metric]:
     yield _gauges(
         "metric", "The latest value of each of the loop's own metrics.", "name", seen.get("metrics", {})
     )
+    diverging = seen.get("diverging") or {}
+    yield _gauge("diverging", "Whether the loss is far above what the samples explain.", bool(diverging))
+    if (good := diverging.get("good_checkpoint")) is not None:
+        yield _gauge("good_checkpoint_version", "The last checkpoint from before the divergence.", good)
     forgotten = {use: lost["samples"] for use, lost in seen.get("forgotten", {}).items()}
     yield _gauges("samples_forgotten", "Samples for which nothing stands any more.", "no_longer", forgotten)
     yield _gauges("trainers", "Trainers, by state.", "state", seen["trainer_states"])

@@ -30,6 +30,7 @@ class Situation:
     since_opened: SinceOpened
     exits: Exits | None  # if the run has closed under a launcher
     attendance: FinalAttendance | None = None  # if it has closed
+    diverging: dict[str, Any] | None = None  # see diverging.py
 
     @property
     def finished(self) -> bool:

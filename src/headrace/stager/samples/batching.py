@@ -111,7 +111,9 @@ class BatchServer:
         view.make_room_for_batch(nbytes, len(session.supply.batches) + 1)
         parts, schemas = lay_out(draws, view.memory, buffer.schemas)
         self._batches += 1
-        batch = ServedBatch(parts, draws, _count(draws), nbytes, view.clock(), measures=self._ranges.news_in(draws))
+        batch = ServedBatch(
+            parts, draws, _count(draws), nbytes, view.clock(), measures=self._ranges.news_in(draws)
+        )
         return BatchServed(self._batches, batch, schemas, scale, filled_share)
 
 

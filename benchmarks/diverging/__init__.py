@@ -1,0 +1,1 @@
+"""`python -m benchmarks diverging`: main.py says what it measures, and the other files are its parts."""

@@ -1,0 +1,45 @@
+"""What the views say of a training that diverges (core/divergence.py), and of the way back."""
+
+import shlex
+from pathlib import Path
+from typing import Any
+
+from headrace.core.metrics import MetricsHistory
+from headrace.core.records import CommitPointer, Reason
+from headrace.watch.situation import Finding
+
+
+def figures(
+    metrics_history: MetricsHistory, pointer: CommitPointer | None, run_dir: Path
+) -> dict[str, Any] | None:
+    """The overview's key `diverging`."""
+    watch, counts = metrics_history.loss_watch, metrics_history.current.lately.counts
+    if not (onset := watch.divergence(counts.get(f"dropped/{Reason.NON_FINITE}", 0) > 0)):
+        return None
+    kept = [each.version for each in pointer.history] if pointer else []
+    good = max((version for version in kept if version <= onset.last_good), default=None)
+    return {
+        "after_version": max(0, onset.last_good),
+        "loss": watch.level if watch.onset else watch.recent[-1],
+        "good_loss": onset.good_loss,
+        "good_checkpoint": good,
+        "command": _way_back(shlex.quote(str(run_dir)), good),
+    }
+
+
+def _way_back(run_dir: str, good: int | None) -> str:
+    return (
+        f"headrace checkpoints {run_dir}" if good is None else f"headrace export {run_dir} --version {good}"
+    )
+
+
+def finding(diverging: dict[str, Any]) -> Finding:
+    good = diverging["good_checkpoint"]
+    kept = (
+        "no checkpoint from before is kept" if good is None else f"the last good checkpoint is version {good}"
+    )
+    evidence = "the loss has gone from {good_loss:.3g} to {loss:.3g} since version {after_version}".format(
+        **diverging
+    )
+    advice = f"go back with `{diverging['command']}`, and lower the learning rate"
+    return Finding("diverging", "Diverging", f"{evidence}, and {kept}", advice)

@@ -1,0 +1,129 @@
+"""The verdict "diverging" follows a wrong learning rate, and not a change of regime."""
+
+import os
+import signal
+import sys
+import time
+from itertools import count
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import headrace
+from headrace.core.divergence import LossWatch
+from headrace.core.records import Decision, Version
+from headrace.core.run import Run
+from headrace.ledger.source import Source
+from headrace.watch.prometheus import exposition
+from tests.system.rig import ENV
+from tests.watch.rig import command, see
+
+
+def watching(losses, watch=None, first=1):
+    watch = watch or LossWatch()
+    for version, loss in enumerate(losses, first):
+        watch.enter(Decision(version, loss=float(loss)))
+    return watch
+
+
+LEARNING = [*np.geomspace(1, 0.01, 100)]
+
+
+def test_one_wild_batch_is_no_divergence_unless_no_gradient_is_finite_after_it():
+    watch = watching([*LEARNING, 1e30])
+    assert not watch.divergence(gradients_are_refused=False)
+    assert 50 < watch.divergence(gradients_are_refused=True).last_good <= 100
+    assert not watching(LEARNING).divergence(gradients_are_refused=True)
+
+
+@pytest.mark.parametrize("high", [1e4, np.inf, np.nan])
+def test_it_lasts_until_the_loss_is_good_again_and_not_only_as_low_as_an_untrained_models(high):
+    watch = watching([*LEARNING, *[high] * 15, *[0.9] * 5000])
+    assert 50 < watch.onset.last_good <= 100
+    assert not watching([0.015] * 20, watch, 5116).onset
+
+
+@pytest.mark.parametrize(("restores", "lasts"), [(60, False), (131, False), (120, True)])
+def test_it_ends_with_good_or_new_weights_and_not_with_a_restore_of_bad_ones(restores, lasts):
+    (watch := watching([*LEARNING, *[1e4] * 30])).enter(Decision(131, restores=restores))
+    assert bool(watch.onset) == lasts
+
+
+def test_on_real_loss_curves_it_is_given_to_most_that_diverge_and_to_no_sound_one():
+    from benchmarks.diverging import trainings
+    from benchmarks.diverging.main import verdict_on
+
+    runs = [trainings.train(seed) for seed in range(5000, 5016)]
+    assert {verdict_on(run) for run in runs if run.label == "sound"} == {None}
+    diverged = [(run.onset, verdict_on(run)) for run in runs if run.label == "diverged"]
+    assert (
+        sum(said[1] < onset <= said[0] <= onset + 50 for onset, said in diverged if said) > len(diverged) / 2
+    )
+
+
+def simulate(flags):
+    random = np.random.default_rng(0)
+    with headrace.Producer() as out:
+        for step in count():
+            x = random.standard_normal((64, 3)).astype("f4")
+            out.put(step, x=x, y=np.sin(x[:, :1]) * (100 if (flags / "turbulent").exists() else 1))
+            time.sleep(0.05)
+
+
+def train(flags):
+    import torch
+
+    model = torch.nn.Sequential(torch.nn.Linear(3, 16), torch.nn.GELU(), torch.nn.Linear(16, 1))
+    optimizer = torch.optim.AdamW(model.parameters(), 3e-3, weight_decay=0)
+    mistake = torch.optim.lr_scheduler.MultiStepLR(optimizer, [300], 1e4 if (flags / "wrong").exists() else 1)
+    trainer = headrace.Trainer(model, optimizer, mistake)
+    for batch in trainer.batches(32):
+        (loss := (model(batch["x"]) - batch["y"]).square().mean()).backward()
+        trainer.step(loss)
+
+
+def launch(flags):
+    roles = {"simulation": "simulate", "training": "train"}
+    commands = {
+        role: [sys.executable, "-m", "tests.watch.test_diverging", name, str(flags)]
+        for role, name in roles.items()
+    }
+    return headrace.LocalRun(
+        flags / "run", **commands, env=ENV, settings={"training": {"checkpoint_every_s": 0.3}}
+    )
+
+
+def test_a_wrong_rate_is_named_in_every_view_with_a_checkpoint_from_before_it(tmp_path):
+    (tmp_path / "wrong").touch()
+    with launch(tmp_path) as run:
+        see(run, lambda seen: seen["diverging"], meanwhile=lambda: time.sleep(0.02))
+        os.kill(run.pid("trainer-0"), signal.SIGSTOP)  # or it might learn again
+        seen, said = headrace.overview(run.directory), command("status", run.directory).stdout
+        good = seen["diverging"]["good_checkpoint"]
+        assert command("export", run.directory, "--version", good).returncode == 0
+        os.kill(run.pid("trainer-0"), signal.SIGCONT)
+    assert good <= seen["diverging"]["after_version"] <= 300
+    assert (seen["verdict"]["level"], seen["verdict"]["code"]) == ("critical", "diverging")
+    assert f"the last good checkpoint is version {good}" in " ".join(said.split())
+    assert f"headrace_good_checkpoint_version {good}.0" in exposition(seen).decode()
+
+
+def test_a_loss_that_rises_with_the_samples_values_is_no_divergence(tmp_path):
+    with launch(tmp_path) as run:
+        see(run, lambda seen: seen["version"] > 300)
+        (tmp_path / "turbulent").touch()
+        risen = see(run, lambda seen: seen["loss"] > 100)["version"]
+        see(run, lambda seen: seen["committed"] > risen + 100)
+        watch, blind, onsets = LossWatch(), LossWatch(), set()
+        for _, segment in Source.with_records(Run.open(run.directory)).stream():
+            for decision in (entry.decision for entry in segment.entries if isinstance(entry, Version)):
+                watch.enter(decision)
+                blind.enter(replace(decision, ranges=()))
+                onsets.add((bool(watch.onset), bool(blind.onset)))
+    assert onsets == {(False, False), (False, True)}
+
+
+if __name__ == "__main__":
+    {"simulate": simulate, "train": train}[sys.argv[1]](Path(sys.argv[2]))
