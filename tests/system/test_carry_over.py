@@ -83,10 +83,15 @@ def test_with_no_carry_over_no_sample_reaches_a_disk_and_every_report_says_what_
     status = job(run, 1, nodes=1, carry_over_mb=0)
     assert not files_with_samples(tmp_path) and not (run / "carry-over").exists()
     assert status["held_out_steps"][0][0] >= STEPS
-    assert [lost["steps"] for lost in status["forgotten"].values()] == [[[0, STEPS - 1]]] * 2
+    by_step = headrace.Ledger.open(run).used_by_step()
+    for use, is_used in ("evaluated", False), ("replayed", True):
+        steps = [step for step in range(STEPS) if bool(by_step[step][0]) == is_used]
+        [(first, last)] = status["forgotten"][use]["steps"]
+        assert 0 <= first <= steps[0] and steps[-1] <= last < STEPS
+        assert status["forgotten"][use]["samples"] == COUNT * len(steps)
     for verb in "status", "audit":
         said = subprocess.run([sys.executable, "-m", "headrace", verb, run], capture_output=True, text=True)
-        assert f"steps 0 to {STEPS - 1} are no longer replayed" in " ".join(said.stdout.split())
+        assert f"steps {first} to {last} are no longer replayed" in " ".join(said.stdout.split())
     with pytest.raises(headrace.HeadraceError, match="no saved samples"):
         headrace.SavedSamples(run)
 

@@ -52,15 +52,11 @@ def test_it_ends_with_good_or_new_weights_and_not_with_a_restore_of_bad_ones(res
 
 
 def test_on_real_loss_curves_it_is_given_to_most_that_diverge_and_to_no_sound_one():
-    from benchmarks.diverging import trainings
-    from benchmarks.diverging.main import verdict_on
+    from benchmarks.diverging.main import main
 
-    runs = [trainings.train(seed) for seed in range(5000, 5016)]
-    assert {verdict_on(run) for run in runs if run.label == "sound"} == {None}
-    diverged = [(run.onset, verdict_on(run)) for run in runs if run.label == "diverged"]
-    assert (
-        sum(said[1] < onset <= said[0] <= onset + 50 for onset, said in diverged if said) > len(diverged) / 2
-    )
+    result = main(["--first=5000", "--runs=16", "--jobs=1"])
+    assert result["runs"]["sound"] > 4 and result["in_time"] > result["runs"]["diverged"] / 2
+    assert result["false_alarms"] == result["false_alarms_if_trained"] == result["good_too_late"] == 0
 
 
 def simulate(flags):

@@ -34,7 +34,7 @@ SEED = 0
 MARK = ".demo"  # shows that a demo ran in a directory, and by its time when that ended
 PICTURE = "prediction.png"
 OWN: tuple[str, ...] = ("run.toml", "secret", "keeper-0", "reached-0.json", "logs", "begun", "simulating")
-OWN += (EXITS_FILE, STOP_FILE, PICTURE)
+OWN += ("carry-over", EXITS_FILE, STOP_FILE, PICTURE)
 
 
 def demo(directory: Path, seconds: float, console: Console) -> bool:

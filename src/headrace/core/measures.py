@@ -23,7 +23,7 @@ MetricValue = Annotated[float, Meta(ge=-LARGEST_METRIC, le=LARGEST_METRIC)]
 Maxima = Annotated[
     tuple[tuple[Annotated[int, Meta(ge=0, lt=MOST_MAXIMA)], float], ...], Meta(max_length=MOST_MAXIMA)
 ]
-# Of the samples' fields: a checksum of kind and name, and the least and greatest value that a stager has seen.
+# Of the samples' fields: a checksum of kind and name, and the least and greatest value seen.
 # Only those that have just widened are listed.
 Ranges = Annotated[tuple[tuple[Natural, MetricValue, MetricValue], ...], Meta(max_length=MOST_RANGES)]
 T = TypeVar("T")

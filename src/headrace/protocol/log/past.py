@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from headrace.core.eras import Era, Past, Recollection, Use, place_of, spanning, stretches
 from headrace.core.records import EventBatch
 
-USUAL_ERAS = 32  # beyond so many, the smallest neighbours that have fared alike are merged
+USUAL_ERAS = 16  # beyond so many, the smallest neighbours that have fared alike are merged
 MOST_ERAS = 256  # and beyond so many, any neighbours. That takes over a hundred crashes of everything.
 MOST_TROUBLES = 8
 LEAST_SAVE_S = 5.0  # even past a stop's deadline, which launchers set well before their own

@@ -10,8 +10,8 @@ from dataclasses import dataclass
 
 from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec, Routes
-from headrace.core.memory_budget import Budget
 from headrace.core.measures import Measures
+from headrace.core.memory_budget import Budget
 from headrace.core.messages import Assignment, Begin, Gradient, Message, Part, Save, Saved, Snapshot, Written
 from headrace.core.records import Decision, FirstWeights, Reason, TrainerEvent
 from headrace.protocol.effects import Buffer

@@ -4,8 +4,6 @@ from collections.abc import Iterator
 from itertools import islice
 from zlib import crc32
 
-import numpy as np
-
 from headrace.core.columns import parse_schema
 from headrace.core.measures import LARGEST_METRIC, MOST_FIELDS, MOST_RANGES, Measures
 from headrace.stager.samples.blocks import Draw

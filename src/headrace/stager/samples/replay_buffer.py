@@ -44,7 +44,7 @@ class ReplayBuffer:
         self._thresholds, self._sievings = Thresholds(), 0
         self._first_steps: dict[int, int] = {}  # by rank: the first that came here
         self.reservoir = Reservoir(Use.REPLAY, usual.reservoir_bytes, random)
-        self._replays_owed = 0  # for batches whose schemas the reservoir's samples did not fit
+        self._replays_owed = 0.0  # for batches whose schemas the reservoir's samples did not fit
         # The blocks that are being drawn from, with their sizes. They are few, so that few are half used.
         self._open: dict[StoredBlock, int] = {}
         self.ready = 0  # unseen samples that can be drawn
@@ -214,16 +214,23 @@ class ReplayBuffer:
         """
         schemas: dict[str, bytes] = {}
         share = self._config.training.replay_share
-        replays = min(size, self._rounded(size * share) + self._replays_owed)
+        due = self._rounded(max(0.0, size * share + self._replays_owed))
+        replays = min(size, due)
         if replays == size > self.seen:  # a batch with nothing fresh must at least be whole
             replays -= 1
         draws = self._draw_fresh(size - replays, schemas)
         if (fresh := _count(draws)) < size - replays:
             replays = size - fresh if fill else min(size - fresh, self._rounded(fresh * share / (1 - share)))
         draws += self.reservoir.draw(replays, MIX, schemas)
-        self._replays_owed = min(replays, self.seen) - (_count(draws) - fresh)
+        replayed = _count(draws) - fresh
         # While there is little to replay the batch is short, but not of one sample: BatchNorm refuses that.
-        return draws + self._draw_fresh(max(0, min(2, size) - _count(draws)), schemas)
+        draws += self._draw_fresh(max(0, min(2, size) - _count(draws)), schemas)
+        if replayed < min(replays, self.seen):
+            # Its share is of what it has, not of `size`, or misfits could keep fresh samples out for ever.
+            self._replays_owed = due - share * (size - _count(draws)) - replayed
+        else:
+            self._replays_owed = max(0, due - size)
+        return draws
 
     def _rounded(self, number: float) -> int:
         return int(number + self._random.random() if number % 1 else number)

@@ -10,7 +10,7 @@ The open era's stratum keeps the blocks with the lowest random keys, as they sti
 from array import array
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import replace
 from itertools import accumulate
 from random import Random
@@ -21,6 +21,7 @@ from headrace.core.eras import Era, Steps, Use, place_of, spanning, stretches
 from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
 
 MOST_WEIGHED = 8192  # blocks that compete for one batch, which bounds the work
+MORE_SPARES = 64  # places that are tried if most have samples of another shape than the batch's
 FAIR_SHARE = 0.25  # of an even share of an era. A stager that has had less of it asks others for theirs.
 SMALL_ERA = 0.05  # of the run. That no sample of a smaller one is left may be chance, and is no loss.
 
@@ -79,7 +80,7 @@ class Stratum(BlockPool):
         spaced = [arcs[number * len(arcs) // needed] for number in range(needed)]
         spares = random.sample(arcs, min(len(arcs), 3 * max(needed, 4)))  # in case of misfits
         draws = []
-        for at in dict.fromkeys(spaced + spares):
+        for at in _then_more(dict.fromkeys(spaced + spares), arcs, random):
             stop = min(at + each, total)
             while wanted and at < stop:
                 point = (at + turn) % total
@@ -221,6 +222,11 @@ class Reservoir:
             for era, stratum in zip(self.eras, self.strata, strict=True)
             if era.samples[self.use] or stratum.samples or not any(era.forgotten)
         )
+
+
+def _then_more(first: Collection[int], arcs: range, random: Random) -> Iterator[int]:
+    yield from first
+    yield from (at for at in random.sample(arcs, min(len(arcs), MORE_SPARES)) if at not in first)
 
 
 def _merged(strata: list[Stratum]) -> Stratum:
