@@ -103,6 +103,7 @@ def test_a_wrong_rate_is_named_in_every_view_with_a_checkpoint_from_before_it(tm
     assert good <= seen["diverging"]["after_version"] <= 300
     assert (seen["verdict"]["level"], seen["verdict"]["code"]) == ("critical", "diverging")
     assert f"the last good checkpoint is version {good}" in " ".join(said.split())
+    assert f"`headrace retrain {run.directory} --from {good}`" in seen["verdict"]["sentence"]
     assert f"headrace_good_checkpoint_version {good}.0" in exposition(seen).decode()
 
 

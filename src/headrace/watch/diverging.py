@@ -23,14 +23,10 @@ def figures(
         "loss": watch.level if watch.onset else watch.recent[-1],
         "good_loss": onset.good_loss,
         "good_checkpoint": good,
-        "command": _way_back(shlex.quote(str(run_dir)), good),
+        "command": shlex.join(
+            ["headrace", "retrain", str(run_dir), "--from", "scratch" if good is None else str(good)]
+        ),
     }
-
-
-def _way_back(run_dir: str, good: int | None) -> str:
-    return (
-        f"headrace checkpoints {run_dir}" if good is None else f"headrace export {run_dir} --version {good}"
-    )
 
 
 def finding(diverging: dict[str, Any]) -> Finding:
@@ -41,5 +37,5 @@ def finding(diverging: dict[str, Any]) -> Finding:
     evidence = "the loss has gone from {good_loss:.3g} to {loss:.3g} since version {after_version}".format(
         **diverging
     )
-    advice = f"go back with `{diverging['command']}`, and lower the learning rate"
+    advice = f"lower the script's learning rate, and go back with `{diverging['command']}`"
     return Finding("diverging", "Diverging", f"{evidence}, and {kept}", advice)

@@ -23,6 +23,7 @@ from headrace.core.measures import keep_latest
 from headrace.core.messages.rounds import FORGOTTEN
 from headrace.core.records import (
     Commit,
+    Decision,
     Entry,
     Evaluated,
     EventBatch,
@@ -334,7 +335,7 @@ class LogState(Struct):
             case Version(decision, partials) if decision.restores is None:
                 past.count_version(decision.version, sum(partial.fresh for partial in partials))
             case Version(decision):
-                past.count_version(decision.version, -sum(samples for _, samples in self.uncommitted))
+                past.count_version(decision.version, -self._undone_by(decision))
             case PhaseChange(Phase.CLOSING):
                 self.review_past()
                 past.closing = [id for id, each in self.accounts.items() if each.is_stager and each.live]
@@ -421,17 +422,22 @@ class LogState(Struct):
 
     def _enter_score(self, score: Evaluated) -> None:
         restored_at, checkpoint = self.restore
-        if checkpoint < score.version < restored_at or not math.isfinite(score.loss):
+        is_replaced = score.version < restored_at == checkpoint  # by first weights
+        if is_replaced or checkpoint < score.version < restored_at or not math.isfinite(score.loss):
             return
         earlier = self.scores.get(score.version)
         self.scores[score.version] = earlier.pooled(score) if earlier else score
         if len(self.scores) > 2:
             del self.scores[min(self.scores)]
 
+    def _undone_by(self, decision: Decision) -> int:
+        """The samples whose use a restore or a retrain takes back."""
+        return sum(samples for _, samples in self.uncommitted) + decision.undone_samples
+
     def _enter_version(self, version: Version) -> None:
         number = version.decision.version
         if version.decision.restores is not None:
-            undone = sum(samples for _, samples in self.uncommitted)
+            undone = self._undone_by(version.decision)
             self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
             self.is_set_back |= undone > 0 or self.phase is Phase.DRAINING
             if self.training_on_from:  # version numbers go on through a restore, but undone ones do not count
@@ -441,7 +447,7 @@ class LogState(Struct):
                 self.training_on_from = since, number - kept
             self.uncommitted, self.restore = [], (number, version.decision.restores)
             self.lost_nodes = {}
-            self.scores = {v: score for v, score in self.scores.items() if v <= version.decision.restores}
+            self.scores = {v: score for v, score in self.scores.items() if v <= version.decision.follows}
             return
         keep_latest(self.metrics, version.decision.metrics)
         counts: Counter[str] = Counter()
@@ -450,7 +456,8 @@ class LogState(Struct):
             used.setdefault(partial.stager, []).append(partial.id)
             counts["used"] += partial.fresh
             counts["used_bytes"] += partial.fresh_bytes
-            self.accounts[partial.stager].holding -= partial.fresh
+            counts[f"dropped/{Reason.ROLLED_BACK}"] -= partial.redone
+            self.accounts[partial.stager].holding -= partial.fresh - partial.redone
             for contribution in partial.contributions:
                 self.last_applied.pop(contribution.trainer, None)  # so that the oldest come first
                 self.last_applied[contribution.trainer] = contribution.number, number

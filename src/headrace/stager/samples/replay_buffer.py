@@ -27,6 +27,7 @@ from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import DrawOrder, Sieve, Thresholds, threshold_for
+from headrace.stager.samples.undone import UndoneSamples
 
 MIX = 16  # blocks that each half of a batch is drawn from
 MOST_OPEN = 4 * MIX  # blocks that are open, which means being drawn from, if many of them are small
@@ -44,6 +45,7 @@ class ReplayBuffer:
         self._thresholds, self._sievings = Thresholds(), 0
         self._first_steps: dict[int, int] = {}  # by rank: the first that came here
         self.reservoir = Reservoir(Use.REPLAY, usual.reservoir_bytes, random)
+        self.undone, self._reservoir_bytes = UndoneSamples(self.reservoir, MIX, random), usual.reservoir_bytes
         self._replays_owed = 0.0  # for batches whose schemas the reservoir's samples did not fit
         # The blocks that are being drawn from, with their sizes. They are few, so that few are half used.
         self._open: dict[StoredBlock, int] = {}
@@ -61,7 +63,7 @@ class ReplayBuffer:
 
     @property
     def nbytes(self) -> int:
-        return self._unseen.nbytes + self.reservoir.nbytes
+        return self._unseen.nbytes + self.reservoir.nbytes + self.undone.nbytes
 
     @property
     def fill(self) -> float:
@@ -88,12 +90,12 @@ class ReplayBuffer:
 
     @property
     def seen(self) -> int:
-        """The samples in the reservoir."""
-        return self.reservoir.samples
+        """The samples that can take a replay's place."""
+        return self.reservoir.samples + self.undone.samples
 
     @property
     def reservoir_fill(self) -> float:
-        return self.reservoir.nbytes / self.reservoir.capacity
+        return (self.reservoir.nbytes + self.undone.nbytes) / self._reservoir_bytes
 
     def add(
         self,
@@ -117,8 +119,13 @@ class ReplayBuffer:
         self._add_unseen(block)
 
     def resize(self, unseen_bytes: float, reservoir_bytes: float) -> None:
-        self._unseen.capacity, self.reservoir.capacity = unseen_bytes, reservoir_bytes
+        self._unseen.capacity, self._reservoir_bytes = unseen_bytes, reservoir_bytes
         self._evict_overflow()
+        self.undone.shrink(reservoir_bytes)
+        self._shrink_reservoir()
+
+    def _shrink_reservoir(self) -> None:
+        self.reservoir.capacity = max(1.0, self._reservoir_bytes - self.undone.nbytes)
         self.reservoir.shrink()
 
     def hurry(self, born_before: float) -> None:
@@ -221,7 +228,8 @@ class ReplayBuffer:
         draws = self._draw_fresh(size - replays, schemas)
         if (fresh := _count(draws)) < size - replays:
             replays = size - fresh if fill else min(size - fresh, self._rounded(fresh * share / (1 - share)))
-        draws += self.reservoir.draw(replays, MIX, schemas)
+        redone = self.undone.draw(self._redone_in(replays), schemas) if self.undone.samples else []
+        draws += redone + self.reservoir.draw(replays - _count(redone), MIX, schemas)
         replayed = _count(draws) - fresh
         # While there is little to replay the batch is short, but not of one sample: BatchNorm refuses that.
         draws += self._draw_fresh(max(0, min(2, size) - _count(draws)), schemas)
@@ -232,20 +240,27 @@ class ReplayBuffer:
             self._replays_owed = max(0, due - size)
         return draws
 
+    def _redone_in(self, replays: int) -> int:
+        """Their share of what is held, but at least half, or the last of them would wait for long."""
+        share = max(0.5, self.undone.samples / self.seen)
+        return max(self._rounded(replays * share), replays - self.reservoir.samples)
+
     def _rounded(self, number: float) -> int:
         return int(number + self._random.random() if number % 1 else number)
 
     def mark_used(self, draws: list[Draw], version: int) -> None:
         era = self.reservoir.era_of(version)
-        for draw in self._settle(draws):
+        for draw in self._settle(draws) + [draw for draw in draws if draw.is_redone]:
             block, count = draw.block, draw.hi - draw.lo
             if self._config.training.replay_share:
+                block.uses.extend((version, draw.lo, draw.hi))
                 self.reservoir.note_seen(block, draw.lo, draw.hi, era)
-            block.used_in, block.used = version, block.used + count
-            block.stands_for += count / draw.chance
-            self.used += count
-            self.used_bytes += block.bytes_of(count)
-        self.reservoir.shrink()
+            block.used_in, self.used = version, self.used + count
+            if draw.fresh:
+                block.used += count
+                block.stands_for += count / draw.chance
+                self.used_bytes += block.bytes_of(count)
+        self._shrink_reservoir()
 
     def forget_used_after(self, version: int) -> None:
         """Forget the samples that were used after this version, which the ledger now calls rolled back."""
@@ -253,6 +268,9 @@ class ReplayBuffer:
             self.reservoir.remove(block)
 
     def give_back(self, draws: list[Draw]) -> None:
+        for draw in draws:
+            if draw.is_redone:
+                self.undone.put(draw.block, [(draw.lo, draw.hi)])
         for draw in self._settle(draws):
             block = draw.block
             if block.priority >= self._thresholds.lowest_since(block.thinnings):
@@ -265,6 +283,8 @@ class ReplayBuffer:
     def take_again(self, draw: Draw) -> bool:
         """Draw exactly what was given back a moment ago. False if those samples are no longer to be had."""
         block = draw.block
+        if draw.is_redone:
+            return False
         if not draw.fresh:
             return block in self.reservoir and any(lo <= draw.lo and draw.hi <= hi for lo, hi in block.seen)
         if (draw.lo, draw.hi) not in block.unseen:
@@ -294,6 +314,8 @@ class ReplayBuffer:
                 continue
             if draw.fresh and block in self._unseen:
                 self._drop_fatal(block)
+            elif draw.is_redone:
+                self.undone.discard(block)
             elif not draw.fresh and block in self.reservoir:
                 self.reservoir.remove(block)
 
