@@ -18,7 +18,7 @@ from headrace.core import migrations
 from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.eras import Kept, Recollection, Steps, united
-from headrace.core.measures import Maxima, Measures
+from headrace.core.measures import Maxima, Measures, Ranges
 from headrace.core.migrations import FORMAT
 from headrace.core.samples import MAX_COUNT, PutId, Span
 
@@ -350,6 +350,7 @@ class Decision(Struct, frozen=True, array_like=True):
     # A retrain's: the checkpoint whose history it goes on from, or -1 for none. All else before it is undone.
     continues: int | None = None
     undone_samples: int = 0  # how many fewer that history has used. It is negative if it has used more.
+    ranges: Ranges = ()
 
     @property
     def follows(self) -> int:
