@@ -153,7 +153,9 @@ def test_a_new_feeder_never_resends_what_the_dead_one_may_have_sent(world, durab
     assert world.keeper.of(Superseded) == [Superseded(old)]
     assert arrived <= EVERY - fates[new] <= fates[old] and fates[new]
     assert set(world.delivered(receipt)) == arrived | fates[new]
-    assert world.keeper.counts["offered"] == 405 and not receipt.staged
+    assert sum(put.count for put in {row.put for row in world.keeper.of(Offered)}) == 405
+    # An heir repeats the rows but not the counts, so a running total is then only a least value.
+    assert world.keeper.counts["offered"] == (405 if durable else 5) and not receipt.staged
 
 
 def test_a_killed_rank_is_recorded_and_its_samples_still_arrive(world):

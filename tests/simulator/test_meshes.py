@@ -36,11 +36,11 @@ def test_a_run_recovers_once_its_ranks_are_past_several_held_out_pairs():
 
 
 @pytest.mark.usefixtures("_long_stretch")
-def test_a_run_that_gives_up_more_steps_than_those_pairs_bar_has_not_recovered(monkeypatch):
+def test_a_run_that_gives_up_more_steps_than_those_pairs_bar_gives_a_false_reason(monkeypatch):
     splits = Holdout.splits
     monkeypatch.setattr(Holdout, "splits", lambda self, put, *how: splits(self, put, *how) or put.step > 10)
     ((_, sentence),) = simulate(HEALED_BEFORE_HELD_OUT_PAIRS).violations
-    assert "after 3 s without a fault, no new version" in sentence
+    assert sentence.startswith("P1") and "reason='held_out_overlap'" in sentence
 
 
 def a_target_is_freed_before_its_pair_is_cut(patch):
