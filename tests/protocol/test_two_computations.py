@@ -92,7 +92,8 @@ def test_a_wrong_step_is_never_built_on_and_undoes_no_earlier_version(homes, oth
         run.site.network.cuts.clear()
         run.site.network.retry(within_s=0.0)
         run.train(5, within_s=15)
-        assert run.restores == ([wrong - 1] if others_are == "cut off" else [])
+        # Nodes that were cut off may be back in time to compute that version themselves.
+        assert run.restores == [] or (others_are == "cut off" and run.restores == [wrong - 1])
         run.close_and_audit()
 
 

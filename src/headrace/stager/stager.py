@@ -12,6 +12,7 @@ from headrace.core.host import IDLE_AGES, Host, Link, Memory, Receiver, new_id
 from headrace.core.layout import Layout, Member
 from headrace.core.memory_budget import USUAL_NODE_BYTES
 from headrace.core.messages import Assignment, Hello, Message, Status, Trace, Tracing, demand_weight
+from headrace.core.messages.rounds import RunWeights
 from headrace.core.records import Phase
 from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.recovery.donor import DigestsRecorded, TrainerMoved
@@ -122,16 +123,23 @@ class Stager(Receiver):
         self.trainers.judge_gradients()
         if before and assignment.restore != before.restore:
             self._updates.clear()
-            _, checkpoint = assignment.restore
+            restored_at, checkpoint = assignment.restore
             # I13: a checkpoint of a version that we never heard of may follow a restore that we missed as
             # well. That one went back no further than the last commit that we know.
-            if checkpoint > (before.decision.version if before.decision else -1):
+            if min(checkpoint, restored_at - 1) > (before.decision.version if before.decision else -1):
                 checkpoint = before.committed
             self._shuffler.buffer.forget_used_after(checkpoint)  # I13: rolled-back samples are not replayed
             self.trainers.revoke_replays()  # I13: nor do those count that are in a batch already
+        is_retrained = (
+            assignment.weights.retraining != (before.weights if before else RunWeights()).retraining
+        )
+        if is_retrained:  # I13: what a retrain has undone is not replayed, until it has been fresh again
+            self._shuffler.buffer.undone.follow(assignment.weights.retraining)
         self._reducer.on_assignment()
         self._shuffler.eval_buffer.on_assignment()
         self.trainers.on_assignment()
+        if is_retrained:
+            self.trainers.release_room()
         self._donor.step(DigestsRecorded())
         self._updates.fetch(self._lacks())
         self._joiner.on_assignment()
@@ -246,6 +254,8 @@ class Stager(Receiver):
         candidates = trainers.candidates()
         model, weights = trainers.offer(active)
         attached = [session.replica for session in trainers.sessions.values() if not session.dismissed]
+        # These are not handed over, so a drain waits for them only if a batch can be made of them here.
+        undone = buffer.undone.samples if active and buffer.seen > 1 else 0
         self._statuses += 1
         status = Status(
             stager=view.me,
@@ -286,7 +296,9 @@ class Stager(Receiver):
             snapshot_source=self._joiner.machine.source,
             passes_on=self._donor.machine.passes_on,
             main=main if any(s.trainer == main and s.replica.leaving < 0 for s in active) else 0,
-            unseen=self._shuffler.held_samples if assignment.phase is Phase.DRAINING else buffer.ready,
+            unseen=self._shuffler.held_samples + undone
+            if assignment.phase is Phase.DRAINING
+            else buffer.ready,
             fill=self._peak_fill + self._overflow,
             demand_weight=demand_weight(sum(session.supply.scale for session in active), max(0.0, 1 - fill)),
             payload=buffer.payload,
