@@ -11,7 +11,6 @@ Only `step` changes a session; the rest of the stager reads it. The events and e
 session_events.py, and stager/training/trainers.py is the shell.
 """
 
-import math
 from dataclasses import dataclass
 from random import Random
 
@@ -34,7 +33,6 @@ from headrace.core.messages import (
     Reached,
     Saved,
     Slot,
-    StartBy,
     Trace,
     Verdict,
     WantBatch,
@@ -51,6 +49,7 @@ from headrace.protocol.replica.node import wanting_snapshot
 from headrace.protocol.replica.remote_replica import RemoteReplica
 from headrace.protocol.replica.session_events import Effects, RunFacts
 from headrace.protocol.replica.speed import EXTENSION_AFTER_MISSES, MOST_MISSES_IN_A_ROW, Speed
+from headrace.protocol.replica.start_by import StartDeadline
 from headrace.protocol.replica.supply import Supply
 
 PROBE_AFTER_S = 1.0
@@ -95,7 +94,7 @@ class TrainerSession:
         self.last_gradient = attach.orphaned_gradient  # the latest that may have reached any stager
         self._is_unjudged = False  # that one is with this stager, and has no verdict yet
         self._applied_in = 0  # the latest version that has one of its gradients
-        self._start_by = -1, 0.0  # the last StartBy that it was sent
+        self._deadline = StartDeadline()
 
     @property
     def is_computing(self) -> bool:
@@ -155,7 +154,7 @@ class TrainerSession:
             return False
         if self.phase.base == version:
             return True
-        is_too_late = self._start_by[0] == version and node_time > self._start_by[1]
+        is_too_late = self._deadline.has_passed(version, node_time)
         is_near = self.replica.version >= max(0, version - 1)
         is_ready = is_near and self.supply.is_complete and not self.is_computing
         # After one miss it is told that it may begin, so the round must not close before it can (I11).
@@ -404,18 +403,7 @@ class TrainerSession:
         assignment, version = run.assignment, run.version
         if assignment is None or self.phase.base == version or self.submitted_on >= version or self.dismissed:
             return []
-        if assignment.closes_in_s is None:
-            time = math.inf
-        elif run.me in assignment.suspected:
-            time = -math.inf
-        else:
-            time = node_time + assignment.closes_in_s - self.usual_s
-        before = self._start_by[1] if self._start_by[0] == version else math.inf
-        # A trainer that is paused reads nothing, so it is sent only what would change its mind.
-        if max(time, before) <= node_time or time == before or abs(time - before) < assignment.heartbeat_s:
-            return []
-        self._start_by = version, time
-        return [StartBy(version, time)]
+        return self._deadline.tell(run, node_time, self.usual_s)
 
     # The replica.
 

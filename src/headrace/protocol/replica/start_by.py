@@ -1,0 +1,31 @@
+"""How late a trainer may begin a gradient that is still to count, as its stager tells it."""
+
+import math
+
+from headrace.core.messages import StartBy
+from headrace.protocol.replica.session_events import Effects, RunFacts
+
+
+class StartDeadline:
+    def __init__(self) -> None:
+        self._told = -1, 0.0  # the version and the time in the last StartBy
+
+    def has_passed(self, version: int, node_time: float) -> bool:
+        return self._told[0] == version and node_time > self._told[1]
+
+    def tell(self, run: RunFacts, node_time: float, usual_s: float) -> Effects:
+        """`usual_s` is what the gradient should take."""
+        assignment, version = run.assignment, run.version
+        assert assignment is not None
+        if assignment.closes_in_s is None:
+            time = math.inf
+        elif run.me in assignment.suspected:
+            time = -math.inf
+        else:
+            time = node_time + assignment.closes_in_s - usual_s
+        before = self._told[1] if self._told[0] == version else math.inf
+        # A trainer that is paused reads nothing, so it is sent only what would change its mind.
+        if max(time, before) <= node_time or time == before or abs(time - before) < assignment.heartbeat_s:
+            return []
+        self._told = version, time
+        return [StartBy(version, time)]
