@@ -45,11 +45,28 @@ def count_lines(path):
 def test_a_trainer_that_keeps_failing_ends_neither_the_simulation_nor_the_other_trainer(tmp_path):
     starts = tmp_path / "starts"
     train = shell(f"[ $LOCAL_RANK = 0 ] || {{ echo >> {starts}; exit 1; }}", training())
-    simulate = shell(f"until [ $(cat {starts} | wc -l) -ge 4 ]; do sleep 0.1; done", simulation())
+    simulate = shell(f"until [ $(cat {starts} | wc -l) -ge 5 ]; do sleep 0.1; done", simulation())
     result = launch(tmp_path / "run", simulate, train, "--trainers=2")
     assert result.returncode == 1 and "A trainer failed: trainer-1 exited with 1" in result.stdout
     ledger = headrace.Ledger.open(tmp_path / "run")
-    assert ledger.closed and ledger.totals()["used"] == SAMPLES and count_lines(starts) == 4
+    assert ledger.closed and ledger.totals()["used"] == SAMPLES and count_lines(starts) >= 5
+
+
+def test_trainers_come_back_after_an_outage_that_outlasts_a_crash_loop(tmp_path, caplog):
+    train = shell(f"[ ! -e {tmp_path}/outage ] || exit 1", training(batch=8))
+    again = f"{awaiting(tmp_path / 'go')}\nout.put(1, x=np.ones(({SAMPLES}, 2), 'f4')); out.close()"
+    with headrace.LocalRun(
+        tmp_path / "run", simulation=simulation(close="", then=again), training=train
+    ) as run:
+        until(lambda: run.status().get("samples", {}).get("used") == SAMPLES)
+        (tmp_path / "outage").touch()
+        os.kill(run.pid("trainer-0"), signal.SIGKILL)
+        until(lambda: run.closed or "left to finish" in caplog.text)
+        (tmp_path / "outage").unlink()
+        (tmp_path / "go").touch()
+        run.wait(PATIENCE_S)
+    seen = headrace.overview(run.directory)
+    assert seen["succeeded"] and seen["samples"]["used"] >= SAMPLES
 
 
 def test_with_no_trainer_left_the_simulation_finishes_before_the_launcher_gives_up(tmp_path, caplog):

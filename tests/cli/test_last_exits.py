@@ -24,6 +24,7 @@ from headrace.launch import reaper
 from headrace.launch.record import Launch
 from headrace.launch.rundir import create_run
 from headrace.launch.slurm import job
+from headrace.launch.starts import read_starts
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_failures import ENDLESS, after_loop, awaiting, shell
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
@@ -315,8 +316,8 @@ def test_a_paused_job_does_not_open_a_run_that_another_launch_has_seen_to_its_en
             run.wait(PATIENCE_S)
     monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="7", requeues=1))
     monkeypatch.setattr(job, "SlurmJob", lambda *_: pytest.fail("it goes on with the run"))
-    monkeypatch.setattr(job, "signal", SimpleNamespace(SIGUSR1=0, signal=lambda *_: None))
-    job.run_job(tmp_path, None)
+    monkeypatch.setattr(job, "time_limit_warnings", list)
+    job.run_job(tmp_path, SimpleNamespace(only=""))
     assert is_stop_asked(tmp_path) == is_stopped and headrace.overview(tmp_path)["succeeded"]
 
 
@@ -327,12 +328,12 @@ def test_a_stopped_job_does_not_take_a_later_jobs_pause_for_its_own(tmp_path, mo
     forget_stop(run := Run.open(tmp_path))  # as job 8 begins
     hand_on(tmp_path, goes_on=True, jobs=handed_on(run).jobs | {"8": False})
     monkeypatch.setattr(job, "SlurmJob", lambda *_: sys.exit("it goes on with the run"))
-    monkeypatch.setattr(job, "signal", SimpleNamespace(SIGUSR1=0, signal=lambda *_: None))
+    monkeypatch.setattr(job, "time_limit_warnings", list)
     monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="7", requeues=1))
-    job.run_job(tmp_path, None)
+    job.run_job(tmp_path, SimpleNamespace(only=""))
     monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="8", requeues=1))
     with pytest.raises(SystemExit, match="goes on"):
-        job.run_job(tmp_path, None)
+        job.run_job(tmp_path, SimpleNamespace(only=""))
 
 
 def test_a_launch_takes_over_the_marks_of_an_earlier_release(tmp_path):
@@ -344,7 +345,8 @@ def test_a_launch_takes_over_the_marks_of_an_earlier_release(tmp_path):
     (tmp_path / "simulation-starts").write_text("".join(f"2026-01-02 03:04:05 job 7 {x}\n" for x in starts))
     (tmp_path / EXITS_FILE).write_text('{"job": "8", "paused": true}')
     record = Launch(run := Run.open(tmp_path)).record
-    assert handed_on(run) == Lasting(True, 0, {"simulation": 2, "member-2": 1}, {"7": True, "8": False})
+    assert handed_on(run) == Lasting(True, {"7": True, "8": False})
+    assert read_starts(run).restarts == {"simulation": 2, "member-2": 1}
     record.hand_on(goes_on=False)
     assert not handed_on(run).goes_on
 
@@ -352,7 +354,7 @@ def test_a_launch_takes_over_the_marks_of_an_earlier_release(tmp_path):
 def test_each_launch_numbers_its_starts_above_all_before_it(tmp_path, monkeypatch):
     def numbers(*restarts):
         launch = Launch(Run.open(tmp_path))
-        return [int(launch.number_start(each)["HEADRACE_START"]) for each in restarts]
+        return [int(launch.starts.number(each)["HEADRACE_START"]) for each in restarts]
 
     create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
     assert (numbers(0, 1, 2, 0), numbers(0)) == ([1, 2, 3, 1], [4])

@@ -8,14 +8,16 @@ import pytest
 
 from headrace.core.messages import Stop
 from headrace.core.records import Phase
-from headrace.launch.lifecycle import HOPELESS, STOP_PATIENCE_S, LaunchRules, LaunchStage, Lifecycle
+from headrace.launch.lifecycle import HOPELESS, STOP_PATIENCE_S, LaunchStage, Lifecycle
 from headrace.launch.lifecycle_events import (
     AskTimeLeft,
     CloseEarly,
     EndSimulations,
+    LaunchRules,
     LaunchSeen,
     NoteFinished,
     NotePause,
+    Regroup,
     ReleaseStream,
     SimulationExit,
     SimulationStarted,
@@ -122,6 +124,60 @@ def test_at_a_dead_end_what_runs_is_left_to_finish_and_then_the_run_is_committed
     assert story.look(after_s=3600) == [] and sum("left to finish" in text for text in story.said) == 1
     story.look(SimulationExit(1))
     assert story.life.gave_up and story.look() == [Stop(STOP_PATIENCE_S, drain=False)]
+
+
+@pytest.mark.parametrize("to_run", [(None,), None])
+def test_trainers_that_keep_failing_are_given_up_only_when_the_supervisor_has_done_so(to_run):
+    story = Story(to_run)
+    story.look(has_trained=True)
+    story.look(failing=NO_TRAINERS)
+    story.look(*map(SimulationExit, to_run or ()), after_s=3600)
+    assert not story.life.gave_up
+    story.look(has_trainers=False)
+    assert story.life.gave_up.startswith("Every trainer keeps failing")
+
+
+@pytest.mark.parametrize("is_joined", [False, True])
+def test_a_simulation_outlives_every_trainer_node_and_most_keepers(is_joined):
+    story = Story(is_job=True)
+    story.look()
+    assert story.look(lacks_trainer_nodes=True, breakdown="No keepers.", status={}) == [Regroup()]
+    assert story.look() == [] and story.look(after_s=10) == [Regroup()]
+    assert story.look(breakdown="", status=leader(trainers=0)) == story.look(after_s=3600) == []
+    assert sum("--join" in text for text in story.said) == 1
+    effects = story.look(SimulationExit(None), status=leader(trainers=is_joined))
+    assert effects == [ReleaseStream()] * is_joined and bool(story.life.gave_up) != is_joined
+
+
+def test_an_ensemble_with_no_trainer_node_lets_its_members_finish_and_then_pauses():
+    story = Story(to_run=range(4), room=2, is_job=True)
+    story.look()
+    assert story.look(SimulationExit(0), lacks_trainer_nodes=True, status=leader(trainers=0)) == [
+        NoteFinished(0)
+    ]
+    assert story.look(SimulationExit(1)) == [NoteFinished(1), NotePause()] and not story.life.gave_up
+
+
+def test_a_job_that_only_trains_gives_a_failed_simulation_time_to_be_submitted_again():
+    story = Story(to_run=None, is_job=True, successor_s=300)
+    assert story.look(after_s=3600) == story.look(elsewhere=failed()) == story.look(after_s=299) == []
+    assert story.look(elsewhere=None) == [] and not story.life.failures
+    assert story.look(elsewhere=failed(), after_s=3600) == []
+    assert story.look(after_s=300) == [ReleaseStream()] and story.life.failures
+
+
+def test_a_job_that_only_trains_pauses_for_lost_nodes():
+    story = Story(to_run=None, is_job=True)
+    assert story.look(breakdown="No keepers.") == [NotePause()] and not story.life.gave_up
+
+
+@pytest.mark.parametrize("is_warned", [False, True])
+def test_a_job_that_only_simulates_never_stops_the_run(is_warned):
+    story = Story(is_job=True, keeps_run=False)
+    story.look(status={}, phase=None)
+    if is_warned:
+        assert story.tell(CloseEarly()) + story.look() == [NotePause(), EndSimulations()]
+    assert story.look(SimulationExit(None)) == [] and story.life.stage is LaunchStage.OVER
 
 
 def test_a_launch_that_never_trained_gives_up_at_once_and_waits_for_no_commit():

@@ -4,14 +4,12 @@ import errno
 import subprocess
 from types import SimpleNamespace
 
-from headrace.client.exits import handed_on
 from headrace.core.run import Run
-from headrace.launch.lifecycle_events import LaunchSeen
-from headrace.launch.record import Launch
 from headrace.launch.rundir import create_run
-from headrace.launch.slurm import job
-from headrace.launch.slurm.allocation import place
+from headrace.launch.slurm.placement import place
+from headrace.launch.slurm.shell import JobShell
 from headrace.launch.slurm.steps import TaskEnds
+from headrace.launch.starts import StartsWriter, read_starts
 
 
 def test_tasks_that_can_write_no_byte_still_show_that_they_ended(tmp_path):
@@ -30,23 +28,21 @@ def test_a_start_that_finds_no_room_for_its_record_is_put_off_and_not_counted(tm
         raise OSError(errno.ENOSPC, "No space left on device")
 
     create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
-    started, launch = [], Launch(Run.open(tmp_path))
-    slurm_job = SimpleNamespace(
-        launch=launch,
-        run=launch.run,
-        queue=None,
-        lifecycle=SimpleNamespace(seen=LaunchSeen(status={"phase": "running"})),
+    started, run = [], Run.open(tmp_path)
+    shell = SimpleNamespace(
+        _starts=StartsWriter(run),
         _supervisor=SimpleNamespace(add=started.append),
         _allocation=SimpleNamespace(nodes=["node1"], env={}, srun=lambda *_: []),
-        _placement=place(["node1"], 1, 1, 0),
+        _placement=place(["node1"], 1, 0),
         _options=SimpleNamespace(ranks_per_node=1, srun=[], simulation=[]),
         _simulations=[],
         _warnings=[],
         _lacks_room=False,
+        _fewest_nodes=1,
     )
     monkeypatch.setattr("os.fsync", no_room)
-    assert not job.SlurmJob.start_simulation(slurm_job, None, 0) and not started
+    assert not JobShell.launch_simulation(shell, run, 0) and not started
     monkeypatch.undo()
-    assert job.SlurmJob.start_simulation(slurm_job, None, 0)
+    assert JobShell.launch_simulation(shell, run, 0)
     assert [child.env["HEADRACE_RESTARTS"] for child in started] == ["0"]
-    assert handed_on(launch.run).restarts == {"simulation": 1}
+    assert read_starts(run).restarts == {"simulation": 1}

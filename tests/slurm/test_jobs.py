@@ -174,9 +174,9 @@ def test_trainers_share_out_the_gpus_and_fail_the_job_if_all_keep_failing(site, 
 
 
 def test_with_no_spare_a_failed_node_means_a_commit_and_a_requeue_up_to_the_limit(site, tmp_path):
-    user = User(site, tmp_path, nodes=3)
+    user = User(site, tmp_path, nodes=4)
     user.edit("job.sbatch", "--steps=60", "--steps=6000")
-    job = user.submit(2, "--requeues=1", "--drain-s=0", "--address={node}.fast")
+    job = user.submit(3, "--requeues=1", "--drain-s=0", "--address={node}.fast")
     reached = 0
     for restarts, node in enumerate(("node2", "node3")):
         started = f"HEADRACE_RESTARTS={restarts}"
@@ -186,9 +186,10 @@ def test_with_no_spare_a_failed_node_means_a_commit_and_a_requeue_up_to_the_limi
         user.fail(node)
     state, said = user.await_end(job)
     assert state == "FAILED"
-    assert said.count("no spare is left") == said.count("keepers are at node1.fast:") == 2
+    assert said.count("no spare is left") == 2
+    assert "keepers are at node3.fast:" in said and "keepers are at node4.fast:" in said
     assert "requeued 1 time(s)" in said
-    ledger = user.bring_home(keepers=1)
+    ledger = user.bring_home(keepers=3)
     assert ledger.closed and ledger.audit() == [] and ledger.committed >= reached
 
 
@@ -200,14 +201,14 @@ def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(si
     programs = user.own_programs(compute_s=0.1)
     job = user.submit(3, *programs, "--warn=USR2")
     ranks = user.await_start(restarts=0)
-    assert [(s.rank, s.ranks, s.host) for s in ranks] == [(r, 4, f"node{2 + r // 2}") for r in range(4)]
-    user.see_training("trainer-node1-0")
+    assert [(s.rank, s.ranks, s.host) for s in ranks] == [(r, 4, f"node{1 + r // 2}") for r in range(4)]
+    user.see_training("trainer-node3-0")
 
     extra = user.submit(1, *programs, "--join")
-    user.see_training("trainer-node1-0", f"trainer-node4.{extra}-0")
+    user.see_training("trainer-node3-0", f"trainer-node4.{extra}-0")
     for victim in ("stager", "keeper"):
-        user.kill("node1", victim)
-        user.see_training("trainer-node1-0")
+        user.kill("node3", victim)
+        user.see_training("trainer-node3-0")
 
     # Slow steps take 4, 10 and 25 s. So on any machine, in the 30 s allowed for draining, each of the two
     # trainers gets through no more than the batch that it is on and three others, each with 32 fresh samples.
@@ -221,26 +222,26 @@ def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(si
     until(lambda: any(save.warned for save in user.notes.read("save")), "for the warning")
     user.notes.flag("be-slow")
     user.await_phase("draining")
-    applied, steps = user.applied(), user.count_steps("trainer-node1-0")
+    applied, steps = user.applied(), user.count_steps("trainer-node3-0")
     assert user.in_flight() > most_drained, "the buffers are not too full to drain"
     until(lambda: user.job(job)["Restarts"] == "1", "for the requeue")
     user.notes.lower("be-slow")
     assert user.applied() - applied, "nothing was trained on during the drain"
-    assert user.count_steps("trainer-node1-0") - steps <= 4, "the drain was not cut short after 30 s"
+    assert user.count_steps("trainer-node3-0") - steps <= 4, "the drain was not cut short after 30 s"
     site.run("scontrol", "update", f"JobId={job}", "TimeLimit=60")  # or it would be warned again
     assert user.await_end(extra)[0] == "COMPLETED"
     reached = max(move.version for move in user.notes.read("version"))
 
     resumed = user.await_start(restarts=1)
     (warned,) = (save for save in user.notes.read("save") if save.warned)
-    assert {(s.host, s.step) for s in resumed} == {("node5", warned.step), ("node6", warned.step)}
-    user.see_training("trainer-node4-0")
+    assert {(s.host, s.step) for s in resumed} == {("node4", warned.step), ("node5", warned.step)}
+    user.see_training("trainer-node6-0")
     user.notes.flag("finish")
     state, said = user.await_end(job)
     assert state == "COMPLETED"
     assert f"has closed, with version {reached} committed" in said
 
-    loaded = next(move for move in user.notes.read("version") if move.name == "trainer-node4-0")
+    loaded = next(move for move in user.notes.read("version") if move.name == "trainer-node6-0")
     assert loaded.version == reached
     ledger = user.check(user.bring_home(keepers=3))
     assert all(version.survives for version in ledger.versions())
@@ -249,31 +250,32 @@ def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(si
 
 @needs_mpi
 def test_a_job_outlives_a_failed_node_and_is_requeued_when_its_first_node_fails(site, tmp_path):
-    user = User(site, tmp_path, nodes=8)
+    user = User(site, tmp_path, nodes=10)
     user.stage_little()
     user.edit("run.toml", "# checkpoint_every_s = 30.0", "checkpoint_every_s = 1")
-    job = user.submit(4, *user.own_programs(), "--trainer-nodes=2", "--spare-nodes=1")
-    assert {s.host for s in user.await_start(restarts=0)} == {"node3"}
-    user.see_training("trainer-node1-0", "trainer-node2-0")
-    user.kill("node1", "slurm-node")  # and with it everything of Headrace's on that node
-    user.see_training("trainer-node1-0")
+    job = user.submit(5, *user.own_programs(), "--trainer-nodes=2", "--spare-nodes=1", "--ranks-per-node=1")
+    assert {s.host for s in user.await_start(restarts=0)} == {"node1", "node2"}
+    user.see_training("trainer-node4-0", "trainer-node5-0")
+    user.kill("node4", "slurm-node")  # and with it everything of Headrace's on that node
+    user.see_training("trainer-node4-0")
 
-    user.fail("node3")  # the simulation, and a keeper
-    assert {s.host for s in user.await_start(restarts=1)} == {"node4"}
-    user.see_training("trainer-node1-0", "trainer-node2-0")
+    user.fail("node2")
+    assert {s.host for s in user.await_start(restarts=1)} == {"node1", "node3"}
+    user.see_training("trainer-node4-0", "trainer-node5-0")
     assert user.job(job)["Restarts"] == "0"
 
     extra = user.submit(1, *user.own_programs(), "--join")
-    joiner = f"trainer-node5.{extra}-0"
+    joiner = f"trainer-node6.{extra}-0"
     user.see_training(joiner)
     committed = until(lambda: max(0, user.status()["committed"]))
-    site.run("scontrol", "update", "NodeName=node2", "State=DRAIN", "Reason=test")
-    user.fail("node1")  # the batch script, and a second keeper
+    for node in ("node3", "node5", "node1"):  # two keepers, and the batch script
+        site.power_off(node)
+    user.write_off("node[1,3,5]")
     resumed = user.await_start(restarts=2)
-    assert {s.host for s in resumed} == {"node7"}
-    user.see_training("trainer-node4-0", "trainer-node6-0", joiner)
-    user.fail("node6")  # a trainer and a keeper: the job must still end by itself
-    user.see_training("trainer-node4-0")
+    assert {s.host for s in resumed} == {"node4", "node7"}
+    user.see_training("trainer-node9-0", "trainer-node10-0", joiner)
+    user.fail("node10")  # a trainer and a keeper: the job must still end by itself
+    user.see_training("trainer-node9-0")
     user.notes.flag("finish")
     state, said = user.await_end(job)
     assert state == "COMPLETED", said
@@ -362,7 +364,7 @@ def test_an_ensembles_members_share_nodes_and_each_is_restarted_alone(site, tmp_
     starts = user.notes.read("start")
     assert {(s.member, s.start) for s in starts} == {(member, 0) for member in range(6)} | {(2, 1)}
     first_wave = {s.member: s.node for s in starts if s.member in (5, 0, 1, 2) and not s.start}
-    assert first_wave == {5: "node2", 0: "node2", 1: "node3", 2: "node3"}
+    assert first_wave == {5: "node1", 0: "node1", 1: "node2", 2: "node2"}
     ledger = user.bring_home(keepers=3)
     assert ledger.audit() == [] and ledger.named_ranks() == set(range(12))
     assert [(m.state, m.held_out, m.used >= 2 * SAMPLES) for m in ledger.members()] == [
@@ -423,11 +425,11 @@ def test_a_trainer_that_fails_after_its_loop_fails_the_job(site, tmp_path):
 
 
 def test_training_on_outlasts_an_idle_node_and_is_joined_by_a_second_job(site, tmp_path):
-    user = User(site, tmp_path, nodes=3)
+    user = User(site, tmp_path, nodes=4)
     user.edit("run.toml", "# train_on_s = 0.0", "train_on_s = 3000")
     slow = training(step="trainer.step(loss), time.sleep(0.05)")
     programs = "--simulation", shlex.join(simulation()), "--training", shlex.join(slow), "--drain-s=0"
-    job = user.submit(2, *programs)
+    job = user.submit(3, *programs)
     until(lambda: user.status().get("training_on"))
     user.fail("node2")
     until(lambda: "Slurm has given up on node2" in user.output(job))

@@ -48,12 +48,13 @@ def test_a_heterogeneous_job_keeps_each_side_in_its_component_through_a_failure_
     user = User(site, tmp_path, nodes=5)
     for name, nodes in (("gpu", "node[4-5]"), ("cpu", "node[1-3]")):
         site.run("scontrol", "create", f"PartitionName={name}", f"Nodes={nodes}")
-    second = "#SBATCH hetjob\n#SBATCH --partition=cpu --nodes=2 --exclusive --no-kill\n"
-    user.edit("job.sbatch", "#SBATCH --no-kill\n", f"#SBATCH --no-kill --partition=gpu\n{second}")
-    job = user.submit(2, *programs(simulation(then=awaiting("go-on")), training()), "--spare-nodes=1")
-    until(lambda: user.status().get("samples", {}).get("used") == SAMPLES, "for the first start")
-    user.fail("node1")
-    until(lambda: user.status()["samples"]["used"] == 2 * SAMPLES, "for the spare")
+    second = "#SBATCH hetjob\n#SBATCH --partition=gpu --nodes=2 --exclusive --no-kill\n"
+    user.edit("job.sbatch", "#SBATCH --no-kill\n", f"#SBATCH --no-kill --partition=cpu\n{second}")
+    options = "--trainer-nodes=2", "--min-simulation-nodes=1"
+    job = user.submit(2, *programs(simulation(then=awaiting("go-on")), training()), *options)
+    until(lambda: user.status().get("samples", {}).get("used") == 2 * SAMPLES, "for the first start")
+    user.fail("node2")
+    until(lambda: user.status()["samples"]["used"] == 3 * SAMPLES, "for a start on one node")
     assert user.job(f"{job}+0")["Restarts"] == "0", user.output(job)
     user.warn(job)
     until(lambda: "HEADRACE_RESTARTS=2" in user.output(job), "for the requeued job")
@@ -62,4 +63,4 @@ def test_a_heterogeneous_job_keeps_each_side_in_its_component_through_a_failure_
     assert state == "COMPLETED", said
     roles = {path.stem for path in user.directory.glob("logs/[fs]*er-node?.log")}
     assert roles == {"stager-node4", "stager-node5", "feeder-node1", "feeder-node2", "feeder-node3"}
-    assert user.bring_home(keepers=3).totals()["used"] == 3 * SAMPLES
+    assert user.bring_home(keepers=3).totals()["used"] == 5 * SAMPLES

@@ -1,28 +1,36 @@
 import pytest
 
 from headrace.core.errors import HeadraceError
-from headrace.launch.slurm.allocation import count_trainer_nodes, parse_duration, place
+from headrace.launch.slurm.allocation import parse_duration
+from headrace.launch.slurm.placement import place, trainers_last
 
 
-def test_a_job_goes_on_until_it_lacks_keepers_trainers_or_room_for_the_simulation():
-    placement = place("abcdefg", keepers=3, trainer_nodes=4, spare_nodes=1)
-    assert placement.simulation("abcdefg") == ["e", "f"]
-    assert (placement.shortage("bcfg"), placement.simulation("bcfg")) == ("", ["f", "g"])
-    assert "keepers" in placement.shortage("adefg")
-    assert "spare" in placement.shortage("abcde")
-    assert "trainer" in place("abcd", keepers=3, trainer_nodes=1, spare_nodes=1).shortage("bcd")
+def test_a_spare_takes_a_failed_nodes_place_and_keepers_stay_away_from_ranks_while_they_can():
+    placement = place("abcde", trainer_nodes=2, spare_nodes=1).with_keepers(3, "abcde")
+    assert [placement.simulation(living) for living in ("abcde", "acd", "ade")] == [
+        ["a", "b"],
+        ["a", "c"],
+        ["a"],
+    ]
+    assert placement.keepers == ["d", "e", "c"]
+    assert placement.has_most_keepers("cd") and not placement.has_most_keepers("abc")
+    assert placement.with_keepers(3, "ab").keepers == ["b", "a", "b"]
 
 
 def test_a_job_with_no_node_left_for_the_simulation_is_refused():
     with pytest.raises(HeadraceError, match="lower --trainer-nodes"):
-        place("abc", keepers=3, trainer_nodes=2, spare_nodes=1)
+        place("abc", trainer_nodes=2, spare_nodes=1)
 
 
-def test_a_heterogeneous_job_has_one_component_to_train_and_one_to_simulate():
-    assert (count_trainer_nodes(["abcde"], 1), count_trainer_nodes(["ab", "cde"], 1)) == (1, 2)
-    for components in (["a", "b", "c"], ["a", "ab"]):
+def test_the_scripts_node_simulates_and_a_heterogeneous_job_says_by_size_which_component_trains():
+    def trainers(components, script_node, count):
+        return "".join(place(trainers_last(components, script_node, count), count, 0).trainers)
+
+    assert (trainers(["abcd"], "a", 2), trainers(["abcd"], "d", 2)) == ("cd", "bc")
+    assert (trainers(["ab", "cd"], "a", 2), trainers(["ab", "cde"], "a", 2)) == ("cd", "ab")
+    for components in (["a", "b", "c"], ["a", "ab"], ["ab", "cd"]):
         with pytest.raises(HeadraceError, match="heterogeneous"):
-            count_trainer_nodes(components, 1)
+            trainers(components, "a", 1)
 
 
 def test_the_time_left_is_read_in_each_of_its_forms():
@@ -30,7 +38,7 @@ def test_the_time_left_is_read_in_each_of_its_forms():
 
 
 def test_a_member_gets_part_of_a_node_or_whole_nodes_and_a_spare_only_for_one_that_failed():
-    roles, living = place(list("abcde"), 1, 1, 1), list("abcde")
+    roles, living = place(list("bcdea"), 1, 1), list("abcde")
     assert roles.room_for(2, 5, living, {"b": 4}) == ["c"]
     assert roles.room_for(8, 4, living, {"c": 4}) == ["b", "d"]
     assert roles.room_for(8, 4, living, {"b": 4, "c": 4}) == []

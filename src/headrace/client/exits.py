@@ -1,5 +1,5 @@
 """The record of a launch: what a launcher knows of its run and the ledger does not. That is how the user's
-processes exited, whether a close is the end, and how often the simulation has been started.
+processes exited, and whether a close is the end.
 
 The ledger knows only whether a rank closed its Producer. A simulation can crash before it opens one or
 after it has closed one, and a trainer can fail after its loop. So a launcher keeps a small record from its
@@ -36,9 +36,8 @@ class Lasting(msgspec.Struct, frozen=True):
     """The part of the record that each launch hands on to the next."""
 
     goes_on: bool = False  # the latest close, or the one that is under way, is only a pause between two jobs
-    last_start: int = 0  # the highest HEADRACE_START that has been given
-    restarts: dict[str, int] = {}  # the next HEADRACE_RESTARTS of "simulation" or "member-N", unless it is 0
     jobs: dict[str, bool] = {}  # Slurm's that have run, the oldest first, and whether each was stopped
+    submitted_at: float = 0.0  # the latest of them, by the time of day. Slurm forgets it at a requeue.
 
 
 class Exits(msgspec.Struct, frozen=True):
@@ -95,19 +94,19 @@ class ExitsWriter:
         self.exits, self.unwritten = replace(self.exits, final=True), None
 
     def _write(self) -> None:
-        self.unwritten = _try_to_write(self._directory, replace(self.exits, lasting=self.lasting))
+        self.unwritten = try_to_write(self._directory / EXITS_FILE, replace(self.exits, lasting=self.lasting))
 
 
-def _try_to_write(directory: Path, exits: Exits) -> OSError | None:
+def try_to_write(path: Path, record: msgspec.Struct) -> OSError | None:
     """A full disk stops no launcher, whose own exit status does not depend on the file."""
-    draft = directory / f"{EXITS_FILE}.new"
+    draft = path.with_name(f"{path.name}.new")
     try:
         draft.touch(mode=0o600)
         with draft.open("wb") as file:
-            file.write(msgspec.json.encode(exits))
+            file.write(msgspec.json.encode(record))
             file.flush()
             os.fsync(file)
-        draft.replace(directory / EXITS_FILE)
+        draft.replace(path)
     except OSError as error:
         return error
     return None
@@ -119,7 +118,7 @@ def handed_on(run: Run) -> Lasting:
 
 
 def former_launch_marks(directory: Path) -> dict[str, Any]:
-    """What is now `Lasting`, in the record of a launch, had a file for each fact."""
+    """What is now `Lasting`, and `Starts` in launch/starts.py, had a file for each fact."""
     restarts: dict[str, int] = {}
     starts = directory / "simulation-starts"  # lines of: date, time, "job", its id, name, perhaps "finished"
     for line in starts.read_text().splitlines() if starts.exists() else ():
@@ -204,7 +203,7 @@ def forget_stop(run: Run) -> None:
         return
     if (lasting := handed_on(run)).jobs:
         lasting = replace(lasting, jobs=dict.fromkeys(lasting.jobs, True))
-        _try_to_write(run.directory, replace(last_launch(run) or Exits(), lasting=lasting))
+        try_to_write(run.directory / EXITS_FILE, replace(last_launch(run) or Exits(), lasting=lasting))
     with contextlib.suppress(OSError):
         (run.directory / STOP_FILE).unlink()
 

@@ -57,6 +57,8 @@ class Feeder:
         self._blocked_ms = 0.0
         self._resumes: int | None = None  # as first heard
         self.is_outdated = False  # the run closed and was resumed without it
+        self._is_leaving = False  # before the run closes
+        self.foreign_ranks = 0  # as in FeederReport
         self._left_at: dict[RingSource, float] = {}  # when each ring that still has data was left by its rank
         self._most_ring_bytes = 0  # that running ranks have had room for at one time
         # Refuses further rings, so that their ranks leave notes, and attaches those that have been offered.
@@ -119,6 +121,15 @@ class Feeder:
             self._left_at[source] = self._host.now()
         self.wake()
 
+    def leave(self, at_once: bool) -> None:
+        """Sign off if the rings are of no more use, as the node is to be given back while the run goes on.
+
+        With `at_once`, drop what they still hold. Until the feeder is ended, it goes on relaying for others.
+        """
+        self._is_leaving, is_empty = True, not self._sources and self._sender.drained
+        if self._news and not self._event_buffer.signed_off and (at_once or is_empty):
+            self._sign_off()
+
     def wake(self) -> None:
         """A rank has rung."""
         if not self._reading:
@@ -155,7 +166,7 @@ class Feeder:
         if self._resumes is None:
             self._resumes = news.resumes
         reopened = news.resumes != self._resumes or (
-            self._event_buffer.signed_off and news.phase == Phase.RUNNING
+            self._event_buffer.signed_off and news.phase == Phase.RUNNING and not self._is_leaving
         )
         # I19: what it holds is lost by the closed ledger, so it sends none of it.
         if reopened and news.phase != Phase.CLOSED:
@@ -251,6 +262,7 @@ class Feeder:
                 )
             ),
             resumes=self._resumes,
+            foreign_ranks=self.foreign_ranks,
             long_pairs=self._holdout.long_pairs(source.reader.rank for source in self._sources),
         )
 

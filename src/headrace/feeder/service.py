@@ -7,6 +7,7 @@ import logging
 import mmap
 import os
 import select
+import signal
 import socket
 from collections.abc import Callable
 from contextlib import suppress
@@ -22,7 +23,7 @@ from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT
 from headrace.ledger.traces import note_idle, swap_trace
 from headrace.ring.endings import clock_of_node, endings_of_node, forget_bytes
-from headrace.ring.handover import OtherSettings, find_rings, receive_ring
+from headrace.ring.handover import OtherSettings, count_foreign_ranks, find_rings, receive_ring
 from headrace.ring.notes import notes_of_node
 from headrace.ring.reader import OtherVersion, RingReader
 from headrace.transport import local
@@ -33,6 +34,7 @@ from headrace.transport.role_names import RoleNames
 SPARE_LINKS = 8  # beside the children's, for those who are about to be redirected
 MAX_UNPROVED, PROOF_S = 64, 5.0
 ACCEPT_PAUSE_S = 0.5
+SIGNAL_S, FOREIGN_S = 0.2, 2.0  # between looks for each
 EMPTIED_AT_ONCE_BYTES = 16 << 20
 
 Line = socket.socket | io.FileIO  # to a rank, which it breaks with: its connection, or its sign's pipe
@@ -56,6 +58,8 @@ def _serve(run: Run, node: str | None, host: str | None, detector: CloseDetector
     real = RealHost(run)
     service = FeederService(real, run, node, own_address(run, host), real.stop)
     service.collect_rings()
+    real.after(FOREIGN_S, service.look_for_foreign_ranks)
+    _leave_at_signals(real, service.feeder)
     uplink = service.feeder.uplink
     detector.watch(real, lambda: not uplink.searching, real.stop, lambda: uplink.has_had_farewell)
     try:
@@ -64,6 +68,20 @@ def _serve(run: Run, node: str | None, host: str | None, detector: CloseDetector
         service.close()
         real.close()
     return service.feeder.is_outdated
+
+
+def _leave_at_signals(host: RealHost, feeder: Feeder) -> None:
+    """At SIGUSR1 it hands over what it holds and signs off. At SIGUSR2 it drops the rest."""
+    received = set[int]()
+    for number in signal.SIGUSR1, signal.SIGUSR2:
+        signal.signal(number, lambda number, frame: received.add(number))
+
+    def look() -> None:
+        if received:
+            feeder.leave(at_once=signal.SIGUSR2 in received)
+        host.after(SIGNAL_S, look)
+
+    look()
 
 
 class FeederService:
@@ -106,6 +124,15 @@ class FeederService:
                 self._collected[inode] = source, peer
                 self._admit(peer, source)
                 self._host.watch(peer.fileno(), partial(self._on_readable, peer))
+
+    def look_for_foreign_ranks(self) -> None:
+        """Until a rank of its own comes, since the user may be waiting for those ranks' samples."""
+        found = count_foreign_ranks(self._run, self._node) if self._idle else 0
+        if found and not self.feeder.foreign_ranks:
+            log.warning("%d rank(s) on this node have opened another run, which has no feeder here", found)
+        self.feeder.foreign_ranks = found
+        if self._idle:
+            self._host.after(FOREIGN_S, self.look_for_foreign_ranks)
 
     def close(self) -> None:
         self._names.stop()

@@ -353,7 +353,9 @@ def describe(
         "keep_rate": admission.keep_rate,
         "trainers": sum(status.active for status in rounds.statuses()),
         "feeders": len(admission.reports),
+        "open_feeders": len(admission.open_feeders),
         "ranks": admission.open_ranks,
+        "foreign_ranks": sum(report.foreign_ranks for report in admission.reports.values()),
         "bridges_awaiting_exit": commit_log.log_state.bridges_awaiting_exit,
         "groups": [[stager(member.id) for member in group] for group in rounds.layout.groups],
     }

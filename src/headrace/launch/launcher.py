@@ -1,6 +1,6 @@
 """The shell that both launchers share: it tells the lifecycle what is seen, and carries out the effects.
 
-A subclass knows where processes run: local_launcher.py on this machine, and slurm/job.py on a job's nodes.
+A subclass knows where processes run: local_launcher.py on this machine, and slurm/ on a job's nodes.
 """
 
 import logging
@@ -17,12 +17,13 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
 from headrace.core.run import Run
 from headrace.launch.children import hold_stream
-from headrace.launch.lifecycle import LaunchRules, Lifecycle
+from headrace.launch.lifecycle import Lifecycle
 from headrace.launch.lifecycle_events import (
     AskTimeLeft,
     EndSimulations,
     LaunchEffect,
     LaunchEvent,
+    LaunchRules,
     LaunchSeen,
     NoteFinished,
     NotePause,
@@ -56,28 +57,14 @@ def unheard_ranks(failing: Collection[str]) -> str:
     return feeder and f"{feeder} kept failing, so its ranks were not heard"
 
 
-class Launcher(ABC):
-    def __init__(self, launch: Launch, rules: LaunchRules, members: int, simulates: bool = True) -> None:
-        """Start the roles next, and then call `tick` until the lifecycle is over."""
-        self.launch, self.run = launch, launch.run
-        self.queue = queue = MemberQueue(self.run, members) if members else None
-        if queue is None:
-            self.lifecycle = Lifecycle(rules, [None] if simulates else None, time.monotonic())
-        else:
-            self.lifecycle = Lifecycle(rules, queue.to_run, time.monotonic(), queue.has_succeeded)
-        hold_stream(self.run.directory, simulates)
+class Shell(ABC):
+    """For any launcher, also one that only simulates."""
 
-    @abstractmethod
-    def look(self) -> LaunchSeen:
-        """What is seen of the processes and the leader. `tick` adds what the disk shows."""
+    lifecycle: Lifecycle
 
     @abstractmethod
     def start_simulation(self, member: SimulationId, restarts: int) -> bool:
         """False if there is no room for it now."""
-
-    @abstractmethod
-    def program_failures(self) -> tuple[str | None, str]:
-        """The simulation's, or None if none has been started; and the trainers'."""
 
     @abstractmethod
     def end_simulations(self, only_warn: bool) -> None:
@@ -86,24 +73,17 @@ class Launcher(ABC):
     def seconds_left(self) -> float:
         return math.inf
 
-    def tick(self) -> None:
-        seen, launch = self.look(), self.launch  # first, so that no exit is later than the phase
-        is_stopped = is_stop_asked(self.run.directory)
-        self.tell(
-            replace(seen, phase=launch.phase, has_trained=launch.has_trained(), is_stop_asked=is_stopped)
-        )
+    def note_exits(self) -> None:  # noqa: B027
+        """Called after each of the lifecycle's steps, before its effects."""
 
     def tell(self, event: LaunchEvent) -> None:
         events = [event]
         while events:
             effects = self.lifecycle.step(events.pop(0), time.monotonic())
             self.note_exits()  # before the run may close, in case the launcher does not live to see that
-            events += filter(None, map(self._carry_out, effects))
+            events += filter(None, map(self.carry_out, effects))
 
-    def note_exits(self) -> None:
-        self.launch.note(*self.program_failures(), () if self.queue is None else self.queue.exited_well)
-
-    def _carry_out(self, effect: LaunchEffect) -> LaunchEvent | None:
+    def carry_out(self, effect: LaunchEffect) -> LaunchEvent | None:
         """Returns the answer, if it has one."""
         match effect:
             case StartSimulation(member, restarts):
@@ -112,15 +92,55 @@ class Launcher(ABC):
                 return TimeLeft(self.seconds_left())
             case EndSimulations(only_warn):
                 self.end_simulations(only_warn)
+            case TellUser(level, text):
+                log.log(level, "%s", text)
+        return None
+
+
+class Launcher(Shell):
+    """One that has the run's keepers."""
+
+    def begin(self, launch: Launch, rules: LaunchRules, members: int, simulates: bool) -> None:
+        """Start the roles next, and then call `tick` until the lifecycle is over."""
+        self.launch = launch
+        self.queue = queue = MemberQueue(self.run, members) if members else None
+        if queue is None:
+            self.lifecycle = Lifecycle(rules, [None] if simulates else None, time.monotonic())
+        else:
+            self.lifecycle = Lifecycle(rules, queue.to_run, time.monotonic(), queue.has_succeeded)
+        hold_stream(self.run.directory, simulates or rules.is_job)  # a job hears of its simulation's end
+
+    @property
+    def run(self) -> Run:
+        return self.launch.run
+
+    @abstractmethod
+    def look(self) -> LaunchSeen:
+        """What is seen of the processes and the leader. `tick` adds what the disk shows."""
+
+    @abstractmethod
+    def program_failures(self) -> tuple[str | None, str]:
+        """The simulation's, or None if none has been started; and the trainers'."""
+
+    def tick(self) -> None:
+        seen, launch = self.look(), self.launch  # first, so that no exit is later than the phase
+        is_stopped = is_stop_asked(self.run.directory)
+        self.tell(
+            replace(seen, phase=launch.phase, has_trained=launch.has_trained(), is_stop_asked=is_stopped)
+        )
+
+    def note_exits(self) -> None:
+        self.launch.note(*self.program_failures(), () if self.queue is None else self.queue.exited_well)
+
+    def carry_out(self, effect: LaunchEffect) -> LaunchEvent | None:
+        match effect:
             case NoteFinished(member) if self.queue is not None:
                 self.queue.note_finished(member)
             case ReleaseStream():
                 hold_stream(self.run.directory, False)
             case NotePause():
                 self.launch.record.hand_on(goes_on=True)
-            case TellUser(level, text):
-                log.log(level, "%s", text)
             case Stop():
                 with suppress(HeadraceError, OSError):
                     ask(self.run, effect, ANSWER_S)
-        return None
+        return super().carry_out(effect)

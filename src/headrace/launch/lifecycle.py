@@ -9,29 +9,37 @@
 2. A run is at a *dead end* when it can train no more: all its trainers, stagers or feeders keep failing, or
    most of its keepers, or its keepers report an error. No more of the simulation is started then, but what
    is running is left to finish, since its results are the user's whatever becomes of the model.
-3. The launcher gives up when that has ended. Only a launch that has never trained gives up at once.
+3. The launcher gives up when that has ended, and its trainers have had one more start. Only a launch that has
+   never trained gives up at once.
 4. It commits before it gives up.
+5. Nor is a simulation ended for nodes that it does not run on. With most keepers' nodes lost, Headrace's
+   processes regroup on the others. With every trainer node lost, the run stays open for a job that joins it.
+
+The two sides may have a launcher each. The training's keeps the run, and ends the stream once the other has
+ended. The simulation's is over when its simulation is, whatever the run does.
 
 The launcher only reports what it saw. Whether that is a success is decided in watch/diagnosis.py.
 """
 
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
 from enum import IntEnum, auto
 from logging import ERROR, INFO, WARNING
 
 from headrace.core.messages import Stop
-from headrace.core.records import Phase, TrainOn
+from headrace.core.records import Phase
+from headrace.launch.closing import Closing
 from headrace.launch.lifecycle_events import (
     AskTimeLeft,
     CloseEarly,
     EndSimulations,
     LaunchEffect,
     LaunchEvent,
+    LaunchRules,
     LaunchSeen,
     NoteFinished,
     NotePause,
+    Regroup,
     ReleaseStream,
     SimulationExit,
     SimulationId,
@@ -44,15 +52,12 @@ from headrace.launch.lifecycle_events import (
 HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
 STOP_PATIENCE_S = 30.0  # how long draining may go without a new version before the rest is dropped
 HOPELESS = 8  # members that fail with none finished, after which it must be the program that is wrong
-UNLED_S = 15.0  # how long a closing goes on with no keeper in charge: enough for one to be restarted
-ABANDON_S = 2.0  # how long somebody is kept waiting for the close of a run that has nothing to commit
-LONGEST_CLOSING_S = 600.0  # that is shared out
-EXIT_S = 10.0  # for a simulation that has been told to end
-# The share of the time left by which each part of a closing must be over.
-RESTART_FILE, DRAINING, BUSY_TRAINERS, EVERYTHING = 0.4, 0.6, 0.8, 0.9
+REGROUP_S = 10.0  # between two tries
 
+FINISHED = "The simulation has finished"
 LEFT_TO_FINISH = "The simulation is left to finish; `headrace stop`, or ending this launch, ends it sooner."
-NO_KEEPERS = "Most keepers keep failing"
+NO_KEEPERS, NO_TRAINERS = "Most keepers keep failing", "Every trainer keeps failing"
+NO_TRAINER_NODES = "Every trainer node has failed"
 
 
 class LaunchStage(IntEnum):
@@ -61,19 +66,6 @@ class LaunchStage(IntEnum):
     DRAINING = auto()
     CLOSING = auto()
     OVER = auto()  # the run has closed, or could not be closed
-
-
-@dataclass(frozen=True, kw_only=True)
-class LaunchRules:
-    counts: Mapping[str, int]  # of each role's processes, and of the trainers
-    roles_start_s: float  # the longest that the simulation is held back
-    restarts: int = 0  # of a whole simulation that fails
-    drain_s: float = 0.0  # in a closing
-    warns: bool = False  # before a simulation is ended, it is warned and has time to write a restart file
-    trains_on: bool = False  # run.toml asks for training after the drain
-    # A job may be requeued, so it marks an early close as a pause. Its nodes are paid for, so it does not
-    # train to the end on a simulation that has failed. Nobody waits at a terminal for it to give up.
-    is_job: bool = False
 
 
 def dead_end(failing: Mapping[str, str], counts: Mapping[str, int]) -> str:
@@ -111,6 +103,8 @@ class Lifecycle:
         self._has_stream_ended, self._has_state = False, True
         self._told_of = ""  # the dead end
         self._stuck_since: float | None = None  # in a drain that will not end by itself
+        self._regroup_at = now
+        self._failed_at = now  # a simulation elsewhere, if it is among the `failures`
 
     @property
     def has_simulated(self) -> bool:
@@ -147,7 +141,7 @@ class Lifecycle:
         elif self.stage is LaunchStage.CLOSING and self.closing:
             yield from self._go_on_closing(self.closing, now)
         elif self.stage < LaunchStage.CLOSING:
-            yield from self._heed_dead_end()
+            yield from self._heed_lost_nodes(now) if self._lacks_nodes else self._heed_dead_end()
         is_late = now >= self._began_at + self._rules.roles_start_s
         if self.stage is LaunchStage.STARTING and (seen.is_ready or is_late):
             self.stage = LaunchStage.SIMULATING
@@ -155,6 +149,8 @@ class Lifecycle:
             yield from self._see_to_the_drain(now)
         elif self.stage is LaunchStage.SIMULATING and self._owns_stream:
             yield from self._simulate()
+        elif self.stage is LaunchStage.SIMULATING:
+            yield from self._follow_simulation(now)
 
     def _judge(self, ended: SimulationExit) -> Iterator[LaunchEffect]:
         member = ended.member
@@ -169,7 +165,7 @@ class Lifecycle:
             if may_restart:
                 yield from self._strike(ended)
         # After a stop, a member's last samples were dropped, so it counts as not run.
-        elif member is not None and self._is_open:
+        elif member is not None and self.is_open:
             self._has_worked = True
             yield NoteFinished(member)
 
@@ -190,17 +186,41 @@ class Lifecycle:
             yield from self._close_early(CloseEarly(ended.complaint or ended.failure))
 
     @property
-    def _is_open(self) -> bool:
+    def is_open(self) -> bool:
         return self.seen.phase in (None, Phase.RUNNING) and self.seen.status.get("phase") in (None, "running")
 
     @property
     def _dead_end(self) -> str:
         return self.seen.status.get("error") or dead_end(self.seen.failing, self._rules.counts)
 
+    @property
+    def _lacks_nodes(self) -> bool:
+        """Trainers that another job has added make up for the launcher's own."""
+        seen = self.seen
+        return bool(seen.breakdown) or (seen.lacks_trainer_nodes and not seen.status.get("trainers", 1))
+
+    def _heed_lost_nodes(self, now: float) -> Iterator[LaunchEffect]:
+        breakdown = self.seen.breakdown
+        if not self.running:
+            yield TellUser(WARNING, breakdown or f"{NO_TRAINER_NODES}.")
+            self._has_stream_ended |= self._owns_stream and not self._waiting
+            could_go_on = breakdown or not self._has_stream_ended
+            yield from self._close_early(CloseEarly("" if could_go_on else NO_TRAINER_NODES))
+        elif breakdown and now >= self._regroup_at:
+            self._regroup_at = now + REGROUP_S
+            yield TellUser(WARNING, f"{breakdown} The simulation goes on, and the rest is started anew.")
+            yield Regroup()
+        elif not breakdown and self._told_of != NO_TRAINER_NODES:
+            self._told_of = NO_TRAINER_NODES
+            yield TellUser(
+                ERROR, f"{NO_TRAINER_NODES}: submit the script again with --join. {LEFT_TO_FINISH}"
+            )
+
     def _heed_dead_end(self) -> Iterator[LaunchEffect]:
         why, seen = self._dead_end, self.seen
         cannot_stop = seen.status.get("error") and seen.is_stop_asked  # the close would never come
-        if why and (cannot_stop or not (seen.has_trained and self.running)):
+        may_recover = why.startswith(NO_TRAINERS) and seen.has_trainers and not self._waiting
+        if why and (cannot_stop or not (seen.has_trained and (self.running or may_recover))):
             yield from self._close_early(CloseEarly(why, has_state=seen.has_trained))
         elif why and gist(why) != self._told_of:
             yield TellUser(ERROR, f"{(seen.status.get('error') or gist(why)).rstrip('.')}. {LEFT_TO_FINISH}")
@@ -209,13 +229,31 @@ class Lifecycle:
     def _simulate(self) -> Iterator[LaunchEffect]:
         if self.running or (self._waiting and not self.seen.is_stop_asked):
             yield from self._start_next()
-            return
-        self.stage, self._has_stream_ended = LaunchStage.DRAINING, True
-        yield TellUser(INFO, "The run has been stopped" if self._waiting else "The simulation has finished")
-        yield ReleaseStream()
+        else:
+            yield from self._end_stream("The run has been stopped" if self._waiting else FINISHED)
+
+    def _follow_simulation(self, now: float) -> Iterator[LaunchEffect]:
+        ended, patience_s = self.seen.elsewhere, self._rules.successor_s
+        if ended and ended.failure and not self.failures:
+            self._failed_at = now
+            advice = f"submit another within {patience_s:.0f} s, or the run is closed"
+            yield TellUser(ERROR, f"The simulation's job has failed ({ended.failure}): {advice}.")
+        self.failures = {None: ended.failure} if ended and ended.failure else {}
+        if ended and not ended.failure:
+            yield from self._end_stream(FINISHED)
+        elif ended and now >= self._failed_at + patience_s:
+            yield from self._end_stream("No other simulation has come")
+
+    def _end_stream(self, why: str) -> Iterator[LaunchEffect]:
+        self._has_stream_ended = True
+        self.stage = LaunchStage.DRAINING if self._rules.keeps_run else LaunchStage.OVER
+        yield TellUser(INFO, why)
+        if self._rules.keeps_run:
+            yield ReleaseStream()
 
     def _start_next(self) -> Iterator[LaunchEffect]:
-        if self._waiting and self._is_open and not (self.seen.is_stop_asked or self._dead_end):
+        is_in_vain = self.seen.is_stop_asked or self._dead_end or self._lacks_nodes
+        if self._waiting and self.is_open and not is_in_vain:
             yield StartSimulation(self._waiting[0], self._starts[self._waiting[0]])
 
     def _see_to_the_drain(self, now: float) -> Iterator[LaunchEffect]:
@@ -237,7 +275,7 @@ class Lifecycle:
             yield AskTimeLeft()
 
     def _begin_closing(self, seconds_left: float, now: float) -> Iterator[LaunchEffect]:
-        is_ending = self._has_stream_ended or not self._is_open or self.seen.is_stop_asked
+        is_ending = self._has_stream_ended or not self.is_open or self.seen.is_stop_asked
         is_pause = self._rules.is_job and not is_ending
         self.closing = Closing(self._rules, now, seconds_left, self._has_state, is_pause)
         if is_pause:
@@ -263,58 +301,3 @@ class Lifecycle:
         if self._rules.trains_on:
             return "the run had trained on for as long as run.toml asks"
         return "the last samples were trained on" if has_samples else ""
-
-
-class Closing:
-    """Commits and closes the run in the time that a launcher has left.
-
-    That time is shared out beforehand, so that nothing slow can take the commit's: not a simulation that is
-    writing its restart file, not full buffers, and not a trainer that is busy with something else. If the run
-    does not close in time it is left as after a crash, and can be resumed.
-    """
-
-    def __init__(
-        self, rules: LaunchRules, now: float, left_s: float, has_state: bool, is_pause: bool
-    ) -> None:
-        self.is_pause = is_pause  # so the simulation is ended first
-        self.request: Stop | None = None  # the latest
-        self._rules, self._has_state = rules, has_state
-        self._began_at, self._span_s = now, min(left_s, LONGEST_CLOSING_S)
-        self._whole_s = left_s  # only the job's own limit may cut the wait for the commit short
-        self._ended_at: float | None = None  # the simulation
-        self._heard_at = self._drain_until = now
-
-    @property
-    def leave_at(self) -> float:
-        """Until then, trainers may finish their work after the close."""
-        return self._began_at + EVERYTHING * self._span_s
-
-    def step(
-        self, status: Mapping[str, object], is_simulating: bool, now: float
-    ) -> list[LaunchEffect] | None:
-        """None once there is no hope of a close."""
-        rules, spent_s = self._rules, now - self._began_at
-        if self.is_pause and is_simulating:
-            if self._ended_at is None and rules.warns and spent_s < RESTART_FILE * self._span_s:
-                return []
-            if self._ended_at is None:
-                self._ended_at = now
-                return [EndSimulations()]
-            if now < self._ended_at + min(0.1 * self._span_s, EXIT_S):
-                return []
-        if self.request is None:
-            self._drain_until = min(now + rules.drain_s, self._began_at + DRAINING * self._span_s)
-        if self.request is None or (status and not status.get("error")):
-            self._heard_at = now
-        most_s = EVERYTHING * self._whole_s if self._has_state or rules.is_job else ABANDON_S
-        if spent_s >= most_s or now > self._heard_at + UNLED_S:
-            return None
-        if status and not status["trainers"]:
-            self._drain_until = now
-        patience_s = self._span_s if rules.is_job else STOP_PATIENCE_S
-        if not self._has_state:
-            self.request = Stop(0.0, drain=False, deadline_s=0.0, train_on=TrainOn(0.0, 0))
-        else:
-            is_late = spent_s >= BUSY_TRAINERS * self._whole_s
-            self.request = Stop(0.0 if is_late else patience_s, drain=now < self._drain_until)
-        return [self.request]  # again and again, because a new leader has not heard it

@@ -17,6 +17,21 @@ class SimulationExit(NamedTuple):
     lost_a_node: bool = False  # which is not the simulation's fault
 
 
+@dataclass(frozen=True, kw_only=True)
+class LaunchRules:
+    counts: Mapping[str, int]  # of each role's processes, and of the trainers
+    roles_start_s: float  # the longest that the simulation is held back
+    restarts: int = 0  # of a whole simulation that fails
+    drain_s: float = 0.0  # in a closing
+    warns: bool = False  # before a simulation is ended, it is warned and has time to write a restart file
+    trains_on: bool = False  # run.toml asks for training after the drain
+    # A job may be requeued, so it marks an early close as a pause. Its nodes are paid for, so it does not
+    # train to the end on a simulation that has failed. Nobody waits at a terminal for it to give up.
+    is_job: bool = False
+    keeps_run: bool = True  # it has the keepers, and so it drains and closes
+    successor_s: float = 0.0  # how long a simulation that has failed elsewhere has to be submitted again
+
+
 # Events.
 
 
@@ -32,6 +47,11 @@ class LaunchSeen:
     is_stop_asked: bool = False
     has_trained: bool = False  # this launch has made an update
     has_trainers: bool = True  # one of the launcher's own trains, or may yet
+    lacks_trainer_nodes: bool = False  # every one of the launcher's own has failed
+    breakdown: str = (
+        ""  # why Headrace's processes cannot go on where they are: most keepers' nodes failed, say
+    )
+    elsewhere: SimulationExit | None = None  # how a simulation in a job of its own has ended, if it has
 
 
 @dataclass(frozen=True)
@@ -82,6 +102,11 @@ class ReleaseStream:
 
 
 @dataclass(frozen=True)
+class Regroup:
+    """Start all of Headrace's processes anew, on the nodes that are left, and leave the simulation alone."""
+
+
+@dataclass(frozen=True)
 class NotePause:
     """Record that the close to come is not the run's end."""
 
@@ -102,6 +127,7 @@ LaunchEffect = (  # a Stop is for the leader
     | EndSimulations
     | NoteFinished
     | ReleaseStream
+    | Regroup
     | NotePause
     | AskTimeLeft
     | TellUser

@@ -30,6 +30,7 @@ from headrace.launch.rundir import (
     create_run,
     free_keepers,
 )
+from headrace.launch.starts import claim_simulation
 from headrace.launch.supervisor import Child, FirstFailure
 from headrace.storage.identity import check_formats
 from headrace.transport.keepers import ask
@@ -264,6 +265,8 @@ class LocalRun:
         """Claims the directory, and checks that the run can be launched. Returns whether it is new."""
         spec = self._spec
         exits.enter_context(claim_directory(self.directory))
+        if spec.ranks:
+            exits.enter_context(claim_simulation(self.directory))
         if is_new := not (self.directory / "run.toml").exists():
             run = dict(self._settings.get("run", {}))
             if "keepers" not in run:

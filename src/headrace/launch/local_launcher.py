@@ -19,8 +19,8 @@ from headrace.core.messages import Ask
 from headrace.core.records import Phase
 from headrace.launch.children import ChildFactory
 from headrace.launch.launcher import Launcher, live_status, unheard_ranks
-from headrace.launch.lifecycle import LaunchRules, LaunchStage
-from headrace.launch.lifecycle_events import CloseEarly, LaunchSeen, SimulationExit, SimulationId
+from headrace.launch.lifecycle import LaunchStage
+from headrace.launch.lifecycle_events import CloseEarly, LaunchRules, LaunchSeen, SimulationExit, SimulationId
 from headrace.launch.mistakes import shared_mistake
 from headrace.launch.reaper import reap
 from headrace.launch.record import Launch
@@ -61,7 +61,7 @@ class LocalLauncher(Launcher):
         self._counts = counts | {"trainer": spec.trainers}  # which `add_trainer` raises
         rules = LaunchRules(counts=self._counts, roles_start_s=ROLES_START_S)
         self.has_crashed = launch.phase is Phase.RUNNING
-        super().__init__(launch, rules, spec.members, simulates=spec.ranks > 0)
+        self.begin(launch, rules, spec.members, simulates=spec.ranks > 0)
         everybody = spec.ranks * spec.at_once + sum(self._counts.values()) + self._keepers  # each has an etcd
         threads = len(os.sched_getaffinity(0)) // everybody
         self._make = ChildFactory(self.run.directory, threads, spec.env, spec.wrap)
@@ -183,7 +183,7 @@ class LocalLauncher(Launcher):
             status=live_status(self.run) if stage >= LaunchStage.DRAINING else {},
             failing=failing,
             is_ready=stage is LaunchStage.STARTING and self._are_roles_ready(),
-            has_trainers=stage < LaunchStage.DRAINING or self._has_trainers(failing),
+            has_trainers=self._has_trainers(failing),
         )
 
     def start_simulation(self, member: SimulationId, restarts: int) -> bool:
@@ -253,6 +253,8 @@ class LocalLauncher(Launcher):
 
     def _has_trainers(self, failing: Mapping[str, str]) -> bool:
         """Nobody will drain the stream if each trainer has gone, has no stager, or dies again and again."""
+        if self.lifecycle.stage < LaunchStage.DRAINING:
+            return not all(trainer.done for trainer in self.children("trainer"))
         return not all(
             trainer.done
             or trainer.env["HEADRACE_NODE"] in failing
@@ -277,7 +279,7 @@ class LocalLauncher(Launcher):
             child.env["HEADRACE_RANK"] = str(rank)
         if self.queue is not None and member is not None:
             child.env |= self.queue.environment(member)
-        child.restart, child.env_of_start = spec.restart_ranks, self.launch.number_start
+        child.restart, child.env_of_start = spec.restart_ranks, self.launch.starts.number
         return child
 
 

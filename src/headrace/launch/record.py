@@ -11,11 +11,11 @@ from headrace.core.messages import ATTEMPT_BITS
 from headrace.core.records import FileRef, Phase
 from headrace.core.run import Run
 from headrace.launch.lifecycle import gist
+from headrace.launch.starts import StartsWriter
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import lives_since
 from headrace.ledger.source import Source
 from headrace.protocol.log.log_state import FinalAttendance
-from headrace.ring.layout import START_VARIABLE
 from headrace.ring.notes import all_notes
 
 
@@ -50,8 +50,8 @@ class Launch:
                 after_segment=earlier.after_segment,
                 members=earlier.members,
             )
+        self.starts = StartsWriter(run)
         self.record = ExitsWriter(run, exits)
-        self._first_start = 0
         if pointer and pointer.phase is Phase.RUNNING:  # a crash leaves no mark in the ledger to count from
             offered = 0
             with contextlib.suppress(HeadraceError, OSError):
@@ -77,14 +77,6 @@ class Launch:
             is_later = max(updated, committed) > self._after_version
             self._has_trained = is_later and not pointer.decision.is_first_weights
         return self._has_trained
-
-    def number_start(self, restarts: int) -> dict[str, str]:
-        """The variable for a simulation, or a rank, that this launch has started so many times before."""
-        if not self._first_start:  # the ledger knows of numbers that were given by hand
-            pointer = latest_pointer(self.run)
-            self._first_start = 1 + max(self.record.lasting.last_start, pointer.last_start if pointer else 0)
-        self.record.hand_on(last_start=max(self.record.lasting.last_start, self._first_start + restarts))
-        return {START_VARIABLE: str(self._first_start + restarts)}
 
     def note(self, simulation: str | None, training: str, members: Collection[int]) -> None:
         """The failures so far, and the members that exited with 0.

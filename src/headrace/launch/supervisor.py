@@ -1,7 +1,8 @@
 """The process supervisor: it starts a set of processes, restarts those that fail, and leaves none behind.
 
-A user's program that keeps failing is given up. A role is only tried less often, since what stops it, such as
-a full disk, may pass. Neither ends any other process: lifecycle.py says what follows for the run.
+A process that keeps failing is tried less often, since what stops it, such as a full disk, may pass. A role
+is never given up, a trainer only once the stream has ended, and a rank at once. No other process is ended for
+it: lifecycle.py says what follows for the run.
 
 One thread starts them all, because the kernel's parent-death signal follows the thread that forked.
 Each leads a process group, which is killed with it. What it has started outside that group is killed if it
@@ -78,6 +79,7 @@ class Child:
     started_at: float = field(default=0.0, init=False)
     due_at: float = field(default=0.0, init=False)
     strikes: int = field(default=0, init=False)
+    struck_after_s: float = field(default=0.0, init=False)  # the longest life among those strikes
     log_start: int = field(default=0, init=False)  # the log's size at the latest start
     start_error: str = field(default="", init=False)  # why the latest start did not happen
     first_failure: FirstFailure | None = field(default=None, init=False)
@@ -90,13 +92,17 @@ class Child:
         """It exited because its work was over. A keeper's is once the run has closed, whatever it lacks."""
         return self.code == 0 or (self.is_role and self.code == INCOMPLETE)
 
+    @property
+    def is_trainer(self) -> bool:
+        return self.name.startswith("trainer")
+
     def failure(self) -> str:
         """How it last exited by itself, if that was a failure.
 
         A trainer that was killed has not failed, unless that kept happening: the run goes on without it.
         """
-        code, is_trainer = self.failed_with, self.name.startswith("trainer")
-        if not code or (is_trainer and was_killed(code) and self.strikes < STRIKES):
+        code = self.failed_with
+        if not code or (self.is_trainer and was_killed(code) and self.strikes < STRIKES):
             return ""
         if code < 0:
             return f"{self.name} was killed by signal {-code} ({signal.strsignal(-code)})"
@@ -104,7 +110,9 @@ class Child:
 
     @property
     def keeps_failing(self) -> bool:
-        is_back = self.process is not None and time.monotonic() > self.started_at + ROLE_SETTLED_S
+        """It is back once a start has lived well beyond the point at which the others failed."""
+        settled_s = max(ROLE_SETTLED_S, 0.0 if self.is_role else 2 * self.struck_after_s)
+        is_back = self.process is not None and time.monotonic() > self.started_at + settled_s
         return self.strikes >= STRIKES and not self.finished and not is_back
 
     def complaint(self) -> str:
@@ -152,6 +160,12 @@ class Supervisor:
     def pid(self, child: Child) -> int | None:
         with self._changed:
             return child.process.pid if child.process and not _has_exited(child.process) else None
+
+    def signal(self, child: Child, number: int) -> None:
+        """That process alone, if it is running."""
+        with self._changed:
+            if pid := self.pid(child):
+                os.kill(pid, number)
 
     def cpu_s(self, child: Child) -> float:
         """With all that it has started."""
@@ -299,12 +313,14 @@ class Supervisor:
         # Kills count only in the drain, which would otherwise never end if one sample takes all the memory.
         excused = was_killed(child.code) and (child.is_role or self._phase() is not Phase.DRAINING)
         self._note_strikes(child, 0 if excused or lived_s > settled_s else child.strikes + 1)
+        child.struck_after_s = max(child.struck_after_s, lived_s) if child.strikes else 0.0
         child.done |= child.finished
 
     def _note_strikes(self, child: Child, strikes: int, first_pause_s: float = 0.1) -> None:
         child.strikes = strikes
         child.due_at = time.monotonic() + min(first_pause_s * 2 ** min(strikes, 10), LONGEST_PAUSE_S)
-        child.done = strikes >= STRIKES and not child.is_role
+        if strikes >= STRIKES and not child.is_role:
+            child.done = not (child.is_trainer and self._phase() in (None, Phase.RUNNING))
 
     def _end_all(self) -> None:
         alive = [child for child in self.children.values() if child.process]

@@ -208,6 +208,18 @@ def list_signs(run: Run, node: str | None, most_s: float) -> tuple[set[str], boo
     return {sign.decode() for sign in re.findall(pattern.encode(), b"".join(parts))}, nbytes == 0
 
 
+def count_foreign_ranks(run: Run, node: str | None) -> int:
+    """This user's ranks on this machine that wait for a feeder of some other run. No ring is touched."""
+    count = 0
+    with contextlib.suppress(OSError):
+        names = set(re.findall(rb"@headrace-\S+", Path("/proc/net/unix").read_bytes()))
+        names.add(run.local_address("feeder", node).encode())
+        for sign in filter(None, (re.fullmatch(rb"(@\w+-\w+)-(\d+)-\d+-\d+-\w+", name) for name in names)):
+            with contextlib.suppress(OSError):  # it has gone
+                count += sign[1] not in names and os.stat(b"/proc/" + sign[2]).st_uid == os.geteuid()
+    return count
+
+
 def signed_ring_bytes(run: Run, sign: str) -> int | None:
     """The memory that a rank's ring takes. None if the sign is forged, or /proc hides the rank."""
     pid, ring_fd, pipe_fd, proof = sign.split("-")

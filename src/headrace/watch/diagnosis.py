@@ -251,6 +251,11 @@ def _waiting(run: Situation) -> Finding | None:
     if not status["samples"]["offered"]:
         there = ", ".join(plural(status.get(f"{what}s", 0), what) for what in ("trainer", "feeder", "rank"))
         advice = "the first put starts the stream" if status.get("ranks") else "start the simulation"
+        if (foreign := status.get("foreign_ranks")) and not status.get("ranks"):
+            advice += (
+                f" anew, as the feeders see {plural(foreign, 'rank')} of another run or node name; or "
+                "resume that run, or begin again with a copy of its run.toml and secret"
+            )
         return Finding("starting", "Waiting for samples", there, advice)
     if not status.get("ranks") and run.current.lately.seconds > SETTLING_S:
         # A few may stay in flight for good: those too few to fill a batch, and those of a dead feeder.

@@ -63,6 +63,7 @@ class FeederReport(Struct, array_like=True):
     resumes: Natural | None = 0  # as in the first assignment that it heard, if it has heard one
     # Each member and `target_after` that its ranks must heed: see `Holdout.note_kind`.
     long_pairs: tuple[tuple[Natural, Natural], ...] = ()
+    foreign_ranks: Int31 = 0  # on its node, that wait for another run's feeder. 0 once it has had a rank.
 
 
 class FeederReports(Message):

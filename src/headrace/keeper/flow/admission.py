@@ -69,12 +69,8 @@ class Admission:
         self._capacity: float = FILLING_MB * MB  # of a stager's buffer, on average
         self._payload = 1.0
         self._step_fill = 0.0  # how many stagers' buffers the samples kept of one step would fill
-        live = [
-            feeder
-            for feeder, account in commit_log.log_state.accounts.items()
-            if account.live and not account.is_stager
-        ]
-        self._heard_at = dict.fromkeys(live, serving_clock() + 1.0)  # they have yet to find this keeper
+        # They have yet to find this keeper.
+        self._heard_at = dict.fromkeys(self.open_feeders, serving_clock() + 1.0)
         self._any_heard_at = serving_clock()
         self._first_heard_at: dict[int, float] = {}  # for each feeder in `reports`, the earliest first
         self._layout = (-1, b"")
@@ -107,6 +103,12 @@ class Admission:
     def hears_no_feeder(self) -> bool:
         """Though one that can reach us has had the time to."""
         return self._serving_clock() - self._any_heard_at > max(FIND_KEEPER_S, 10 * self.every_s)
+
+    @property
+    def open_feeders(self) -> list[int]:
+        """Those that have neither signed off nor been lost."""
+        accounts = self._commit_log.log_state.accounts
+        return [feeder for feeder, account in accounts.items() if account.live and not account.is_stager]
 
     @property
     def open_ranks(self) -> int:

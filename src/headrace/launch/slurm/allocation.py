@@ -1,13 +1,11 @@
-"""A Slurm job's allocation: the commands that ask Slurm about it, and which of its nodes takes which role."""
+"""A Slurm job's allocation, and the commands that ask Slurm about it."""
 
 import os
 import re
 import subprocess
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-
-from msgspec import Struct
 
 from headrace.core.errors import HeadraceError
 
@@ -69,6 +67,17 @@ class Allocation:
             return GUESSED_LEFT_S
         limited = (row["TimeLeft"] for row in rows if ":" in row["TimeLeft"])  # and not UNLIMITED, say
         return min(map(parse_duration, limited), default=float("inf"))
+
+    def submitted_at(self) -> float:
+        """The end of the second in which the job was submitted or, if it has been, last requeued."""
+        return 1.0 + max((int(row["SubmitTime"]) for row in self._rows("SubmitTime")), default=0)
+
+    def has_left_queue(self, job: str) -> bool:
+        """Whether another job of this user's is neither running nor waiting. False if Slurm is silent."""
+        with suppress(HeadraceError):
+            argv = "squeue", "--all", "--me", "--noheader", "--format=%A"
+            return job not in self._ask(*argv, timeout_s=HURRIED_ANSWER_S).split()
+        return False
 
     def script(self) -> Path | None:
         """The file that was submitted, if there was one and it is still there."""
@@ -148,7 +157,8 @@ class Allocation:
 
     def _run(self, *argv: str, timeout_s: float = ANSWER_S) -> subprocess.CompletedProcess[str]:
         try:
-            done = subprocess.run(argv, env=self.env, capture_output=True, text=True, timeout=timeout_s)
+            env = self.env | {"SLURM_TIME_FORMAT": "%s"}
+            done = subprocess.run(argv, env=env, capture_output=True, text=True, timeout=timeout_s)
         except (OSError, subprocess.TimeoutExpired) as error:
             raise HeadraceError(f"`{argv[0]}` did not answer ({error}): check Slurm.") from None
         if done.returncode:
@@ -184,62 +194,3 @@ def parse_duration(text: str) -> int:
     """Convert squeue's [days-][hours:]minutes:seconds to seconds."""
     days, _, clock = text.rpartition("-")
     return 86400 * int(days or 0) + sum(int(part) * 60**i for i, part in enumerate(clock.split(":")[::-1]))
-
-
-class NodeRoles(Struct, frozen=True):
-    """Which node of a job takes which role."""
-
-    keepers: list[str]  # by index; a node may have several
-    trainers: list[str]
-    feeders: list[str]  # the spare nodes come last
-    simulating: int = 0  # how many of them the simulation takes
-
-    def simulation(self, living: Collection[str]) -> list[str]:
-        return [node for node in self.feeders if node in living][: self.simulating]
-
-    def count_processes(self, trainers_per_node: int) -> dict[str, int]:
-        roles = {"keeper": len(self.keepers), "stager": len(self.trainers), "feeder": len(self.feeders)}
-        return roles | {"trainer": len(self.trainers) * trainers_per_node}
-
-    def room_for(
-        self, ranks: int, ranks_per_node: int, living: Collection[str], busy: Mapping[str, int]
-    ) -> list[str]:
-        """The nodes for one more simulation of so many ranks, or none. `busy` has each node's ranks now."""
-        on_each, nodes = min(ranks, ranks_per_node), -(-ranks // ranks_per_node)
-        free = [node for node in self.simulation(living) if busy.get(node, 0) + on_each <= ranks_per_node]
-        return free[:nodes] if len(free) >= nodes else []
-
-    def shortage(self, living: Collection[str], is_simulating: bool = True) -> str:
-        """Why the job cannot go on with only these nodes, if it cannot."""
-        if 2 * sum(node in living for node in self.keepers) <= len(self.keepers):
-            return "Most keepers' nodes have failed."
-        if not any(node in living for node in self.trainers):
-            return "Every trainer node has failed."
-        if is_simulating and len(self.simulation(living)) < self.simulating:
-            return "A simulation node has failed, and no spare is left."
-        return ""
-
-
-def count_trainer_nodes(components: Sequence[Sequence[str]], asked: int) -> int:
-    """A heterogeneous job trains on all of its first component, and simulates on its second."""
-    if len(components) > 2:
-        raise HeadraceError(
-            f"This heterogeneous job has {len(components)} components: ask for two, "
-            "the first to train and the second to simulate."
-        )
-    if len(components) == 2 and not set(components[0]).isdisjoint(components[1]):
-        raise HeadraceError("This heterogeneous job's components share a node: give each --exclusive.")
-    return len(components[0]) if len(components) == 2 else asked
-
-
-def place(nodes: Sequence[str], keepers: int, trainer_nodes: int, spare_nodes: int) -> NodeRoles:
-    """Assign the roles. Keepers go on trainer nodes where they can, since MPI ranks leave no core idle."""
-    keeper_nodes = [nodes[index % len(nodes)] for index in range(keepers)]
-    if len(nodes) == trainer_nodes == 1 and not spare_nodes:
-        return NodeRoles(keeper_nodes, list(nodes), list(nodes), 1)
-    if (simulating := len(nodes) - trainer_nodes - spare_nodes) < 1:
-        raise HeadraceError(
-            f"None of the job's {len(nodes)} node(s) is left for the simulation: "
-            "ask for more, or lower --trainer-nodes or --spare-nodes."
-        )
-    return NodeRoles(keeper_nodes, list(nodes[:trainer_nodes]), list(nodes[trainer_nodes:]), simulating)

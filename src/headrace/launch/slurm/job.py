@@ -1,4 +1,4 @@
-"""The batch script's process: it places the roles, restarts the simulation, and decides how the job ends.
+"""The batch script's process in a job that trains: it places the roles, and decides how the job ends.
 
 Every start is the same, be it the first, a requeue or a new sbatch: move the keepers to this job's nodes and
 resume. No promise depends on how the job before ended: a clean end only saves the work since the last commit.
@@ -15,15 +15,10 @@ are none, the job fails: it is for the user to say whether a finished simulation
 lifecycle.py says what the job does when processes fail.
 """
 
-import errno
 import logging
-import signal
-import sys
 import time
-from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack, closing
-from dataclasses import dataclass
 from pathlib import Path
 
 from headrace.client.close_detector import committed_on_disk, phase_on_disk
@@ -43,16 +38,27 @@ from headrace.core.messages import Ask
 from headrace.core.records import Phase
 from headrace.core.run import Run, check_settled
 from headrace.launch.launcher import Launcher, live_status, unheard_ranks
-from headrace.launch.lifecycle import LaunchRules, LaunchStage, dead_end
-from headrace.launch.lifecycle_events import CloseEarly, LaunchSeen, SimulationExit, SimulationId
+from headrace.launch.lifecycle import LaunchStage
+from headrace.launch.lifecycle_events import (
+    CloseEarly,
+    LaunchEffect,
+    LaunchEvent,
+    LaunchSeen,
+    Regroup,
+    SimulationId,
+)
 from headrace.launch.members import MemberQueue, check_ensemble, check_ranks
 from headrace.launch.move import former_keepers, has_begun, move_keepers, note_begun
 from headrace.launch.reaper import LateStarts
 from headrace.launch.record import Launch
 from headrace.launch.rundir import claim_directory, free_keepers
-from headrace.launch.slurm.allocation import Allocation, NodeRoles, count_trainer_nodes, place
-from headrace.launch.slurm.node import NodeSpec
+from headrace.launch.slurm.allocation import Allocation
+from headrace.launch.slurm.node import NodeSpec, this_node
+from headrace.launch.slurm.placement import NodeRoles, place, trainers_last
+from headrace.launch.slurm.shell import LOCKS_S, JobShell, Options, requeue, time_limit_warnings
+from headrace.launch.slurm.simulation_job import OtherJob
 from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps
+from headrace.launch.starts import claim_simulation
 from headrace.launch.supervisor import Supervisor
 from headrace.transport.keepers import ask
 from headrace.transport.machine import RANKS_VARIABLE
@@ -60,41 +66,17 @@ from headrace.watch.overview import Watcher
 
 log = logging.getLogger(__name__)
 
-ASK_SLURM_EVERY_S = 5.0  # and only while something is amiss
-LOCKS_S = 300.0  # a file server frees a dead node's locks only after a while
 ROLES_START_S = 120.0
-
-PATIENCE_S = 600.0  # with no keeper in charge, before the nodes are given back
-
-
-@dataclass(frozen=True, kw_only=True)
-class Options:
-    """The options of `headrace slurm`, which verbs.py describes."""
-
-    simulation: list[str]
-    srun: list[str]
-    training: list[str]
-    ranks_per_node: int
-    members: int
-    trainer_nodes: int
-    trainers_per_node: int
-    spare_nodes: int
-    address: str
-    warning: signal.Signals | None
-    drain_s: float
-    restarts: int
-    requeues: int
-    no_locks: bool
 
 
 def run_job(directory: Path, options: Options) -> None:
-    allocation, warnings = Allocation(), list[int]()
-    signal.signal(signal.SIGUSR1, lambda number, frame: warnings.append(number))
+    allocation, warnings = Allocation(), time_limit_warnings()
     with ExitStack() as exits:
         run = Run.open(directory)
         if allocation.requeues and handed_on(run).jobs.get(allocation.id):
             return log.info("The run was stopped while this job was in the queue")
-        exits.enter_context(claim_directory(run.directory, LOCKS_S if allocation.requeues else 0))
+        for claim in [claim_directory] if options.only else [claim_directory, claim_simulation]:
+            exits.enter_context(claim(run.directory, LOCKS_S if allocation.requeues else 0))
         supervisor = exits.enter_context(closing(Supervisor()))
         launch = _first_launch(run, allocation)
         while True:
@@ -110,8 +92,8 @@ def run_job(directory: Path, options: Options) -> None:
                 job.finish(failure)
                 raise HeadraceError(failure)
             if job.lifecycle.closing and not job.is_over:
-                job.finish("" if allocation.requeues < options.requeues else "the job has no requeue left")
-                return _requeue(allocation, options.requeues)
+                job.finish("" if job.may_requeue else "the job has no requeue left")
+                return requeue(allocation, options.requeues)
             job.finish()
             if job.is_over:
                 return _check_succeeded(launch.run, launch.record.exits)
@@ -123,7 +105,7 @@ def _first_launch(run: Run, allocation: Allocation) -> Launch:
     earlier, jobs, path = last_launch(run), handed_on(run).jobs, run.directory / EXITS_FILE
     if earlier is None and path.exists():
         raise HeadraceError(
-            f"{path} is unreadable, so HEADRACE_RESTARTS is unknown: mend it, or delete it to count from 0."
+            f"{path} is unreadable, so the run may have ended: mend it, or delete it to go on."
         )
     # Slurm may requeue a job that has never run, and that is a new one too.
     if is_new := not (allocation.requeues and allocation.id in jobs):
@@ -133,7 +115,8 @@ def _first_launch(run: Run, allocation: Allocation) -> Launch:
     launch = Launch(run, allocation.id)
     if is_new:  # a run that the disks call running may be draining in etcd, and that close is not this job's
         jobs = dict([*launch.record.lasting.jobs.items(), (allocation.id, False)][-MOST_JOBS:])
-        launch.record.hand_on(jobs=jobs, goes_on=phase_on_disk(run) is not None)
+        goes_on = phase_on_disk(run) is not None
+        launch.record.hand_on(jobs=jobs, goes_on=goes_on, submitted_at=allocation.submitted_at())
     return launch
 
 
@@ -148,22 +131,27 @@ def _check_succeeded(run: Run, exits: Exits | None = None) -> None:
         raise HeadraceError(seen["verdict"]["sentence"])
 
 
-def _requeue(allocation: Allocation, most: int) -> None:
-    if allocation.requeues >= most:
-        raise HeadraceError(
-            f"The job has been requeued {allocation.requeues} time(s): submit it again to go on."
-        )
-    log.info("Requeueing")
-    allocation.requeue()
-
-
 def _count_keepers(run: Run, allocation: Allocation) -> int:
     if has_begun(run):
         return len(run.config.run.keepers)
     return 3 if len(allocation.nodes) >= 3 else 1
 
 
-class SlurmJob(Launcher):
+def _place(allocation: Allocation, options: Options) -> NodeRoles:
+    if options.only:
+        return NodeRoles([], allocation.nodes, [])
+    nodes = trainers_last(allocation.components, this_node(), options.trainer_nodes)
+    placement = place(nodes, options.trainer_nodes, options.spare_nodes)
+    if this_node() not in placement.feeders:
+        log.warning(
+            "The script runs on %s, which trains, so that node's failure would end the simulation: "
+            "make the simulation's component the first.",
+            this_node(),
+        )
+    return placement
+
+
+class SlurmJob(JobShell, Launcher):
     def __init__(
         self,
         launch: Launch,
@@ -172,39 +160,26 @@ class SlurmJob(Launcher):
         supervisor: Supervisor,
         warnings: list[int],
     ) -> None:
-        """Starts everything but the simulation. `warnings` grows when the time limit is near."""
-        self._options, self._allocation, self._supervisor = options, allocation, supervisor
-        self._warnings, run = warnings, launch.run
-        trainer_nodes = count_trainer_nodes(allocation.components, options.trainer_nodes)
-        self._placement = placement = place(
-            allocation.nodes, _count_keepers(run, allocation), trainer_nodes, options.spare_nodes
+        """Starts everything but the simulation."""
+        super().__init__(
+            options, allocation, supervisor, warnings, _place(allocation, options), launch.starts
         )
-        if len(allocation.components) > 1:
-            log.info("The first component's %d node(s) train, and the second's simulate", trainer_nodes)
-        self._check_can_start(run)
-        move_keepers(run, self._new_addresses(run), LOCKS_S)
-        run = launch.run = Run.open(run.directory)
-        keepers, training = ", ".join(run.config.run.keepers), run.config.training
-        log.info("After %d requeue(s), the keepers are at %s", allocation.requeues, keepers)
-        rules = LaunchRules(
-            counts=placement.count_processes(options.trainers_per_node),
+        self.launch = launch
+        self._check_can_start(launch.run)
+        self._move_keepers(LOCKS_S)
+        training = self.run.config.training
+        rules = self.rules(
             roles_start_s=ROLES_START_S,
-            restarts=options.restarts,
             drain_s=options.drain_s,
-            warns=options.warning is not None,
             trains_on=bool(training.train_on_s or training.train_on_versions),
-            is_job=True,
+            successor_s=options.wait_s,
         )
-        super().__init__(launch, rules, options.members)
+        self.begin(launch, rules, options.members, simulates=not options.only)
         self.lifecycle.find_ending(launch.phase)
-        (run.directory / "logs").mkdir(exist_ok=True)
-        may_requeue = allocation.requeues < options.requeues
-        spec = NodeSpec.of(run, placement, options.training, options.trainers_per_node, "", may_requeue)
-        self._nodes = Nodes(supervisor, allocation, run, spec)
-        self._simulations: list[Simulation] = []  # one, unless the run is an ensemble
-        self._ask_slurm_at = 0.0
+        self._nodes = self._start_nodes()
+        self._other_job = OtherJob(self.run, allocation, launch.record.lasting.submitted_at)
         self._training_failure = ""
-        self._lacks_room = self._has_opened = False
+        self._has_opened = False
 
     @property
     def is_over(self) -> bool:
@@ -217,7 +192,7 @@ class SlurmJob(Launcher):
         while (stage := lifecycle.stage) is not LaunchStage.OVER:
             time.sleep(TICK_S)
             try:
-                self._heed_warning()
+                self.heed_warning()
                 self.tick()
                 if stage is LaunchStage.STARTING and stage < lifecycle.stage < LaunchStage.CLOSING:
                     self._check_is_led()
@@ -249,100 +224,73 @@ class SlurmJob(Launcher):
         self.launch.finish(gave_up, paused)
 
     def look(self) -> LaunchSeen:
-        status, nodes = live_status(self.run), self._nodes
+        status, nodes, placement = live_status(self.run), self._nodes, self._placement
         nodes.look()
-        ended = [simulation for simulation in self._simulations if simulation.code is not None]
-        if not self.lifecycle.closing:  # which has no time to ask Slurm
-            if not self._has_opened and status.get("phase") == "running":
-                self._has_opened = True
-                note_begun(self.run)
-                self.launch.record.hand_on(goes_on=False)
-            feeders = len(set(self._placement.feeders).intersection(self._allocation.nodes))
-            is_amiss = not status.get("trainers") or status["feeders"] < feeders
-            if nodes.code is not None and not self._has_closed:
-                self._leave(f"Headrace's step has ended early.\n{nodes.child.tail()}")
-            elif ended or (is_amiss and time.monotonic() > self._ask_slurm_at):
-                self._check_nodes()
-        # Nothing breaks if the simulation is first, but its early steps are dropped.
-        is_ready = bool(status.get("trainers")) and status["feeders"] >= self._placement.simulating
-        has_trainers = self.lifecycle.stage is not LaunchStage.DRAINING or nodes.has_trainers()
+        if not (self.lifecycle.closing or self._has_opened) and status.get("phase") == "running":
+            self._has_opened = True
+            note_begun(self.run)
+            self.launch.record.hand_on(goes_on=False)
+        feeders = len(set(placement.feeders).intersection(self._allocation.nodes))
+        exits = self.look_at_simulations(is_amiss=not status.get("trainers") or status["feeders"] < feeders)
+        lacks_nodes = set(placement.trainers).isdisjoint(self._allocation.nodes)
+        is_in_doubt = self.lifecycle.stage is LaunchStage.DRAINING or nodes.failed
         return LaunchSeen(
-            self._conclude(ended), None, status, nodes.failed, is_ready=is_ready, has_trainers=has_trainers
+            exits,
+            status=status,
+            failing=nodes.failed,
+            # Nothing breaks if the simulation is first, but its early steps are dropped.
+            is_ready=bool(status.get("trainers")) and status["feeders"] >= placement.simulating,
+            has_trainers=lacks_nodes or not is_in_doubt or nodes.has_trainers(),
+            lacks_trainer_nodes=lacks_nodes,
+            breakdown=self._breakdown(),
+            elsewhere=self._other_job.ending() if self._options.only else None,
         )
 
     def start_simulation(self, member: SimulationId, restarts: int) -> bool:
-        options, per_node = self._options, self._options.ranks_per_node
-        ranks, variables = self._placement.simulating * per_node, {}
-        if self.queue is not None and member is not None:
-            ranks = self.run.config.simulation.ranks_per_member
-            variables = self.queue.environment(member) | {RANKS_VARIABLE: str(per_node)}
-        busy: Counter[str] = Counter()
-        for simulation in self._simulations:
-            busy.update(dict.fromkeys(simulation.nodes, simulation.ranks_per_node))
-        nodes = self._placement.room_for(ranks, per_node, self._allocation.nodes, busy)
-        if not nodes or self._warnings or not self.lifecycle.seen.status:
+        if not self.lifecycle.seen.status:
             return False
-        # Slurm would bind the members that share a node to the same cores.
-        srun = ["--cpu-bind=none"] * (ranks < per_node) + options.srun
-        try:
-            simulation = Simulation(
-                self._supervisor, self._allocation, self.run, self.launch.record, nodes, min(ranks, per_node),
-                srun, options.simulation, member, variables | self.launch.number_start(restarts),
-            )  # fmt: skip
-        except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
-                raise
-            if not self._lacks_room:
-                log.error("The simulation's next start is waiting: make room under %s.", self.run.directory)
-            self._lacks_room = True
-            return False
-        self._simulations.append(simulation)
-        self._lacks_room = False
-        return True
+        if self.queue is None or member is None:
+            return self.launch_simulation(self.run, restarts)
+        variables = self.queue.environment(member) | {RANKS_VARIABLE: str(self._options.ranks_per_node)}
+        return self.launch_simulation(self.run, restarts, member, variables)
 
-    def end_simulations(self, only_warn: bool) -> None:
-        for simulation in self._simulations:
-            simulation.signal((only_warn and self._options.warning) or signal.SIGTERM)
+    def carry_out(self, effect: LaunchEffect) -> LaunchEvent | None:
+        if isinstance(effect, Regroup):
+            end_steps([self._nodes])
+            try:
+                self._move_keepers(patience_s=0)
+                self._nodes = self._start_nodes()
+            except (HeadraceError, OSError) as error:  # a dead node may still have its locks
+                log.warning("%s That will be tried again.", error)
+        return super().carry_out(effect)
 
     def program_failures(self) -> tuple[str | None, str]:
         failure = next(iter(self.lifecycle.failures.values()), "")
-        return failure if self.lifecycle.has_simulated else None, self._training_failure
-
-    def seconds_left(self) -> float:
-        return self._allocation.seconds_left()
+        return failure if self.lifecycle.has_simulated or self._options.only else None, self._training_failure
 
     @property
     def _has_closed(self) -> bool:
         return self.launch.phase is Phase.CLOSED
 
-    def _leave(self, why: str) -> None:
-        """This allocation can take the run no further, but another could."""
-        if not self.lifecycle.closing:
-            log.warning("%s", why)
-            self.tell(CloseEarly())
+    def _move_keepers(self, patience_s: float) -> None:
+        allocation = self._allocation
+        self._placement = self._placement.with_keepers(_count_keepers(self.run, allocation), allocation.nodes)
+        move_keepers(self.run, self._new_addresses(self.run), patience_s)
+        self.launch.run = Run.open(self.run.directory)
+        keepers = ", ".join(self.run.config.run.keepers)
+        log.info("After %d requeue(s), the keepers are at %s", allocation.requeues, keepers)
 
-    def _heed_warning(self) -> None:
-        if self._warnings:
-            self._leave("The time limit is near.")
+    def _start_nodes(self) -> Nodes:
+        training = self._options.training, self._options.trainers_per_node
+        spec = NodeSpec.of(self.run, self._placement, *training, "", self.may_requeue)
+        return Nodes(self._supervisor, self._allocation, self.run, spec)
 
-    def _conclude(self, ended: list[Simulation]) -> list[SimulationExit]:
-        self._simulations = [simulation for simulation in self._simulations if simulation not in ended]
-        if (closing := self.lifecycle.closing) and closing.is_pause:  # they go on from their restart files
-            return [SimulationExit(simulation.member) for simulation in ended]
-        return [simulation.conclude(self._allocation.nodes) for simulation in ended]
-
-    def _check_nodes(self) -> None:
-        before, self._ask_slurm_at = self._allocation.nodes, time.monotonic() + ASK_SLURM_EVERY_S
-        living = set(self._allocation.living_nodes())
-        if failed := [node for node in before if node not in living]:
-            log.warning("Slurm has given up on %s", ", ".join(failed))
-        end_steps([simulation for simulation in self._simulations if not living.issuperset(simulation.nodes)])
-        is_simulating = self.lifecycle.stage < LaunchStage.DRAINING and self.launch.phase in (
-            None,
-            Phase.RUNNING,
-        )
-        if shortage := self._placement.shortage(living, is_simulating):
-            self._leave(shortage)
+    def _breakdown(self) -> str:
+        if not self._placement.has_most_keepers(self._allocation.nodes):
+            return "Most keepers' nodes have failed."
+        if self._nodes.code is not None and not self._has_closed:
+            return f"Headrace's step has ended early.\n{self._nodes.child.tail()}\n"
+        return ""
 
     def _check_is_led(self) -> None:
         if not self.lifecycle.seen.status:
@@ -373,11 +321,11 @@ class SlurmJob(Launcher):
             log.info("Waiting for %s, whose ranks have closed their Producers", simulation.child.name)
         while (self._simulations or self._nodes.code is None) and (self.is_over or not self._warnings):
             time.sleep(TICK_S)
-            exits = self._conclude([each for each in self._simulations if each.code is not None])
+            exits = self.conclude([each for each in self._simulations if each.code is not None])
             self.tell(LaunchSeen(exits, Phase.CLOSED))
             self._end_unwanted(lambda each: each.member is None and late_starts.is_any_unfinished())
         if not self.is_over:
-            self._heed_warning()
+            self.heed_warning()
 
     def _end_unwanted(self, is_unwanted: Callable[[Simulation], bool]) -> None:
         """Their exits then say nothing."""
@@ -386,7 +334,7 @@ class SlurmJob(Launcher):
         self._simulations = [each for each in self._simulations if each not in unwanted]
 
     def _check_can_start(self, run: Run) -> None:
-        allocation, options = self._allocation, self._options
+        options = self._options
         ranks, size = (
             self._placement.simulating * options.ranks_per_node,
             run.config.simulation.ranks_per_member,
@@ -401,9 +349,7 @@ class SlurmJob(Launcher):
         else:
             check_ranks(run, ranks)
         check_settled(run)
-        allocation.check_all_can_read(run.directory / "run.toml")
-        if len(allocation.nodes) > 1 and not options.no_locks:
-            allocation.check_all_see_lock(run.directory / LAUNCHER_LOCK)
+        self.check_file_system(run.directory / LAUNCHER_LOCK)
 
     def _new_addresses(self, run: Run) -> list[str]:
         """Choose the keepers' addresses. Ports are never reused, so no address was ever another keeper's."""
@@ -417,37 +363,3 @@ class SlurmJob(Launcher):
                 ports = [address.rpartition(":")[2] for address in free]
             if used.isdisjoint(ports):
                 return [f"{host}:{port}" for host, port in zip(hosts, ports, strict=True)]
-
-
-def join_job(directory: Path, training: list[str], trainers_per_node: int) -> None:
-    """A second job, whose nodes all train. It only follows the run, and may come and go at any time."""
-    allocation, heard_at = Allocation(), time.monotonic()
-    signal.signal(signal.SIGUSR1, lambda number, frame: sys.exit())  # the other job does the committing
-    allocation.check_all_can_read(Run.open(directory).directory / "run.toml")
-    nodes: Nodes | None = None
-    with closing(Supervisor()) as supervisor:
-        while not nodes or nodes.code is None:
-            time.sleep(TICK_S)
-            run = Run.open(directory)
-            if live_status(run).get("phase") in ("running", "draining"):  # training on is part of the drain
-                heard_at = time.monotonic()
-                if not nodes or nodes.spec.keepers != run.config.run.keepers:
-                    if nodes:  # the keepers have moved: their job crashed, and was requeued
-                        end_steps([nodes])
-                    placement = NodeRoles([], allocation.living_nodes(), [])
-                    spec = NodeSpec.of(
-                        run, placement, training, trainers_per_node, f".{allocation.id}", False
-                    )
-                    log.info("Adding %d trainer(s)", len(placement.trainers) * trainers_per_node)
-                    nodes = Nodes(supervisor, allocation, run, spec)
-            elif time.monotonic() > heard_at + PATIENCE_S and not (nodes and nodes.spec.has_closed(run)):
-                raise HeadraceError("The run is not going on: submit this job again once it is.")
-            if nodes:
-                nodes.look()
-                if why := dead_end(nodes.failed, nodes.spec.placement.count_processes(trainers_per_node)):
-                    raise HeadraceError(why)
-        if not nodes.spec.has_closed(Run.open(directory)):
-            raise HeadraceError(f"Headrace's step has ended early.\n{nodes.child.tail()}")
-        if failure := nodes.failure("trainer"):
-            raise HeadraceError(f"The run has closed, but {failure}: see its log.")
-    log.info("The run has closed")

@@ -6,6 +6,7 @@ last exit fails the run.
 """
 
 import os
+import signal
 import socket
 import time
 from contextlib import suppress
@@ -20,13 +21,16 @@ from headrace.core.run import Run
 from headrace.launch.children import ChildFactory
 from headrace.launch.reaper import reap
 from headrace.launch.record import phase_since
-from headrace.launch.slurm.allocation import Allocation, NodeRoles
+from headrace.launch.slurm.allocation import Allocation
+from headrace.launch.slurm.placement import NodeRoles
 from headrace.launch.supervisor import STRIKES, Child, Supervisor
 
 SILENCE_S = 3.0
 TURN_S = 2.0
 
 SPEC_FILE, FAILED, GONE, EXITED = "brief.json", ".failed", ".gone", ".exited"
+LEAVE, LEAVE_NOW = "leave", "leave-now"
+FEEDER_SIGNALS = {LEAVE: signal.SIGUSR1, LEAVE_NOW: signal.SIGUSR2}  # that each of these files stands for
 TICK_S = 0.2
 LOOKS_PER_S = 100  # at the shared file system, by all nodes together
 
@@ -44,7 +48,7 @@ class JobWatchdog:
 
     def __init__(self, pulse: Path, spec: "NodeSpec", turn: int, turns: int) -> None:
         self._pulse, self._spec = pulse, spec
-        # The first nodes have the keepers, and ask most often. All together ask about once a second.
+        # The keepers' nodes come first, and ask most often. All together ask about once a second.
         self._first_s, self._again_s = SILENCE_S + turn * TURN_S, min(turns, (turn + 1) ** 2) * TURN_S
         self._touched_ns, self._ask_at = 0, float("inf")
         self.written_off = False
@@ -61,7 +65,7 @@ class JobWatchdog:
         allocation, spec = Allocation(self._spec.job), self._spec
         if not (living := allocation.nodes):  # the job is back in the queue
             return
-        if _this_node() not in living:
+        if this_node() not in living:
             self.written_off = True
         elif spec.script_node not in living and spec.may_requeue:
             allocation.requeue()
@@ -87,7 +91,7 @@ class NodeSpec(msgspec.Struct, frozen=True):
     ) -> "NodeSpec":
         """Describe a job for its nodes. Call it from the batch script's process."""
         where = str(run.directory), run.config.run.keepers, last_close(run)
-        job = _this_node(), may_requeue, os.environ["SLURM_JOB_ID"]
+        job = this_node(), may_requeue, os.environ["SLURM_JOB_ID"]
         return NodeSpec(*where, placement, training, per_node, suffix, *job)
 
     def has_closed(self, run: Run) -> bool:
@@ -106,9 +110,14 @@ def run_node(directory: Path) -> None:
         time.sleep(1)
     if spec.has_closed(run):
         return
-    children = _children(run, spec, _this_node())
+    children = _children(run, spec, this_node())
     supervisor = Supervisor(lambda: phase_since(run, spec.earlier_close))
     turn, nodes = int(os.environ["SLURM_PROCID"]), int(os.environ["SLURM_NTASKS"])
+    keepers = spec.placement.keepers
+    turn = keepers.index(this_node()) if this_node() in keepers else len(keepers) + turn
+    if only_feeds := not (keepers or spec.placement.trainers):
+        for number in FEEDER_SIGNALS.values():  # a feeder inherits this, until it has begun to listen
+            signal.signal(number, signal.SIG_IGN)
     watchdog = JobWatchdog(directory / SPEC_FILE, spec, turn, nodes)
     look_at, noted = time.monotonic(), dict[str, tuple[bool, bool]]()
     starts, starts_before_drain = dict[str, int](), dict[str, int]()
@@ -125,19 +134,22 @@ def run_node(directory: Path) -> None:
                 # However long each start lives, one that dies again and again will never finish the drain.
                 is_hopeless = starts[child.name] - starts_before_drain.get(child.name, 0) >= STRIKES
                 failing = child.keeps_failing
-                gone = failing or child.done or is_hopeless
+                gone = (failing and child.is_role) or child.done or is_hopeless
                 if (failing, gone) != noted.get(child.name):
                     with suppress(OSError):  # the file system may be away for a while
                         _leave_note(directory / f"{child.name}{FAILED}", child.complaint() if failing else "")
                         _leave_note(directory / f"{child.name}{GONE}", "gone" if gone else "")
                         noted[child.name] = failing, gone
             if time.monotonic() > look_at:
-                look_at = time.monotonic() + max(1.0, nodes / LOOKS_PER_S)
+                look_at = time.monotonic() + look_every_s(nodes)
                 watchdog.look()
                 if watchdog.written_off:
                     return
                 if spec.has_closed(run):  # a role that was restarting just then never hears of it
                     break
+                for name, number in FEEDER_SIGNALS.items() if only_feeds else ():
+                    for feeder in children if os.path.exists(directory / name) else ():
+                        supervisor.signal(feeder, number)
             time.sleep(TICK_S)
         reap(supervisor, run)
         for child in children:
@@ -147,7 +159,11 @@ def run_node(directory: Path) -> None:
         supervisor.close()
 
 
-def _this_node() -> str:
+def look_every_s(nodes: int) -> float:
+    return max(1.0, nodes / LOOKS_PER_S)
+
+
+def this_node() -> str:
     return os.environ["SLURMD_NODENAME"]
 
 

@@ -17,7 +17,6 @@ from pathlib import Path
 import msgspec
 
 from headrace.client.close_detector import latest_pointer
-from headrace.client.exits import ExitsWriter
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import SAFE_PATH
@@ -26,7 +25,8 @@ from headrace.launch.lifecycle import gist
 from headrace.launch.lifecycle_events import SimulationExit
 from headrace.launch.reaper import have_ranks_finished
 from headrace.launch.slurm.allocation import Allocation
-from headrace.launch.slurm.node import EXITED, FAILED, GONE, SPEC_FILE, NodeSpec
+from headrace.launch.slurm.node import EXITED, FAILED, GONE, LEAVE, LEAVE_NOW, SPEC_FILE, NodeSpec
+from headrace.launch.starts import StartsWriter
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ring.layout import START_VARIABLE
 
@@ -101,9 +101,7 @@ class JobStep:
 
     def signal(self, number: int) -> None:
         """Signal srun, which passes USR1 and USR2 on to its tasks."""
-        if pid := self._supervisor.pid(self.child):
-            with suppress(ProcessLookupError):
-                os.kill(pid, number)
+        self._supervisor.signal(self.child, number)
 
     def wait(self, timeout_s: float) -> None:
         give_up_at = time.monotonic() + timeout_s
@@ -144,6 +142,11 @@ class Nodes(JobStep):
             for name in self.failed.keys() - before.keys():
                 log.error("%s", self.failed[name])
 
+    def hand_over(self, at_once: bool) -> None:
+        """Have the feeders send what they hold and sign off; or, `at_once`, drop it."""
+        with suppress(OSError):
+            (self._directory / (LEAVE_NOW if at_once else LEAVE)).touch()
+
     def has_trainers(self) -> bool:
         """Whether any of this job's trains, or may yet: it is starting, say."""
         gone: set[str] = set()
@@ -178,7 +181,7 @@ class Simulation(JobStep):
         supervisor: Supervisor,
         allocation: Allocation,
         run: Run,
-        record: ExitsWriter,
+        starts: StartsWriter,
         nodes: Sequence[str],
         ranks_per_node: int,
         srun_options: Sequence[str],
@@ -191,14 +194,12 @@ class Simulation(JobStep):
         name, what = (
             ("simulation", "the simulation") if member is None else (f"member-{member}", f"member {member}")
         )
-        self._run, self._record, pointer = run, record, latest_pointer(run)
+        self._run, self._starts, pointer = run, starts, latest_pointer(run)
         self._after_segment = pointer.segment.number if pointer and pointer.segment else 0
-        restarts = record.lasting.restarts.get(name, 0)
         own = ("HEADRACE_NODE", "HEADRACE_RANK", MEMBER_VARIABLE)
         env = {name: value for name, value in allocation.env.items() if name not in own} | {
             "HEADRACE_RUN": str(run.directory),
             "HEADRACE_RANKS": str(len(nodes) * ranks_per_node),
-            "HEADRACE_RESTARTS": str(restarts),
             **(variables or {}),
         }
         self.nodes = nodes
@@ -206,17 +207,13 @@ class Simulation(JobStep):
         # The others would wait for ever in MPI for a rank that has died.
         options = "--kill-on-bad-exit=1", *self._ends.add_epilog(srun_options, env)
         argv = allocation.srun(name, nodes, ranks_per_node, *options, *command)
-        counts = record.lasting.restarts
-        record.hand_on(restarts=counts | {name: restarts + 1})
-        if error := record.unwritten:  # the next start would take itself for this one, and ignore its files
-            record.hand_on(restarts=counts)
-            raise error
+        env["HEADRACE_RESTARTS"] = str(restarts := starts.count(name))
         log.info("Starting %s on %d node(s), with HEADRACE_RESTARTS=%d", what, len(nodes), restarts)
         super().__init__(supervisor, run, name, argv, env)
 
     def conclude(self, living: Collection[str]) -> SimulationExit:
         """Call it once srun has exited. It has finished only if every task has, and none with an error."""
-        child, counts = self.child, self._record.lasting.restarts
+        child = self.child
         if not set(self.nodes) <= set(living):
             return SimulationExit(self.member, f"{child.name} lost a node", lost_a_node=True)
         if self.code:
@@ -226,7 +223,7 @@ class Simulation(JobStep):
             complaint = f"{problem}: fix what {child.log} and slurmd's log say.\n{child.tail()}"
             return SimulationExit(self.member, f"the tasks of {child.name} did not all run", complaint)
         if self.member is not None:  # if it is run again, that is for its samples, so it must put them all
-            self._record.hand_on(restarts={name: n for name, n in counts.items() if name != child.name})
+            self._starts.count_anew(child.name)
         return SimulationExit(self.member)
 
     def did_its_part(self) -> bool:

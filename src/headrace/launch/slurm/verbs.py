@@ -23,6 +23,8 @@ TEMPLATE = """\
 #!/bin/bash
 # Start or resume the run:   sbatch job.sbatch
 # Add trainers to it:        sbatch --nodes=2 job.sbatch --join
+# Or a job for each side:    sbatch --nodes=3 job.sbatch --only simulation
+#                            sbatch --nodes=1 job.sbatch --only training
 
 # Add your site's --account, --partition and --gpus-per-node here.
 #SBATCH --job-name=headrace
@@ -72,7 +74,7 @@ def slurm(
         Path,
         Argument(metavar="RUN_DIR", help="On a file system that all nodes share; or a batch script in it."),
     ],
-    training: Annotated[str, Option(metavar="CMD", help="The command of one trainer.")],
+    training: Annotated[str, Option(metavar="CMD", help="The command of one trainer.")] = "",
     simulation: Annotated[str, Option(metavar="CMD", help="The command of one rank, for srun.")] = "",
     srun: Annotated[str, Option(metavar="OPTIONS", help="More for the simulation's srun.")] = "",
     ranks_per_node: Annotated[int, Option(min=1)] = 1,
@@ -86,6 +88,13 @@ def slurm(
     # measured. There is none by default because it idles: have one where the queue is long. See
     # journal/slurm.md.
     spare_nodes: Annotated[int, Option(min=0, help="To replace simulation nodes that fail.")] = 0,
+    # It does what a spare does, with no node idle. The gain was not measured. It is off because many codes
+    # can read a restart file only with as many ranks as wrote it: turn it on if yours can with fewer. See
+    # journal/two-jobs.md.
+    min_simulation_nodes: Annotated[
+        int,
+        Option(min=0, help="With no spare left, restart the simulation on fewer nodes, down to this many."),
+    ] = 0,
     address: Annotated[
         str, Option(metavar="PATTERN", help="A node's name on the network to use, such as {node}-ib0.")
     ] = "",
@@ -110,15 +119,31 @@ def slurm(
         ),
     ] = False,
     join: Annotated[bool, Option("--join", help="Only add trainers, on every node of this job.")] = False,
+    only: Annotated[
+        str, Option(metavar="simulation|training", help="Run one side, and leave the other to another job.")
+    ] = "",
+    wait_s: Annotated[float, Option(min=0, help="With --only: how long one job waits for the other.")] = 300,
 ) -> None:
     """Run everything on a Slurm job's nodes. The job.sbatch that `headrace init` writes calls this."""
     from headrace.launch.children import command_of
     from headrace.launch.slurm.allocation import Allocation
-    from headrace.launch.slurm.job import Options, join_job, run_job
+    from headrace.launch.slurm.job import run_job
+    from headrace.launch.slurm.joining_job import join_job
+    from headrace.launch.slurm.shell import Options
+    from headrace.launch.slurm.simulation_job import run_simulation_job
 
     if warn not in ("", "USR1", "USR2"):
         raise HeadraceError("Give --warn as USR1 or USR2: srun passes on no other signal.")
-    if not training.strip() or not (join or simulation.strip()):
+    if only not in ("", "simulation", "training") or (only and join):
+        raise HeadraceError("Give --only as simulation or training, and not with --join.")
+    if only and members:
+        raise HeadraceError(
+            "An ensemble's members wait for the training, so they need it in their own job: "
+            "leave --only out, and make the job heterogeneous to use two partitions."
+        )
+    # The other side's program need not exist on this job's nodes.
+    simulates, trains = not join and only != "training", only != "simulation"
+    if (trains and not training.strip()) or (simulates and not simulation.strip()):
         raise HeadraceError("Give the commands to run, as --simulation and --training.")
     start_logging("job", os.environ.get("SLURM_JOB_ID", ""))
     # Slurm sends it to every step as well, so there is nobody left to commit with.
@@ -127,22 +152,25 @@ def slurm(
     if join:
         return join_job(run_dir, command_of(training), trainers_per_node)
     options = Options(
-        simulation=command_of(simulation),
+        simulation=command_of(simulation) if simulates else [],
         srun=shlex.split(srun),
-        training=command_of(training),
+        training=command_of(training) if trains else [],
         ranks_per_node=ranks_per_node,
         members=members,
         trainer_nodes=trainer_nodes,
         trainers_per_node=trainers_per_node,
         spare_nodes=spare_nodes,
+        min_simulation_nodes=min_simulation_nodes,
         address=address,
         warning=signal.Signals[f"SIG{warn}"] if warn else None,
         drain_s=drain_s,
         restarts=restarts,
         requeues=requeues,
         no_locks=no_locks,
+        only=only,
+        wait_s=wait_s,
     )
-    run_job(run_dir, options)
+    (run_job if trains else run_simulation_job)(run_dir, options)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)  # a requeue sends it while the interpreter is exiting
 
 

@@ -1,0 +1,180 @@
+"""What a batch script's process does in any job that follows the lifecycle: it heeds the time limit and
+failed nodes, and runs the simulation's steps. job.py and simulation_job.py add the rest.
+"""
+
+import errno
+import logging
+import signal
+import time
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from headrace.core.errors import HeadraceError
+from headrace.core.run import Run
+from headrace.launch.launcher import Shell
+from headrace.launch.lifecycle import LaunchStage
+from headrace.launch.lifecycle_events import CloseEarly, LaunchRules, SimulationExit, SimulationId
+from headrace.launch.slurm.allocation import Allocation
+from headrace.launch.slurm.placement import NodeRoles
+from headrace.launch.slurm.steps import Simulation, end_steps
+from headrace.launch.starts import StartsWriter
+from headrace.launch.supervisor import Supervisor
+
+log = logging.getLogger(__name__)
+
+ASK_SLURM_EVERY_S = 5.0  # and only while something is amiss
+LOCKS_S = 300.0  # a file server frees a dead node's locks only after a while
+
+
+@dataclass(frozen=True, kw_only=True)
+class Options:
+    """The options of `headrace slurm`, which verbs.py describes."""
+
+    simulation: list[str]
+    srun: list[str]
+    training: list[str]
+    ranks_per_node: int
+    members: int
+    trainer_nodes: int
+    trainers_per_node: int
+    spare_nodes: int
+    min_simulation_nodes: int
+    address: str
+    warning: signal.Signals | None
+    drain_s: float
+    restarts: int
+    requeues: int
+    no_locks: bool
+    only: str
+    wait_s: float
+
+
+def time_limit_warnings() -> list[int]:
+    """A list that grows when the time limit is near."""
+    warnings = list[int]()
+    signal.signal(signal.SIGUSR1, lambda number, frame: warnings.append(number))
+    return warnings
+
+
+def requeue(allocation: Allocation, most: int) -> None:
+    if allocation.requeues >= most:
+        raise HeadraceError(
+            f"The job has been requeued {allocation.requeues} time(s): submit it again to go on."
+        )
+    log.info("Requeueing")
+    allocation.requeue()
+
+
+class JobShell(Shell):
+    def __init__(
+        self,
+        options: Options,
+        allocation: Allocation,
+        supervisor: Supervisor,
+        warnings: list[int],
+        placement: NodeRoles,
+        starts: StartsWriter,
+    ) -> None:
+        self._options, self._allocation, self._supervisor = options, allocation, supervisor
+        self._warnings, self._placement, self._starts = warnings, placement, starts
+        self.may_requeue = allocation.requeues < options.requeues
+        self._simulations: list[Simulation] = []  # one, unless the run is an ensemble
+        self._ask_slurm_at = 0.0
+        self._lacks_room = False
+
+    def rules(self, **more: Any) -> LaunchRules:
+        options = self._options
+        counts, warns = (
+            self._placement.count_processes(options.trainers_per_node),
+            options.warning is not None,
+        )
+        return LaunchRules(counts=counts, restarts=options.restarts, warns=warns, is_job=True, **more)
+
+    def check_file_system(self, held_lock: Path) -> None:
+        self._allocation.check_all_can_read(held_lock.with_name("run.toml"))
+        if len(self._allocation.nodes) > 1 and not self._options.no_locks:
+            self._allocation.check_all_see_lock(held_lock)
+
+    def launch_simulation(
+        self, run: Run, restarts: int, member: SimulationId = None, variables: Mapping[str, str] | None = None
+    ) -> bool:
+        """False if there is no room for it now."""
+        options, per_node = self._options, self._options.ranks_per_node
+        ranks = run.config.simulation.ranks_per_member
+        if member is None:
+            ranks = (
+                max(self._fewest_nodes, len(self._placement.simulation(self._allocation.nodes))) * per_node
+            )
+        busy: Counter[str] = Counter()
+        for simulation in self._simulations:
+            busy.update(dict.fromkeys(simulation.nodes, simulation.ranks_per_node))
+        nodes = self._placement.room_for(ranks, per_node, self._allocation.nodes, busy)
+        if not nodes or self._warnings:
+            return False
+        # Slurm would bind the members that share a node to the same cores.
+        srun = ["--cpu-bind=none"] * (ranks < per_node) + options.srun
+        try:
+            simulation = Simulation(
+                self._supervisor, self._allocation, run, self._starts, nodes, min(ranks, per_node),
+                srun, options.simulation, member, {**(variables or {}), **self._starts.number(restarts)},
+            )  # fmt: skip
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            if not self._lacks_room:
+                log.error("The simulation's next start is waiting: make room under %s.", run.directory)
+            self._lacks_room = True
+            return False
+        self._simulations.append(simulation)
+        self._lacks_room = False
+        return True
+
+    def end_simulations(self, only_warn: bool) -> None:
+        for simulation in self._simulations:
+            simulation.signal((only_warn and self._options.warning) or signal.SIGTERM)
+
+    def seconds_left(self) -> float:
+        return self._allocation.seconds_left()
+
+    def heed_warning(self) -> None:
+        if self._warnings:
+            self._leave("The time limit is near.")
+
+    def look_at_simulations(self, is_amiss: bool) -> list[SimulationExit]:
+        """Those that have ended since the last look. `is_amiss`: there are signs that a node has failed."""
+        ended = [simulation for simulation in self._simulations if simulation.code is not None]
+        is_due = ended or (is_amiss and time.monotonic() > self._ask_slurm_at)
+        if is_due and not self.lifecycle.closing:  # which has no time to ask Slurm
+            self._check_nodes()
+        return self.conclude(ended)
+
+    def conclude(self, ended: list[Simulation]) -> list[SimulationExit]:
+        self._simulations = [simulation for simulation in self._simulations if simulation not in ended]
+        if (closing := self.lifecycle.closing) and closing.is_pause:  # they go on from their restart files
+            return [SimulationExit(simulation.member) for simulation in ended]
+        return [simulation.conclude(self._allocation.nodes) for simulation in ended]
+
+    @property
+    def _fewest_nodes(self) -> int:
+        return min(
+            self._options.min_simulation_nodes or self._placement.simulating, self._placement.simulating
+        )
+
+    def _leave(self, why: str) -> None:
+        """This allocation can take the run no further, but another could."""
+        if not self.lifecycle.closing:
+            log.warning("%s", why)
+            self.tell(CloseEarly())
+
+    def _check_nodes(self) -> None:
+        before, self._ask_slurm_at = self._allocation.nodes, time.monotonic() + ASK_SLURM_EVERY_S
+        living = set(self._allocation.living_nodes())
+        if failed := [node for node in before if node not in living]:
+            log.warning("Slurm has given up on %s", ", ".join(failed))
+        end_steps([simulation for simulation in self._simulations if not living.issuperset(simulation.nodes)])
+        is_simulating = self.lifecycle.stage < LaunchStage.DRAINING and self.lifecycle.is_open
+        if is_simulating and len(self._placement.simulation(living)) < self._fewest_nodes:
+            self._leave("A simulation node has failed, and no spare is left.")

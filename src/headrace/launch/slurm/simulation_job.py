@@ -1,0 +1,184 @@
+"""A job that only simulates, `headrace slurm --only simulation`, and how the job that trains sees it.
+
+The training's job has the keepers, so its time limit is an orderly close, and its reservoirs outlast this
+job. This one never closes the run, and no close ends its simulation. Whenever the run is open under keepers
+that its feeders do not know, it starts new feeders, which take the ranks' rings over.
+
+The two jobs share only the run's directory: run.toml says where the keepers are, and starts.json how the
+simulation has ended.
+"""
+
+import logging
+import time
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import Any
+
+from headrace.core.errors import HeadraceError
+from headrace.core.run import Run, check_settled, is_held
+from headrace.launch.closing import UNLED_S
+from headrace.launch.launcher import live_status, unheard_ranks
+from headrace.launch.lifecycle import LaunchStage, Lifecycle, gist
+from headrace.launch.lifecycle_events import LaunchSeen, SimulationExit, SimulationId
+from headrace.launch.members import check_ranks
+from headrace.launch.slurm.allocation import Allocation
+from headrace.launch.slurm.node import NodeSpec, look_every_s
+from headrace.launch.slurm.placement import NodeRoles, place
+from headrace.launch.slurm.shell import (
+    ASK_SLURM_EVERY_S,
+    LOCKS_S,
+    JobShell,
+    Options,
+    requeue,
+    time_limit_warnings,
+)
+from headrace.launch.slurm.steps import TICK_S, Nodes, end_steps
+from headrace.launch.starts import SIMULATION_LOCK, STARTS_FILE, StartsWriter, claim_simulation, read_starts
+from headrace.launch.supervisor import Supervisor
+
+log = logging.getLogger(__name__)
+
+SIGN_OFF_S = 10.0  # for feeders that have been told to drop what they hold
+RAREST_ASKING_S = 60.0
+
+
+def run_simulation_job(directory: Path, options: Options) -> None:
+    allocation, warnings, run = Allocation(), time_limit_warnings(), Run.open(directory)
+    with (
+        claim_simulation(run.directory, LOCKS_S if allocation.requeues else 0),
+        closing(Supervisor()) as supervisor,
+    ):
+        starts = StartsWriter(run)
+        if starts.before.job == allocation.id and starts.before.failure == "":
+            return log.info("The simulation has finished, so this job has nothing more to do")
+        job = SimulationJob(run, options, allocation, supervisor, warnings, starts)
+        starts.note(job=allocation.id)
+        job.simulate()
+        failure, is_pause = job.lifecycle.gave_up, job.lifecycle.closing and not job.lifecycle.gave_up
+        if not is_pause:
+            failure = failure or unheard_ranks(job.nodes.failed)
+            starts.note(failure=gist(failure))
+        job.hand_over()
+        if is_pause:
+            return requeue(allocation, options.requeues)
+        if failure:
+            raise HeadraceError(failure)
+        if not job.has_seen_trainers:
+            raise HeadraceError(
+                "The simulation has finished with no trainer running, so its samples were lost: "
+                "submit the script with --only training too, and raise --wait-s if that job may be late."
+            )
+
+
+class SimulationJob(JobShell):
+    def __init__(
+        self,
+        run: Run,
+        options: Options,
+        allocation: Allocation,
+        supervisor: Supervisor,
+        warnings: list[int],
+        starts: StartsWriter,
+    ) -> None:
+        placement = place(allocation.nodes, 0, options.spare_nodes)
+        super().__init__(options, allocation, supervisor, warnings, placement, starts)
+        check_ranks(run, placement.simulating * options.ranks_per_node)
+        check_settled(run)
+        self.check_file_system(run.directory / SIMULATION_LOCK)
+        rules = self.rules(roles_start_s=options.wait_s, keeps_run=False)
+        self.lifecycle = Lifecycle(rules, [None], time.monotonic())
+        self._run, self.has_seen_trainers = run, False
+        is_open = live_status(run).get("phase") == "running"
+        self.nodes, self._renew_at = self._start_nodes(is_open), 0.0
+
+    def simulate(self) -> None:
+        while self.lifecycle.stage is not LaunchStage.OVER:
+            time.sleep(TICK_S)
+            self.heed_warning()
+            self._starts.show_life()
+            status = self._look()
+            if not self.lifecycle.closing:
+                self._follow_keepers(is_open=status.get("phase") == "running")
+            is_fed = status.get("feeders", 0) >= len(self._placement.simulation(self._allocation.nodes))
+            exits = self.look_at_simulations(is_amiss=status.get("feeders", 0) < len(self._allocation.nodes))
+            self.tell(LaunchSeen(exits, is_ready=is_fed and bool(status.get("trainers"))))
+
+    def hand_over(self) -> None:
+        """Wait for the feeders to send what the ranks have left behind, and to sign off."""
+        sign_off_s = SIGN_OFF_S + look_every_s(len(self._allocation.nodes))
+        drop_at = (heard_at := time.monotonic()) + self._options.wait_s
+        if ending := self.lifecycle.closing:
+            drop_at = min(heard_at + self._options.drain_s, ending.leave_at - sign_off_s)
+        while self.nodes.code is None and self.nodes.spec.placement.feeders:
+            status, now = self._look(), time.monotonic()
+            heard_at = now if status else heard_at
+            if self._warnings:
+                drop_at = min(drop_at, now + self._options.drain_s)
+            if status.get("open_feeders") == 0 or now > min(heard_at + UNLED_S, drop_at + sign_off_s):
+                break
+            self.nodes.hand_over(at_once=now >= drop_at)
+            time.sleep(TICK_S)
+        end_steps([self.nodes, *self._simulations])
+
+    def start_simulation(self, member: SimulationId, restarts: int) -> bool:
+        return self.launch_simulation(self._run, restarts)
+
+    def _look(self) -> dict[str, Any]:
+        with suppress(HeadraceError):  # it may be in the middle of an edit
+            self._run = Run.open(self._run.directory)
+        self.nodes.look()
+        status = live_status(self._run)
+        self.has_seen_trainers |= bool(status.get("trainers"))
+        return status
+
+    def _follow_keepers(self, is_open: bool) -> None:
+        spec = self.nodes.spec
+        is_behind = is_open and not (spec.placement.feeders and spec.keepers == self._run.config.run.keepers)
+        if (is_behind or self.nodes.code is not None) and time.monotonic() >= self._renew_at:
+            self._renew_at = time.monotonic() + ASK_SLURM_EVERY_S
+            end_steps([self.nodes])
+            try:
+                self._allocation.living_nodes()
+                self.nodes = self._start_nodes(is_open)
+            except (HeadraceError, OSError) as error:
+                log.warning("%s That will be tried again.", error)
+
+    def _start_nodes(self, is_open: bool) -> Nodes:
+        """With no feeders, the step still requeues the job if the script's node fails."""
+        log.info("Starting the feeders" if is_open else "No training job has the run open")
+        placement = self._placement if is_open else NodeRoles([], [], [])
+        spec = NodeSpec.of(self._run, placement, [], 0, f".{self._allocation.id}", self.may_requeue)
+        return Nodes(self._supervisor, self._allocation, self._run, spec)
+
+
+class OtherJob:
+    """The simulation's job, for a job that only trains. One that had gone before that was submitted is none
+    of its business, so that both can be submitted again, and start in any order.
+    """
+
+    def __init__(self, run: Run, allocation: Allocation, submitted_at: float) -> None:
+        self._run, self._allocation, self._submitted_at = run, allocation, submitted_at
+        self._gone = ""  # a job that has left Slurm's queue
+        self._ask_at = self._seen_at = time.monotonic()
+        self._ending: SimulationExit | None = None
+
+    def ending(self) -> SimulationExit | None:
+        """None while it runs, waits in the queue, or has yet to come."""
+        with suppress(HeadraceError, OSError):  # the file system may be away for a while
+            self._ending = self._look(time.monotonic())
+        return self._ending
+
+    def _look(self, now: float) -> SimulationExit | None:
+        is_earlier = (self._run.directory / STARTS_FILE).stat().st_mtime < self._submitted_at
+        if is_earlier or not (starts := read_starts(self._run)).job:
+            return None
+        if starts.failure is not None:
+            return SimulationExit(None, starts.failure)
+        if starts.job == self._gone:
+            return SimulationExit(None, f"job {starts.job} ended before its simulation did")
+        if is_held(self._run.directory / SIMULATION_LOCK):
+            self._ask_at = self._seen_at = now
+        elif now >= self._ask_at:
+            self._ask_at = now + min(now - self._seen_at, RAREST_ASKING_S)
+            self._gone = starts.job if self._allocation.has_left_queue(starts.job) else ""
+        return None

@@ -1,0 +1,88 @@
+"""The record of the simulation's starts, which belongs to whichever launcher runs the simulation.
+
+That may be another than the one that has the keepers and keeps the record of the launch (client/exits.py). A
+Slurm job that only simulates also says here how it has ended, for the job that trains.
+"""
+
+import os
+import threading
+from contextlib import AbstractContextManager, suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from headrace.client.close_detector import latest_pointer
+from headrace.client.exits import former_launch_marks, try_to_write
+from headrace.core.errors import HeadraceError
+from headrace.core.run import Run, locked
+from headrace.ring.layout import START_VARIABLE
+
+STARTS_FILE, SIMULATION_LOCK = "starts.json", "simulation.lock"
+
+
+class Starts(msgspec.Struct, frozen=True):
+    last: int = 0  # the highest HEADRACE_START that has been given
+    restarts: dict[str, int] = {}  # the next HEADRACE_RESTARTS of "simulation" or "member-N", unless it is 0
+    job: str = ""  # Slurm's id, if the simulation was last run by a job of its own
+    failure: str | None = None  # of that job's simulation: empty if it has finished, and None until it ends
+
+
+def claim_simulation(directory: Path, patience_s: float = 0) -> AbstractContextManager[None]:
+    return locked(directory / SIMULATION_LOCK, "its simulation is running, so end that first", patience_s)
+
+
+def read_starts(run: Run) -> Starts:
+    path = run.directory / STARTS_FILE
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Starts)
+    except FileNotFoundError:
+        return msgspec.convert(former_launch_marks(run.directory), Starts)
+    except (OSError, msgspec.MsgspecError):
+        raise HeadraceError(
+            f"{path} is unreadable, so HEADRACE_RESTARTS is unknown: mend it, or delete it to count from 0."
+        ) from None
+
+
+class StartsWriter:
+    """To change anything, its caller must be inside `claim_simulation`."""
+
+    def __init__(self, run: Run) -> None:
+        self._run, self._path, self._changing = run, run.directory / STARTS_FILE, threading.Lock()
+        self.before = read_starts(run)
+        self._starts = replace(self.before, job="", failure=None)
+        self._first = 0
+
+    def number(self, restarts: int) -> dict[str, str]:
+        """The variable for a simulation, or a rank, that this launch has started so many times before."""
+        if not self._first:  # the ledger knows of numbers that were given by hand
+            pointer = latest_pointer(self._run)
+            self._first = 1 + max(self._starts.last, pointer.last_start if pointer else 0)
+        if self._first + restarts > self._starts.last:
+            self.note(last=self._first + restarts)
+        return {START_VARIABLE: str(self._first + restarts)}
+
+    def count(self, name: str) -> int:
+        """HEADRACE_RESTARTS for a start that is about to be made.
+
+        Raises OSError if it cannot be counted: the next would take itself for this one, and ignore its files.
+        """
+        counts = self._starts.restarts
+        if error := self.note(restarts=counts | {name: counts.get(name, 0) + 1}):
+            self.note(restarts=counts)
+            raise error
+        return counts.get(name, 0)
+
+    def count_anew(self, name: str) -> None:
+        self.note(restarts={other: n for other, n in self._starts.restarts.items() if other != name})
+
+    def note(self, **news: Any) -> OSError | None:
+        with self._changing:
+            self._starts = replace(self._starts, **news)
+            return try_to_write(self._path, self._starts)
+
+    def show_life(self) -> None:
+        """The file's time says until when its job was there."""
+        with suppress(OSError):
+            os.utime(self._path)

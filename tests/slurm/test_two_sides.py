@@ -1,0 +1,89 @@
+"""The training's troubles are kept from the simulation, in one job or in two."""
+
+
+from tests.cli.programs import SAMPLES, simulation, training
+from tests.cli.test_failures import ENDLESS
+from tests.slurm.test_endings import programs
+from tests.slurm.test_jobs import User, needs_mpi
+from tests.system.rig import HEADRACE, samples, until
+
+
+@needs_mpi
+def test_the_simulation_outlives_every_training_node_and_another_job_takes_the_training_up(site, tmp_path):
+    user = User(site, tmp_path, nodes=4)
+    user.stage_little()
+    user.edit("run.toml", "# checkpoint_every_s = 30.0", "checkpoint_every_s = 1")
+    job = user.submit(3, *user.own_programs(), "--trainer-nodes=2")
+    user.see_training("trainer-node2-0", "trainer-node3-0")
+    user.fail("node2")
+    user.see_training("trainer-node3-0")
+    committed = until(lambda: max(0, user.status()["committed"]))
+    user.fail("node3")  # and so most keepers
+    extra = user.submit(1, *user.own_programs(), "--join")
+    user.see_training(f"trainer-node4.{extra}-0")
+    user.notes.flag("finish")
+    state, said = user.await_end(job)
+    assert state == user.await_end(extra)[0] == "COMPLETED" and "with --join" in said, said
+    assert {start.restarts for start in user.notes.read("start")} == {0}
+    user.check_whatever_happened(ledger := user.bring_home(keepers=3))
+    assert max(v.restores for v in ledger.versions() if v.restores is not None) >= committed
+
+
+@needs_mpi
+def test_each_side_has_a_job_that_is_requeued_while_the_other_goes_on(site, tmp_path):
+    def see_new_samples_used():
+        latest = max(put.put[2] for put in user.notes.read("put"))
+        until(
+            lambda: any(s[2] > latest for step in user.notes.read("step") for s in step.fresh), "for samples"
+        )
+
+    user = User(site, tmp_path, nodes=2)
+    user.stage_little()
+    simulating = user.submit(1, *user.own_programs(), "--only=simulation", "--wait-s=0", "--warn=USR2")
+    user.await_start(restarts=0)
+    learning = user.submit(1, *user.own_programs(), "--only=training", "--drain-s=0")
+    see_new_samples_used()
+    user.warn(learning)
+    until(lambda: "After 1 requeue" in user.output(learning))
+    see_new_samples_used()
+    site.run("scontrol", "requeue", learning)  # with no close
+    until(lambda: "After 2 requeue" in user.output(learning))
+    see_new_samples_used()
+    assert {start.restarts for start in user.notes.read("start")} == {0}
+
+    user.warn(simulating)
+    user.await_start(restarts=1)
+    see_new_samples_used()
+    user.notes.flag("finish")
+    for job, restarts in (simulating, "1"), (learning, "2"):
+        state, said = user.await_end(job)
+        assert (state, user.job(job)["Restarts"]) == ("COMPLETED", restarts), said
+    user.check_whatever_happened(ledger := user.bring_home(keepers=1))
+    trained_on = {tuple(sample) for step in user.notes.read("step") for sample in step.fresh}
+    assert set(samples(ledger, "used")) <= trained_on
+
+
+def test_a_simulations_job_gives_its_nodes_back_with_nothing_lost_and_a_cancelled_one_is_a_failure(
+    site, tmp_path
+):
+    user = User(site, tmp_path, nodes=2)
+    user.edit("run.toml", "# ranks = 0", "ranks = 1")
+    user.edit("run.toml", "# train_on_s = 0.0", "train_on_s = 3000")
+    slow = training(step="trainer.step(loss), time.sleep(0.05)")
+    learning = user.submit(1, *programs(["not-on-these-nodes"], slow), "--only=training")
+    state, said = user.await_end(user.submit(1, *programs(simulation(), slow), "--only=simulation"))
+    assert state == "COMPLETED", said
+    until(lambda: user.status().get("training_on"))
+    site.run(*HEADRACE, "stop", user.directory, "--train-on-s=0")
+    assert user.await_end(learning)[0] == "COMPLETED" and not user.status()["verdict"]["incidents"]
+    ledger = user.bring_home(keepers=1)
+    assert (ledger.totals()["used"], ledger.open_ranges(), ledger.audit()) == (SAMPLES, [], [])
+
+    user.edit("run.toml", "train_on_s = 3000", "")
+    learning = user.submit(1, *programs(ENDLESS, slow), "--only=training", "--wait-s=0")
+    until(lambda: user.status().get("trainers"))  # it does not take the earlier simulation's end for its own
+    simulating = user.submit(1, *programs(ENDLESS, slow), "--only=simulation")
+    until(lambda: user.status()["samples"]["used"] == 2 * SAMPLES)
+    site.run("scancel", simulating)
+    state, said = user.await_end(learning)
+    assert state == "FAILED" and f"job {simulating} ended before its simulation did" in said, said
