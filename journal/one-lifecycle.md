@@ -29,7 +29,7 @@ the keepers' error to its caller, and sees an earlier launch's close through wit
 ## One record
 
 `exits.json` took over `pausing`, `simulation-starts` and each job's `stop-asked`, and `launcher.lock` does the work of `exits.lock`. A job that cannot write a start into the record puts the start off, and one that cannot
-read the record refuses to run: a `HEADRACE_RESTARTS` of 0 would have the simulation ignore its restart files. These stay files:
+read the record refuses to run: a `HEADRACE_RESTARTS` of 0 would have the simulation ignore its restart files. The counts of starts later moved to `starts.json` ([two-jobs.md](two-jobs.md)). These stay files:
 
 | | Because |
 |---|---|
@@ -46,5 +46,5 @@ A job believed its variables. One that is submitted from another inherits every 
 `SLURM_CPUS_PER_TASK` and `SLURM_RESTART_COUNT` arrive. So the obvious fix for arrays, to requeue `$SLURM_ARRAY_JOB_ID`'s task, would have requeued the *submitting* job. The job now asks `squeue` what it is,
 and drops the variables for what it did not ask for. A node's check reports failure in words, so that an error of `srun` is no longer blamed on the file system.
 
-A heterogeneous job runs Headrace's processes as one step across its components. The first trains and the second simulates. Choosing by where the GPUs are would be a guess, as many simulations run on GPUs.
+A heterogeneous job runs Headrace's processes as one step across its components. [two-jobs.md](two-jobs.md) says which of them trains.
 All of this was run on Slurm 22.05 only, and with no GPUs.
