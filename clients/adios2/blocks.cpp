@@ -8,8 +8,6 @@
 namespace headrace_adios2 {
 namespace {
 
-constexpr size_t MAX_BLOCKS = 4096; // as many as a kind may have puts in a step
-
 // ADIOS2's default engine copies a smaller block at once even if its Put is deferred, and programs rely on
 // that.
 constexpr int64_t LEAST_DEFERRED_BYTES = 4 * MB;
@@ -65,6 +63,29 @@ char *Buffers::take(int64_t bytes) {
 
 void Buffers::give_back() { idle().merge(taken); }
 
+const Block *Written::next_of_leader() const {
+    bool has_next = leader && followed < leader->blocks.size() && leader->blocks[followed].number == puts;
+    return has_next ? &leader->blocks[followed] : nullptr;
+}
+
+Block Written::block_like(const Block &of_leader) const {
+    auto listed = std::partition_point(blocks.begin(), blocks.end(),
+                                       [&](const Block &block) { return block.number < of_leader.number; });
+    if (listed != blocks.end() && listed->number == of_leader.number) return *listed;
+    Block late = of_leader;
+    late.type = blocks[0].type;
+    late.is_borrowed = false;
+    late.is_late = true;
+    return late;
+}
+
+std::vector<Block> Written::all_blocks() const {
+    if (!leader || followed == blocks.size()) return blocks;
+    std::vector<Block> all;
+    for (size_t at = 0; at < followed; at++) all.push_back(block_like(leader->blocks[at]));
+    return all;
+}
+
 const Block &Blocks::likely_next(const Written &variable) const {
     static const Block none{};
     auto number = static_cast<size_t>(variable.puts);
@@ -72,26 +93,47 @@ const Block &Blocks::likely_next(const Written &variable) const {
 }
 
 void Blocks::add(Written &variable, Block block, bool is_deferred) {
-    block.number = variable.puts++;
+    block.number = variable.puts;
+    if (block.bytes()) follow(variable, block);
+    variable.puts++;
     if (!block.bytes()) return;
     if (!block.type.dtype || block.count.size() > HEADRACE_MAX_AXES)
         throw Mistake("Leave " + quoted(variable.name) +
                       " out of `take`: a sample holds no text, no long double, and at most 8 axes.");
     bool is_copied = block.is_borrowed && (!is_deferred || block.bytes() < LEAST_DEFERRED_BYTES);
-    bool may_be_light = turns->may_be_light(effort.asked_bytes + static_cast<double>(block.bytes()));
-    bool is_read = !is_copied || (!effort.ran_out && (may_be_light || turns->has_turn(block.number)));
+    bool is_read = !is_copied || would_copy(block.bytes(), block.number);
     if (is_read && !is_readable(block.data))
         throw Mistake("Leave " + quoted(variable.name) + " out of `take`, or put it from the host's memory.");
     std::vector<Block> &blocks = variable.blocks;
-    if (blocks.size() == MAX_BLOCKS)
-        throw Mistake("Put " + quoted(variable.name) + " at most 4096 times between BeginStep and EndStep.");
-    if (auto number = static_cast<size_t>(block.number); number < MAX_BLOCKS) {
-        latest.resize(std::max(latest.size(), number + 1));
-        if (!latest[number].lies_as(block)) latest[number] = block;
-    }
+    auto number = static_cast<size_t>(block.number);
+    latest.resize(std::max(latest.size(), number + 1));
+    if (!latest[number].lies_as(block)) latest[number] = block;
     if (is_copied) copy_in_turn(block);
     if (blocks.empty()) blocks.reserve(latest.size());
+    if (!variable.leader) variable.starts.insert(variable.starts.end(), block.start.begin(), block.start.end());
     blocks.push_back(std::move(block));
+}
+
+void Blocks::follow(Written &variable, const Block &block) {
+    if (variable.blocks.empty()) variable.leader = latest_leader;
+    if (const Block *next = variable.next_of_leader(); next && next->lies_as(block)) {
+        variable.followed++;
+    } else if (variable.leader || variable.blocks.empty()) {
+        variable.blocks = variable.all_blocks();
+        variable.leader = nullptr;
+        for (const Block &own : variable.blocks)
+            variable.starts.insert(variable.starts.end(), own.start.begin(), own.start.end());
+        latest_leader = &variable;
+    }
+}
+
+bool Blocks::pass_over(Written &variable, bool is_deferred) {
+    const Block &next = *variable.next_of_leader();
+    int64_t bytes = next.bytes() / next.type.bytes * variable.blocks[0].type.bytes;
+    if ((is_deferred && bytes >= LEAST_DEFERRED_BYTES) || would_copy(bytes, next.number)) return false;
+    note_asked(bytes, variable.puts++);
+    variable.followed++;
+    return true;
 }
 
 void Blocks::copy_borrowed() {
@@ -100,15 +142,24 @@ void Blocks::copy_borrowed() {
             if (block.is_borrowed) copy_in_turn(block);
 }
 
-void Blocks::copy_in_turn(Block &block) {
+bool Blocks::would_copy(int64_t bytes, int64_t number) const {
+    bool may_be_light = turns->may_be_light(effort.asked_bytes + static_cast<double>(bytes));
+    return !effort.ran_out && (may_be_light || turns->has_turn(number));
+}
+
+void Blocks::note_asked(int64_t bytes, int64_t number) {
     bool was_light = effort.asked_bytes > 0 && turns->may_be_light(effort.asked_bytes);
-    effort.asked_bytes += static_cast<double>(block.bytes());
-    bool may_be_light = turns->may_be_light(effort.asked_bytes), has_turn = turns->has_turn(block.number);
-    if (was_light && !may_be_light) drop_early();
-    effort.most_puts = std::max(effort.most_puts, block.number + 1);
+    effort.asked_bytes += static_cast<double>(bytes);
+    if (was_light && !turns->may_be_light(effort.asked_bytes)) drop_early();
+    effort.most_puts = std::max(effort.most_puts, number + 1);
+}
+
+void Blocks::copy_in_turn(Block &block) {
+    block.is_late = !would_copy(block.bytes(), block.number);
     block.is_borrowed = false;
-    if ((block.is_late = effort.ran_out || !(has_turn || may_be_light))) return;
-    block.is_early = !has_turn;
+    note_asked(block.bytes(), block.number);
+    if (block.is_late) return;
+    block.is_early = !turns->has_turn(block.number);
     effort.copied_bytes += static_cast<double>(copy(block));
     effort.ran_out = block.is_late;
 }
@@ -136,6 +187,7 @@ int64_t Blocks::copy(Block &block) {
 void Blocks::clear() {
     by_variable.clear();
     latest.clear();
+    latest_leader = nullptr;
     effort = {};
     buffers.give_back();
 }

@@ -14,7 +14,8 @@ import typer
 from typer import Argument, Option
 
 import headrace
-from headrace.cli import tables
+from headrace.cli import recovery, tables
+from headrace.cli.tables import RunDir
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import make_private
 from headrace.core.run import Run
@@ -32,7 +33,6 @@ app = typer.Typer(
 
 app.add_typer(tables.app, name="ledger")
 
-RunDir = Annotated[Path, Argument(metavar="RUN_DIR", help="The run directory.", show_default=False)]
 Node = Annotated[str | None, Option(help="This node's name. The default is HEADRACE_NODE, or the host name.")]
 Host = Annotated[
     str | None, Option(help="The address that others reach this node at, if not the obvious one.")
@@ -40,7 +40,7 @@ Host = Annotated[
 Watch = Annotated[bool, Option("--watch", help="Go on until the run has closed.")]
 # It finds damage and losses further back than the running totals show. It is off because it takes as long as
 # an audit: 2.7 s in place of 0.6 for 19 MB. Use it after a crash of everything. See journal/watching.md.
-Exact = Annotated[bool, Option("--exact", help="Read all the ledger of a run that is down, however large.")]
+Exact = Annotated[bool, Option("--exact", help="Read all the ledger, however large.")]
 ROLES = "One role each, for separate machines"
 
 
@@ -325,8 +325,10 @@ def stop(
     ] = None,
 ) -> None:
     """Drain the stream, commit a checkpoint and close the ledger."""
-    headrace.stop(run_dir, patience_s, wait, train_on_s=train_on_s, train_on_versions=train_on_versions)
-    print("The run has closed." if wait else "The run is draining.")
+    close = headrace.stop(
+        run_dir, patience_s, wait, train_on_s=train_on_s, train_on_versions=train_on_versions
+    )
+    print("The run is draining." if close is None else f"The run has closed. This is close {close}.")
 
 
 @app.command()
@@ -339,23 +341,33 @@ def export(
     optimizer: Annotated[
         bool, Option("--optimizer", help='A dictionary of "model", "optimizer", "scheduler" and "version".')
     ] = False,
+    version: Annotated[
+        int | None, Option(min=0, metavar="N", help="One that `headrace checkpoints` lists, not the latest.")
+    ] = None,
+    best: Annotated[bool, Option("--best", help="The one with the lowest held-out loss.")] = False,
+    close: tables.Close = None,
     at_hand: tables.AtHand = False,
 ) -> None:
-    """Write the latest checkpoint's state_dict, for plain PyTorch to load."""
+    """Write a checkpoint's state_dict, for plain PyTorch to load."""
+    if best and version is not None:
+        raise HeadraceError("Give either --version or --best.")
     from headrace.cli.weights import write_weights
+    from headrace.core.checkpoints import choose
     from headrace.ledger.ledger import Part, parts_of
     from headrace.ledger.source import Source
 
-    source, output = Source.with_records(Run.open(run_dir), at_hand), output or run_dir / "model.pt"
+    source, output = Source.with_records(Run.open(run_dir), at_hand, close), output or run_dir / "model.pt"
     commit = source.pointer.commit if source.pointer else None
-    if commit and source.is_untrained(commit):
+    if is_chosen := best or version is not None:
+        commit = choose(source.pointer, "best" if version is None else version).commit
+    elif commit and source.is_untrained(commit):
         raise HeadraceError(
             f"The only checkpoint holds the untrained weights of version {commit.file.number}: wait for the "
             "next if the run is training, or else see `headrace status` for why it did not."
         )
     if optimizer and output.suffix == ".safetensors":
         raise HeadraceError("safetensors cannot hold an optimizer's settings: export to a .pt file.")
-    commit, data = source.checkpoint(commit) if commit else (None, b"")
+    commit, data = source.checkpoint(commit, or_later=not is_chosen) if commit else (None, b"")
     for caveat in source.doubts():
         print(caveat)
     weights: Part = "ema" if ema else "model"
@@ -378,11 +390,15 @@ def export(
         )
 
 
+app.command()(recovery.checkpoints)
+
+
 @app.command()
 def audit(
     run_dir: RunDir,
     sample: Annotated[str | None, Option(metavar="RANK:STEP:INDEX", help="Tell this sample's fate.")] = None,
     kind: Annotated[str | None, Option(help="The sample's kind; by default, each that has it.")] = None,
+    close: tables.Close = None,
     at_hand: tables.AtHand = False,
 ) -> None:
     """Check the run's records against the five promises. Exits with 1 on a violation."""
@@ -390,7 +406,7 @@ def audit(
     from headrace.ledger.facts import collect_garbage_rarely
 
     collect_garbage_rarely()
-    ledger, console = headrace.Ledger.open(run_dir, at_hand=at_hand), _console()
+    ledger, console = headrace.Ledger.open(run_dir, close=close, at_hand=at_hand), _console()
     held = report.audit(ledger, console)
     if sample:
         report.tell_fate(ledger, sample, kind, console)
@@ -402,7 +418,10 @@ def audit(
 def keeper(
     run_dir: RunDir,
     index: Annotated[int, Option(min=0, help="Which of run.keepers this is.")] = 0,
-    resume: Annotated[bool, Option("--resume", help="Open the run again, if it has closed.")] = False,
+    resume: Annotated[
+        int | None,
+        Option(min=0, metavar="N", help="Open the run again if it is at close N, as `status` shows."),
+    ] = None,
     hold: Annotated[
         Path | None, Option(metavar="FILE", help="While it exists, finished ranks do not end the stream.")
     ] = None,

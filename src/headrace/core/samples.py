@@ -14,8 +14,6 @@ indices, which is to say over the rank's piece of space.
 
 import math
 import struct
-from collections import defaultdict
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -23,6 +21,7 @@ import xxhash
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from headrace.core import migrations
 from headrace.core.config import Config
 
 MAX_COUNT = (1 << 31) - 1  # keeps stride * priority within 64 bits
@@ -38,7 +37,7 @@ BY_STRETCH = 0x9E3779B97F4A7C15  # every stretch has puts, and for that the gold
 # held out. A later step therefore turns by a sum over its decimal digits, in thousandths. A row has one turn
 # in each tenth, so round intervals stay even, and in no order, so no interval resonates. These were searched
 # for: journal/held-out.md.
-DRAW, DIGITS_FROM = "digits", 1000
+DIGITS_FROM = 1000
 BY_DIGIT = (
     (735, 463, 935, 588, 692, 92, 238, 883, 398, 124),
     (855, 87, 374, 137, 256, 940, 658, 407, 527, 759),
@@ -49,9 +48,6 @@ BY_DIGIT = (
     (150, 778, 422, 333, 967, 589, 298, 29, 879, 620),
     (607, 734, 156, 316, 592, 893, 87, 210, 449, 971),
 )
-# Older runs dealt those steps among four lattices.
-DEAL = 0x8C49C0E027BB73E3
-BY_DEALT_STEP = (BY_STEP, 0xA503F6EC6F6746A9, 0x9BC2D8F1D82672EF, 0x246859DA53EFFAD3)
 
 
 class SampleId(NamedTuple):
@@ -126,8 +122,8 @@ class Holdout:
     incarnation does not count: a step that is put again after a rewind is held out again. Nor do priorities,
     so overload sheds both sets alike.
 
-    With `held_out_steps`, the unit is a stretch of that many steps. Windows need that: they overlap, so one
-    with steps on both sides is dropped, and only a stretch that is longer than a window leaves any to score.
+    With `held_out_steps`, the unit is a stretch of that many steps. Pairs and windows need that: one with
+    steps on both sides is dropped, so only a stretch that is longer than they are leaves any to score.
 
     The members of an ensemble that `held_out_members` lists are held out whole, whatever the draw.
 
@@ -135,74 +131,34 @@ class Holdout:
     the share as its chance, and the chosen ones lie evenly over both. journal/held-out.md has the numbers.
     """
 
-    def __init__(self, config: Config, draw: str = DRAW) -> None:
-        """Another `draw` is for reading an older run: see `FixedSettings`."""
+    def __init__(self, config: Config) -> None:
         self._start = xxhash.xxh3_64_intdigest(b"held out", config.run.seed)
         self._below = int(config.training.held_out_share * TURN)
-        self._stretch, self._draw = config.training.held_out_steps, draw
+        self._stretch, self._draw = config.training.held_out_steps, config.training.held_out_draw
         self._members, self._member_of = set(config.training.held_out_members), config.simulation.member_of
-        self._has_neighbours = config.simulation.ranks_per_member != 1
         self._by_stretch = BY_STEP if self._stretch == 1 else BY_STRETCH
-        self._long_pairs: defaultdict[int, set[int]] = defaultdict(set)  # each member's `target_after`s
 
     def __contains__(self, put: PutId) -> bool:
         return self._has(put, put.step)
-
-    def note_kind(self, rank: int, target_after: int, targets: int) -> None:
-        """Call it for each kind that has targets, before `leaks` is asked about a later step."""
-        if self._below and self._is_long_pair(target_after, targets):
-            self._long_pairs[self._member_of(rank)].add(target_after)
-
-    def long_pairs(self, ranks: Iterable[int]) -> tuple[tuple[int, int], ...]:
-        """What the feeders of these ranks' neighbours must hear, since their halos show the same cells."""
-        members = sorted(set(map(self._member_of, ranks))) if self._has_neighbours else ()
-        return tuple((each, after) for each in members for after in sorted(self._long_pairs.get(each, ())))
-
-    def hear_of_long_pairs(self, rank: int, pairs: Iterable[tuple[int, int]]) -> bool:
-        """Returns whether any is news for this rank."""
-        own = self._member_of(rank)
-        news = {after for member, after in pairs if member == own} - self._long_pairs.get(own, set())
-        if news:
-            self._long_pairs[own] |= news
-        return bool(news)
 
     def splits(self, put: PutId, target_after: int, targets: int) -> bool:
         """Whether the window that begins with this put has some steps that are held out, and some not."""
         steps = range(put.step, put.step + targets * target_after + 1, target_after)
         return self._below > 0 and len({self._has(put, step) for step in steps}) > 1
 
-    def leaks(self, put: PutId, target_after: int = 0, targets: int = 0) -> bool:
-        """Whether this put's samples must go, to keep held-out states out of gradients.
-
-        `targets` is 0 for a plain pair. A stretch may be too short to hold one, and nothing would be left to
-        score. Such a long pair is held out by its first step, and whatever shows its second gives way.
-        """
-        if not self._below:
-            return False
-        if put in self and self._is_long_pair(target_after, targets):
-            return False
-        later = (targets or 1) if target_after else 0
-        if later and self.splits(put, target_after, later):
-            return True
-        steps = [put.step + count * target_after for count in range(later + 1)]
-        reaches = () if put in self else self._long_pairs.get(self._member_of(put.rank), ())
-        return any(self._has(put, step - reach) for reach in reaches for step in steps if step >= reach)
-
-    def _is_long_pair(self, target_after: int, targets: int) -> bool:
-        return not targets and self._stretch < 2 * target_after
-
     def _has(self, put: PutId, step: int) -> bool:
         member = self._member_of(put.rank)
         if member in self._members:
             return True
-        row = put.rank if self._draw == "rank" else member
-        return (self._start + row * BY_MEMBER + self._turns(step)) % TURN < self._below
+        row, turns = member, self._turns(step)
+        if self._draw != "digits":
+            row, turn = migrations.former_lattice(self._draw, put.rank, member, step, self._by_stretch)
+            turns = step // self._stretch * turn
+        return (self._start + row * BY_MEMBER + turns) % TURN < self._below
 
     def _turns(self, step: int) -> int:
-        if self._stretch > 1 or step < DIGITS_FROM or self._draw == "rank":
+        if self._stretch > 1 or step < DIGITS_FROM:
             return step // self._stretch * self._by_stretch
-        if self._draw == "member":
-            return step * BY_DEALT_STEP[step * DEAL % TURN * len(BY_DEALT_STEP) // TURN]
         digits = enumerate(map(int, reversed(f"{step:08}")))
         thousandths = sum(BY_DIGIT[place % len(BY_DIGIT)][digit] for place, digit in digits)
         return thousandths * TURN // 1000 + step * BY_STEP % TURN // 1000  # the second is for small shares

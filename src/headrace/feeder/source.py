@@ -14,7 +14,6 @@ from headrace.core.columns import Bytes
 from headrace.core.config import Config
 from headrace.core.event_buffer import EventBuffer
 from headrace.core.records import (
-    Batches,
     Doubted,
     Dropped,
     Held,
@@ -62,11 +61,9 @@ class RingSource:
         event_buffer: EventBuffer,
         backlog: Backlog,
         config: Config,
-        holdout: Holdout | None = None,
         now: Callable[[], float] = lambda: 0.0,
         clock: int | None = None,
     ) -> None:
-        """A feeder's rings share one `holdout`, so that one rank's pairs are kept from another's kinds."""
         self.reader, self._event_buffer, self._backlog = reader, event_buffer, backlog
         self._drops = config.drops
         self.demand = Demand()
@@ -74,11 +71,7 @@ class RingSource:
         self.has_gone: Callable[[], bool] = lambda: False  # looks at that socket, ahead of its turn
         self.blocked_ms = self._unexcused_ms = 0.0  # the longest steps that are written down
         self.ended = False  # nothing more will be read
-        self._holdout = holdout or Holdout(config)
-        self._windows = Windows(backlog, config, self._holdout)
-        # An heir never sees the settled puts, and a held-out one among them may have a target still to come.
-        for schema in reader.schemas() if config.training.held_out_share else ():
-            self._note_kind(read_recipe(schema))
+        self._windows = Windows(backlog, config, Holdout(config))
         self._stopped = False
         self._was_told = False  # of the stop, while the rank still ran
         self._held_puts = 0
@@ -92,7 +85,9 @@ class RingSource:
         self._sighted_in = 0  # the event batch with its last sighting
         self._tallied, self._tally_batch = reader.counted_tally(), 0  # the last tally written, and where
         self._awaits_news = reader.may_have_missed_a_close  # and until it knows, nothing is read
+        self._inherited_to = 0  # the serial of the last tally that a dead feeder may have counted
         if self._predecessor not in (0, event_buffer.writer):
+            self._inherited_to = reader.last_published + bool(reader.last_tally(self._incarnation))
             event_buffer.write(Superseded(self._predecessor))
 
     @property
@@ -200,10 +195,6 @@ class RingSource:
         while self._once_durable and self._once_durable[0][0] <= self._event_buffer.durable:
             self._once_durable.popleft()[1]()
 
-    def _note_kind(self, recipe: Recipe | None) -> None:
-        if recipe:
-            self._holdout.note_kind(self.reader.rank, recipe.cut.target_after, recipe.cut.targets)
-
     def _note_block(self, blocked_ms: float, unexcused_ms: float) -> None:
         self.blocked_ms = max(self.blocked_ms, blocked_ms)
         self._unexcused_ms = max(self._unexcused_ms, unexcused_ms)
@@ -237,6 +228,8 @@ class RingSource:
             return
         self._event_buffer.write(Unrecorded(self.reader.rank, *tally, serial))
         more = max(0, tally.samples - (self._tallied[1] if serial == self._tallied[0] else 0))
+        if serial <= self._inherited_to and not (self._tally_batch and serial == self._tallied[0]):
+            more = 0  # the running totals may be too low after a loss, but never too high
         self._tallied, self._tally_batch = (serial, tally.samples), self._event_buffer.open_batch
         self._event_buffer.counts.update({"offered": more, f"dropped/{Reason.RING_FULL}": more})
         self._event_buffer.note_put(self.reader.rank, tally.first_step, more, 0, 0.0, 0.0)
@@ -287,19 +280,13 @@ class RingSource:
         if recipe := read_recipe(schema):  # from here on, sizes are those of the samples as cut
             entry = entry._replace(nbytes=recipe.cut_bytes(put.count, entry.nbytes))
             chunks = [(slot, c._replace(nbytes=entry.nbytes * c.hi // put.count)) for slot, c in chunks[:1]]
-        self._note_kind(recipe)
         self.demand.note(
             put.incarnation, put.step, entry.put_at, entry.nbytes, (kind, self._drops.weight(put.rank, kind))
         )
-        counted_in = self._write_offer(place, entry, put, [chunk for _, chunk in chunks])
+        self._write_offer(place, entry, put, [chunk for _, chunk in chunks])
 
         unsent = self._claim(put, chunks, whole=recipe is not None)
-        here = sum(chunk.entry.hi - chunk.sent for chunk in unsent)
-        all_here = here == entry.kept
-        # What has been sent is in the dead feeder's books, and the rest in ours.
-        unbooked = 0 if reader.is_recorded(place) or not chunks else chunks[-1][1].hi
-        if self._predecessor and unbooked != here:
-            event_buffer.correct(self._predecessor, {"holding": unbooked - here})
+        all_here = sum(chunk.entry.hi - chunk.sent for chunk in unsent) == entry.kept
 
         def on_gone(all_taken: bool) -> None:
             self._held_puts -= 1
@@ -307,21 +294,15 @@ class RingSource:
 
         self._held_puts += 1
         if recipe:
-            self._take_whole(place, entry, put, recipe, unsent, counted_in, on_gone)
+            self._take_whole(place, entry, put, recipe, unsent, on_gone)
         elif unsent:
-            held = HeldPut(event_buffer, reader, put, schema, entry, unsent, counted_in, on_gone)
-            if self._holdout.leaks(put):
-                held.drop_unsent(Reason.HELD_OUT_OVERLAP)
-            else:
-                self._backlog.add(held)
+            held = HeldPut(event_buffer, reader, put, schema, entry, unsent, on_gone)
+            self._backlog.add(held)
         else:
             on_gone(True)
 
-    def _write_offer(self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry]) -> Batches:
-        """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts.
-
-        Returns the event batches that count the put, as HeldPut takes them.
-        """
+    def _write_offer(self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry]) -> None:
+        """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts."""
         reader, event_buffer = self.reader, self._event_buffer
         intact = chunks[-1].hi if chunks else 0
         event_buffer.write(Offered(put, entry.nbytes, entry.keep_share, entry.blocked_ms, entry.excused_ms))
@@ -337,17 +318,10 @@ class RingSource:
                 event_buffer.write(Dropped(Span(put, lo, hi), reason))
                 counts[f"dropped/{reason}"] = hi - lo
                 counts[f"dropped_bytes/{reason}"] = dropped_bytes * (hi - lo) // (put.count - intact)
-        counted_in: Batches = ()
-        if not reader.is_recorded(place):
+        if reader.claim_count(place):
             event_buffer.counts.update(counts)
             event_buffer.note_put(put.rank, put.step, put.count, intact, entry.blocked_ms, unexcused_ms)
-            if earlier := reader.counted_in(place):  # only the leader knows whether one was filed
-                undone = {key: -n for key, n in (counts | {"holding": intact}).items()}
-                event_buffer.correct(earlier[0][0], undone, earlier)
-            counted_in = (event_buffer.writer, event_buffer.open_batch), *earlier
-            reader.mark_counted_in(place, *counted_in[0])
         self._once_durable.append((event_buffer.open_batch, partial(reader.mark_recorded, place)))
-        return counted_in
 
     def _take_whole(
         self,
@@ -356,7 +330,6 @@ class RingSource:
         put: PutId,
         recipe: Recipe,
         unsent: list[HeldChunk],
-        counted_in: Batches,
         on_gone: Callable[[bool], None],
     ) -> None:
         reader = self.reader
@@ -373,9 +346,7 @@ class RingSource:
 
         copy = WholeCopy(put, entry.box, recipe, data, entry.put_at, on_unused)
         if unsent:
-            held = HeldPut(
-                self._event_buffer, reader, put, recipe.schema, entry, unsent, counted_in, copy.finish
-            )
+            held = HeldPut(self._event_buffer, reader, put, recipe.schema, entry, unsent, copy.finish)
             self._windows.add(copy, held)
         else:
             self._windows.add(copy, None)

@@ -181,7 +181,7 @@ class Windows:
                 self._gather(box, copy)
             else:
                 windows = self._extend(waiting.popleft(), copy)
-        if held and self._holdout.leaks(put, cut.target_after, cut.targets):
+        if held and self._holdout.splits(put, cut.target_after, cut.later_steps):
             held.drop_unsent(Reason.HELD_OUT_OVERLAP)
         elif held:
             windows.append(_Window(copy, held))
@@ -226,15 +226,12 @@ class Windows:
     def _send(self, window: _Window) -> None:
         first, held = window
         cut, states = first.recipe.cut, []
-        if self._holdout.leaks(first.put, cut.target_after, cut.targets):  # other kinds may have come since
-            return held.drop_unsent(Reason.HELD_OUT_OVERLAP)
         for copy in (first, *(target.counterpart(first) for target in first.targets)):
             if isinstance(copy.arrays, Reason):
                 return held.drop_unsent(copy.arrays)
             states.append(copy.arrays)
         populations = [target.population for target in first.targets if isinstance(target, WholeStep)]
         held.cut_with(Cutter(cut, Permutation(self._seed, first.put), states[0], states[1:], populations))
-        held.later_steps = cut.target_after, cut.targets
         self._backlog.add(held)
 
 

@@ -4,7 +4,6 @@ Incoming links are handed to the part that their lane names. Each assignment goe
 order, and a status of them all goes back. A tick does what needs no event, such as the upkeep of memory.
 """
 
-from collections import Counter
 from collections.abc import Callable
 
 from headrace.core.columns import Bytes
@@ -15,8 +14,8 @@ from headrace.core.memory_budget import USUAL_NODE_BYTES
 from headrace.core.messages import Assignment, Hello, Message, Status, Trace, Tracing, demand_weight
 from headrace.core.records import Phase
 from headrace.protocol.recovery.catch_up import UpdateLog
-from headrace.protocol.recovery.donor import BaseWanted, DigestsRecorded, TrainerMoved
-from headrace.protocol.replica.session import wanting_snapshot
+from headrace.protocol.recovery.donor import DigestsRecorded, TrainerMoved
+from headrace.protocol.replica.node import cast_ballots, count_yet_to_vote, wanting_snapshot
 from headrace.protocol.replica.session_events import Ticked
 from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
 from headrace.stager.control import Uplink
@@ -66,7 +65,6 @@ class Stager(Receiver):
             to_allreduce=self._reducer.step,
             report=self._send_status,
             on_saved=lambda saved: self._donor.step(saved),
-            keep_base=lambda session: self._donor.step(BaseWanted(session)),
             on_update_sent=lambda: self._donor.step(TrainerMoved()),
             on_trace=lambda trace: self._uplink.send_trace(trace),
             count_alive=count_trainers,
@@ -172,7 +170,9 @@ class Stager(Receiver):
         buffer.resize(view.budget.unseen_bytes, view.budget.reservoir_bytes)
         self._warm(has_shrunk)
         self._idle_memory.tick()
-        holds = max((s.version for s in self.trainers.sessions.values() if not s.dismissed), default=-1)
+        holds = max(
+            (s.replica.version for s in self.trainers.sessions.values() if not s.dismissed), default=-1
+        )
         self._uplink.tick(has_trainers=bool(self.trainers.active()), holds=holds)
         self._reducer.links.tick()
         self.trainers.tick()
@@ -230,6 +230,7 @@ class Stager(Receiver):
         main = assignment.decision.main if assignment.decision else 0
         candidates = trainers.candidates()
         model, weights = trainers.offer(active)
+        attached = [session.replica for session in trainers.sessions.values() if not session.dismissed]
         self._statuses += 1
         status = Status(
             stager=view.me,
@@ -243,10 +244,10 @@ class Stager(Receiver):
             trainers=len(trainers.sessions) - len(candidates),
             active=len(active),
             blank=len(wanting_snapshot(active, view.facts)),
-            replicas=sum(session.sent >= max(version, 0) for session in active),
-            leaving=max((s.leaving for s in trainers.sessions.values() if not s.dismissed), default=-1),
-            leavers=tuple(s.trainer for s in trainers.sessions.values() if s.awaits_check),
-            votes=dict(Counter(session.state for session in active if session.version == version >= 0)),
+            replicas=sum(session.replica.sent >= max(version, 0) for session in active),
+            leaving=max((replica.leaving for replica in attached), default=-1),
+            leavers=tuple(replica.leaver for replica in attached if replica.leaver),
+            ballots=cast_ballots(trainers.sessions.values(), active, view.facts),
             working=len(working) + trainers.submissions.waiting,
             compute_s=max((session.speed.turnaround_s for session in active), default=0.0),
             extension_s=trainers.extension_s(active),
@@ -268,12 +269,11 @@ class Stager(Receiver):
             older=self._log.older,
             lacks=self._lacks(),
             snapshot_source=self._joiner.machine.source,
-            has_base=self._donor.machine.has_base,
             passes_on=self._donor.machine.passes_on,
-            main=main if any(s.trainer == main and s.leaving < 0 for s in active) else 0,
+            main=main if any(s.trainer == main and s.replica.leaving < 0 for s in active) else 0,
             unseen=self._shuffler.held_samples if assignment.phase is Phase.DRAINING else buffer.ready,
             fill=self._peak_fill + self._overflow,
-            demand_weight=demand_weight(sum(session.scale for session in active), max(0.0, 1 - fill)),
+            demand_weight=demand_weight(sum(session.supply.scale for session in active), max(0.0, 1 - fill)),
             payload=buffer.payload,
             seen=buffer.seen,
             grain=buffer.grain,
@@ -283,8 +283,13 @@ class Stager(Receiver):
             intake=self._intake.rate,
             capacity=buffer.capacity,
             absent=trainers.absent(),
-            behind=tuple((s.sent, 0 if s.owed else s.state) for s in active if 0 <= s.sent < version),
-            computed=tuple(each for s in trainers.sessions.values() for each in s.computed(s in active)),
+            behind=tuple(
+                (s.replica.sent, 0 if s.replica.owed else s.replica.state)
+                for s in active
+                if 0 <= s.replica.sent < version
+            ),
+            holds=max((session.replica.version for session in active), default=-1),
+            yet_to_vote=count_yet_to_vote(active, view.facts),
         )
         self._uplink.send_status(status)
         self._updates.fetch(status.lacks)

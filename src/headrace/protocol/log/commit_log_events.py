@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from headrace.core.layout import Layout
 from headrace.core.records import ArchiveRef, CommitPointer, Entry, EventBatch, FileRef, TrainOn, Version
 from headrace.protocol.effects import FileReceipts, Then
-from headrace.protocol.log.late_votes import LateVoter
 from headrace.protocol.log.peers import Learn, PointerCopied
 from headrace.protocol.log.swap import CompareAndSwap, SwapEnded
 
@@ -34,11 +33,6 @@ class NoteLostNode:
     """Its stager has been declared dead, but its trainers may live, and hold the latest version."""
 
     name: str
-
-
-@dataclass(slots=True)
-class SetLateVoters:
-    voters: list[LateVoter]
 
 
 @dataclass(slots=True)
@@ -78,7 +72,6 @@ Write = (
     | BatchesArrived
     | SetLayout
     | NoteLostNode
-    | SetLateVoters
     | SetKeepRate
     | SetStop
     | BeginTrainingOn
@@ -105,7 +98,6 @@ class RecordDigest:
 
     version: int
     state: int
-    is_agreed: bool = False  # see CommitPointer
 
 
 @dataclass(slots=True, eq=False)

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import torch
 from torch.optim.lr_scheduler import ReduceLROnPlateau
@@ -33,6 +33,19 @@ except ImportError:
 
 # By these, Accelerate would take the trainers for a process group, which no member may leave or join.
 GROUP_VARIABLES = ("LOCAL_RANK", "WORLD_SIZE", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE", "MV2_COMM_WORLD_SIZE")
+_USE_METRICS = (
+    'call optimizer.step(metrics={"name": value}), and read the mean from accelerator.trainer.metrics. In a '
+    "validation, leave the call out, as each trainer runs the whole of that"
+)
+
+
+def _refused(name: str, instead: str) -> Callable[..., NoReturn]:
+    """In place of a method by which Accelerate's processes act together."""
+
+    def refuse(*_: Any, **__: Any) -> NoReturn:
+        raise HeadraceError(f"accelerator.{name} would act on this trainer alone: {instead}.")
+
+    return refuse
 
 
 class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
@@ -40,6 +53,15 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
 
     `trainer_options` are those of `headrace.Trainer`, which is `self.trainer` once the loop has begun.
     """
+
+    clip_grad_norm_ = _refused("clip_grad_norm_", 'clip the mean, by trainer_options={"clip_norm": 1.0}')
+    clip_grad_value_ = _refused("clip_grad_value_", 'clip the mean, in trainer_options={"before_step": clip}')
+    gather = _refused("gather", _USE_METRICS)
+    gather_for_metrics = _refused("gather_for_metrics", _USE_METRICS)
+    pad_across_processes = _refused("pad_across_processes", _USE_METRICS)
+    reduce = _refused("reduce", _USE_METRICS)
+    set_trigger = _refused("set_trigger", "to end the training of all, call headrace.stop")
+    check_trigger = _refused("check_trigger", "to end the training of all, call headrace.stop")
 
     def __init__(
         self, *arguments: Any, trainer_options: Mapping[str, Any] | None = None, **options: Any
