@@ -359,7 +359,7 @@ def test_each_launch_numbers_its_starts_above_all_before_it(tmp_path, monkeypatc
     create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
     assert (numbers(0, 1, 2, 0), numbers(0)) == ([1, 2, 3, 1], [4])
     by_hand = CommitPointer(phase=Phase.DRAINING, last_start=70)
-    monkeypatch.setattr("headrace.launch.record.latest_pointer", lambda run: by_hand)
+    monkeypatch.setattr("headrace.launch.starts.latest_pointer", lambda run: by_hand)
     assert numbers(0) == [71]
 
 

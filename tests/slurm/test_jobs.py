@@ -32,6 +32,11 @@ class User(Rig):
         """Only to save time, where a run is to drain to its end and no time limit is in play."""
         self.edit("run.toml", "# unseen_mb = 0.0", "unseen_mb = 1")
 
+    def expect_crashes(self):
+        """Commit often, and do not wait a minute for trainers whose nodes have gone."""
+        self.edit("run.toml", "# checkpoint_every_s = 30.0", "checkpoint_every_s = 1")
+        self.edit("run.toml", "# wait_for_node_s = 60.0", "wait_for_node_s = 5")
+
     def edit(self, name, old, new):
         text = (self.directory / name).read_text()
         assert old in text
@@ -252,7 +257,7 @@ def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(si
 def test_a_job_outlives_a_failed_node_and_is_requeued_when_its_first_node_fails(site, tmp_path):
     user = User(site, tmp_path, nodes=10)
     user.stage_little()
-    user.edit("run.toml", "# checkpoint_every_s = 30.0", "checkpoint_every_s = 1")
+    user.expect_crashes()
     job = user.submit(5, *user.own_programs(), "--trainer-nodes=2", "--spare-nodes=1", "--ranks-per-node=1")
     assert {s.host for s in user.await_start(restarts=0)} == {"node1", "node2"}
     user.see_training("trainer-node4-0", "trainer-node5-0")

@@ -57,7 +57,9 @@ def test_a_heterogeneous_job_keeps_each_side_in_its_component_through_a_failure_
     until(lambda: user.status()["samples"]["used"] == 3 * SAMPLES, "for a start on one node")
     assert user.job(f"{job}+0")["Restarts"] == "0", user.output(job)
     user.warn(job)
-    until(lambda: "HEADRACE_RESTARTS=2" in user.output(job), "for the requeued job")
+    # Only the backfill scheduler starts such a job, and it looks at the queue only after a change.
+    nudge = "scontrol", "update", "PartitionName=gpu", "State=UP"
+    until(lambda: site.run(*nudge) or "HEADRACE_RESTARTS=2" in user.output(job), "for the requeued job")
     (site.directory / "go-on").touch()
     state, said = user.await_end(f"{job}+0")
     assert state == "COMPLETED", said

@@ -12,7 +12,7 @@ from tests.system.rig import HEADRACE, samples, until
 def test_the_simulation_outlives_every_training_node_and_another_job_takes_the_training_up(site, tmp_path):
     user = User(site, tmp_path, nodes=4)
     user.stage_little()
-    user.edit("run.toml", "# checkpoint_every_s = 30.0", "checkpoint_every_s = 1")
+    user.expect_crashes()
     job = user.submit(3, *user.own_programs(), "--trainer-nodes=2")
     user.see_training("trainer-node2-0", "trainer-node3-0")
     user.fail("node2")
@@ -39,6 +39,7 @@ def test_each_side_has_a_job_that_is_requeued_while_the_other_goes_on(site, tmp_
 
     user = User(site, tmp_path, nodes=2)
     user.stage_little()
+    user.expect_crashes()
     simulating = user.submit(1, *user.own_programs(), "--only=simulation", "--wait-s=0", "--warn=USR2")
     user.await_start(restarts=0)
     learning = user.submit(1, *user.own_programs(), "--only=training", "--drain-s=0")

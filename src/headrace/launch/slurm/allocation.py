@@ -52,8 +52,9 @@ class Allocation:
     def living_nodes(self) -> list[str]:
         """The nodes that Slurm has not given up on. If Slurm does not answer, all are taken to be alive."""
         with suppress(HeadraceError):
-            living = [node for row in self._rows("NodeList") for node in self._expand(row["NodeList"])]
-            self.nodes = living or self.nodes
+            living = {node for row in self._rows("NodeList") for node in self._expand(row["NodeList"])}
+            # Slurm may give a component that has lost all its nodes new ones, on which no step runs.
+            self.nodes = [node for node in self.nodes if node in living] or self.nodes
         return self.nodes
 
     def seconds_left(self) -> float:
