@@ -19,6 +19,7 @@ import headrace
 from check.clients import data
 from check.clients import model as models
 from check.clients.orders import Orders
+from check.mix import FIRST_RATE
 from check.records import Event, Recorder
 
 REWRITE_EVERY = 17  # a loop that often changes its gradients stops streaming them, and would test nothing
@@ -85,6 +86,7 @@ class Training:
         return {
             "name": self.job["called"],
             "step_ahead": self.style == "ahead",
+            "restart_schedule": self.job["rate"] != FIRST_RATE,
             "averaged_buffers": ["drift"],
             "ema_decay": 0.9 if self.mix["ema"] else None,
             "evaluate": self.within(self.evaluate, False) if self.mix["held_out"] else None,
@@ -116,10 +118,13 @@ class Training:
     def see_gradient(self, *_: object) -> None:
         self.handed = models.crc(layer.grad for layer in self.model.layers)
 
+    def described(self) -> Event:
+        return models.describe(*(part.state_dict() for part in (self.model, self.optimizer, self.scheduler)))
+
     def on_version(self, version: int, how: str) -> None:
         self.is_wrong &= how != "load"
         if self.is_wrong:
-            return self.record("wrong version", v=version)
+            return self.record("wrong version", v=version, bits=self.described()["bits"])
         if self.style == "hooked" and how == "update":
             if self.handed != models.crc(
                 self.optimizer.state[layer]["exp_avg"] for layer in self.model.layers
@@ -136,9 +141,7 @@ class Training:
             metrics=trainer.metrics,
             ema=self.mix["ema"]
             and models.crc(value for _, value in sorted(trainer.ema_state_dict().items())),
-            **models.describe(
-                self.model.state_dict(), self.optimizer.state_dict(), self.scheduler.state_dict()
-            ),
+            **self.described(),
         )
         self.orders.reached("applied" if how == "update" else "loaded")
 
