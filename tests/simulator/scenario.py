@@ -34,6 +34,9 @@ from headrace.stager.samples import shuffle
 
 BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
+RETRAINED = range(
+    1_600_000, 1_700_000
+)  # in these seeds, the user retrains amid the faults: see retraining.py
 BUSY = range(700_000, 800_000)  # in these seeds, trainers are busy for up to minutes: see busy.py
 HOLDING_OUT_FROM = 1_000_000  # seeds from here on hold samples out, and evaluate
 CARRYING = range(1_500_000, 1_600_000)  # all resumed, with faults in the save and load: see saved.py

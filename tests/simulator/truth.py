@@ -178,8 +178,10 @@ class Truth:
         if pointer.phase is Phase.CLOSED and self.pointer.phase is not Phase.CLOSED:
             self.closes.append((self._world.now, f"keeper-{pointer.keeper}"))
         if pointer.decision and pointer.decision.replaces and pointer.decision != self.pointer.decision:
-            assert self.pointer.commit is not None
-            self.replaced[pointer.state] = self.pointer.commit.state
+            if pointer.decision.continues is None:
+                self.replaced[pointer.state] = self.pointer.commit.state
+            else:
+                self.counts["retrains"] += 1
         self.pointers.append(pointer)
         return version
 

@@ -21,6 +21,7 @@ from pyroaring import BitMap
 
 from headrace.core import migrations
 from headrace.core.bounds import Amount, Int31, Name, Seconds
+from headrace.core.divergence import LossWatch
 from headrace.core.measures import keep_latest
 from headrace.core.records import (
     NOT_BLOCKED,
@@ -288,6 +289,7 @@ class CurrentState(Struct):
     sockets: dict[str, tuple[int, int]] = field(default_factory=dict)  # a role's busiest: now, and ever
     swap_s: float = 0.0  # what etcd usually takes to decide a version
     sync_s: float = 0.0  # and the leader's disk for one sync
+    longer: Interval | None = None  # than `lately`, for the share that is shed
 
 
 class SinceOpened(Struct, array_like=True):
@@ -343,12 +345,15 @@ class MetricsHistory(Struct):
     since_opened: SinceOpened = field(default_factory=SinceOpened)
     user_metrics: dict[str, Curve] = field(default_factory=dict)
     periods: Periods = field(default_factory=Periods)
+    loss_watch: LossWatch = field(default_factory=LossWatch)
     format: int = migrations.FORMAT
 
     def enter(self, entry: Entry) -> None:
         if isinstance(entry, PhaseChange) and entry.phase is Phase.RUNNING:
             self.since_opened = SinceOpened()
         self.since_opened.enter(entry)
+        if isinstance(entry, Version):
+            self.loss_watch.enter(entry.decision)
         if isinstance(entry, EventBatch):
             self.blocks.note_unexcused(entry.longest_unexcused)
             for rank, step, offered, kept, blocked_ms in entry.puts:
@@ -363,7 +368,7 @@ class MetricsHistory(Struct):
                 curve = self.user_metrics.get(name) or Curve()
                 curve.add(entry.decision.version, value, most_bins=USER_CURVE_BINS)
                 keep_latest(self.user_metrics, [(name, curve)])
-        elif isinstance(entry, Version) and not entry.decision.is_first_weights:
+        elif isinstance(entry, Version) and entry.decision.follows < entry.decision.version - 1:
             self.restores = [*self.restores, entry.decision.version][-MOST_RESTORES:]
         elif isinstance(entry, Commit) and entry.overrules:  # what was scored were other weights
             self.held_out.forget(entry.file.number)
