@@ -48,6 +48,7 @@ class Exits(msgspec.Struct, frozen=True):
     final: bool = True
     paused: bool = False  # the run was closed only so that its job could go back into Slurm's queue
     job: str = ""  # Slurm's id
+    has_trainers: bool = False  # of its own, which it replaces at `headrace retrain`
     earlier_close: FileRef | None = None  # what this launch undoes
     resumed_at: tuple[int, int] | None = None  # after a crash: the latest version, and the samples offered
     after_segment: int = 0  # the last one before the simulation began
@@ -97,7 +98,7 @@ class ExitsWriter:
         self.unwritten = try_to_write(self._directory / EXITS_FILE, replace(self.exits, lasting=self.lasting))
 
 
-def try_to_write(path: Path, record: msgspec.Struct) -> OSError | None:
+def try_to_write(path: Path, record: object) -> OSError | None:
     """A full disk stops no launcher, whose own exit status does not depend on the file."""
     draft = path.with_name(f"{path.name}.new")
     try:

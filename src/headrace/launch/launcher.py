@@ -103,6 +103,7 @@ class Launcher(Shell):
     def begin(self, launch: Launch, rules: LaunchRules, members: int, simulates: bool) -> None:
         """Start the roles next, and then call `tick` until the lifecycle is over."""
         self.launch = launch
+        launch.record.note(has_trainers=rules.counts["trainer"] > 0)
         self.queue = queue = MemberQueue(self.run, members) if members else None
         if queue is None:
             self.lifecycle = Lifecycle(rules, [None] if simulates else None, time.monotonic())

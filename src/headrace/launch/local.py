@@ -32,6 +32,7 @@ from headrace.launch.rundir import (
 )
 from headrace.launch.starts import claim_simulation
 from headrace.launch.supervisor import Child, FirstFailure
+from headrace.launch.trainers import begin_with_own_command
 from headrace.storage.identity import check_formats
 from headrace.transport.keepers import ask
 
@@ -141,6 +142,7 @@ class LocalRun:
             if not is_new:
                 check_not_live(self.opened)
             forget_stop(self.opened)
+            begin_with_own_command(self.opened, self._spec.training)
             while not self._launch_if_open(exits):
                 pass
             self._exits = exits.pop_all()

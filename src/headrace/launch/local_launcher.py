@@ -25,6 +25,7 @@ from headrace.launch.mistakes import shared_mistake
 from headrace.launch.reaper import reap
 from headrace.launch.record import Launch
 from headrace.launch.supervisor import STRIKES, TICK_S, Child, Supervisor
+from headrace.launch.trainers import Trainers
 from headrace.ring.endings import bytes_left_behind
 from headrace.transport.keepers import ask
 from headrace.transport.machine import NODES_VARIABLE, RANKS_VARIABLE, machine_bytes
@@ -66,6 +67,7 @@ class LocalLauncher(Launcher):
         threads = len(os.sched_getaffinity(0)) // everybody
         self._make = ChildFactory(self.run.directory, threads, spec.env, spec.wrap)
         self.supervisor = Supervisor(lambda: launch.phase)
+        self._trainers = Trainers(self.run, self.supervisor, spec.wrap)
         self.error = ""  # that the keepers report, as the user's thread last heard it
         self.is_over = threading.Event()  # the lifecycle is; and if it gave up, that is on record
         self._leaving = threading.Event()
@@ -118,6 +120,7 @@ class LocalLauncher(Launcher):
             self._leaving.wait(LOOK_EVERY_S)
 
     def reap(self) -> None:
+        self._trainers.follow_orders()
         reap(self.supervisor, self.run, self.launch.record.exits.after_segment)
         self.finish()
 
@@ -145,13 +148,15 @@ class LocalLauncher(Launcher):
         taken = {int(trainer.env["LOCAL_RANK"]) for trainer in trainers if not trainer.done}
         child = self._trainer(len(trainers), stager, min(set(range(len(taken) + 1)) - taken), name)
         self._counts["trainer"] += 1
+        self.launch.record.note(has_trainers=True)
         self.supervisor.add(child)
         return child
 
     def end_on_mistake(self, has_trained: Callable[[], bool]) -> Child | None:
         # A trainer or a member that fails while another does not has a trouble of its own.
         trainers = self.children("trainer")
-        child = shared_mistake([[trainer] for trainer in trainers], has_trained)
+        is_retrained = self._trainers.landed or self._trainers.out  # a mistake there must not end the simulation
+        child = None if is_retrained else shared_mistake([[trainer] for trainer in trainers], has_trained)
         if child is None and not (self.queue is not None and self.queue.has_succeeded):
             child = shared_mistake(self._first_simulations, has_trained)
         if child is None or child.first_failure is None:
@@ -169,6 +174,7 @@ class LocalLauncher(Launcher):
         return child
 
     def look(self) -> LaunchSeen:
+        self._trainers.follow_orders()
         exits, stage = [], self.lifecycle.stage
         for slot, (member, ranks) in list(self._slots.items()):
             if all(rank.done for rank in ranks):
@@ -265,7 +271,7 @@ class LocalLauncher(Launcher):
     def _trainer(self, index: int, stager: int, local_rank: int, name: str | None = None) -> Child:
         child = self._make.trainer(f"trainer-{index}", [*self._spec.training], f"stager-{stager}", local_rank)
         child.env["HEADRACE_NAME"] = name or child.name
-        return child
+        return self._trainers.enlist(child)
 
     def _rank(self, rank: int, slot: int, member: SimulationId) -> Child:
         spec, name = self._spec, f"rank-{rank}" + ("" if member is None else f".member-{member}")

@@ -36,6 +36,7 @@ STRIKES = 4  # this many failures in a row, each soon after its start, are a cra
 SETTLED_S = 60.0
 ROLE_SETTLED_S = 3.0
 LONGEST_PAUSE_S = 10.0  # between two starts
+ASK_AGAIN_S = 1.0
 CANNOT_START = 126  # as a shell says it
 # A process brings these on itself. Any other signal comes from outside, and says nothing of the program.
 CRASHES = (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV, signal.SIGSYS)
@@ -67,6 +68,9 @@ class Child:
     is_role: bool = False  # one of Headrace's own processes, and not the user's code
     restart: bool = True
     env_of_start: Callable[[int], dict[str, str]] = lambda restarts: {}  # added to `env`
+    may_restart: Callable[[], bool] = lambda: True  # now; if not, it is asked again later
+    cwd: str | None = None
+    mark: str = ""  # by which the processes that it starts are found. The default is its first name.
     later_argv: Callable[[], list[str]] | None = None  # asked at each restart
 
     process: subprocess.Popen[bytes] | None = field(default=None, init=False)
@@ -83,6 +87,9 @@ class Child:
     log_start: int = field(default=0, init=False)  # the log's size at the latest start
     start_error: str = field(default="", init=False)  # why the latest start did not happen
     first_failure: FirstFailure | None = field(default=None, init=False)
+
+    def __post_init__(self) -> None:
+        self.mark = self.mark or self.name
 
     def tail(self, lines: int = 15) -> str:
         return "\n".join(_last_bytes(self.log, 4096).decode(errors="replace").splitlines()[-lines:])
@@ -153,6 +160,22 @@ class Supervisor:
                 lambda: self.failure or all(c.starts or c.done or c.keeps_failing for c in children)
             )
 
+    def remove(self, child: Child) -> None:
+        """End it, and forget it once it has gone."""
+        with self._changed:
+            self.end(child)
+            self._changed.wait_for(lambda: self.failure or not child.process)
+            self.children = {name: other for name, other in self.children.items() if other is not child}
+
+    def put_in_place_of(self, name: str, child: Child) -> None:
+        """End the process of that name, and give the name to `child`, which is started unless it is running."""
+        with self._changed:
+            self.end(old := self.children[name])
+            self._changed.wait_for(lambda: self.failure or not old.process)
+            others = {other.name: other for other in self.children.values() if other is not child}
+            child.name, child.restart, child.done, child.held = name, True, child.finished, old.held
+            self.children = others | {name: child}
+
     def failing(self) -> list[Child]:
         with self._changed:
             return [child for child in self.children.values() if child.keeps_failing]
@@ -169,17 +192,17 @@ class Supervisor:
 
     def cpu_s(self, child: Child) -> float:
         """With all that it has started."""
-        return sum(each.cpu_s for each in process_tree.trees_of([self.pid(child)], self._mark, child.name))
+        return sum(each.cpu_s for each in process_tree.trees_of([self.pid(child)], self._mark, child.mark))
 
     def left_behind(self, child: Child) -> list[int]:
         """The ids of the processes that a command has detached, once it has exited itself."""
-        tree = [] if child.process else process_tree.trees_of([], self._mark, child.name)
+        tree = [] if child.process else process_tree.trees_of([], self._mark, child.mark)
         return [each.pid for each in tree]
 
     def at_work(self) -> list[Child]:
         """The commands that have a process left, if only one that has detached itself."""
         marked = process_tree.marked_commands(self._mark)
-        return [child for child in self.children.values() if child.process or child.name in marked]
+        return [child for child in self.children.values() if child.process or child.mark in marked]
 
     def stop_restarting(self) -> None:
         self._restarting = False
@@ -188,7 +211,7 @@ class Supervisor:
         with self._changed:
             child.restart = False
             child.ended |= self.pid(child) is not None
-            process_tree.kill_trees([self.pid(child)], self._mark, child.name)
+            process_tree.kill_trees([self.pid(child)], self._mark, child.mark)
             self._kill(child)
 
     def close(self) -> None:
@@ -222,7 +245,7 @@ class Supervisor:
         if child.process and _has_exited(child.process):
             self._reap(child)
             if child.code and not child.is_role:  # or its next start would run beside what is left
-                process_tree.kill_trees([], self._mark, child.name)
+                process_tree.kill_trees([], self._mark, child.mark)
             self._judge(child)
             _trim(child.log)
         if child.process or child.done:
@@ -233,6 +256,8 @@ class Supervisor:
             # A program that fails after its loop must not do what follows the loop again, with no model.
             if child.starts and not child.is_role and self._phase() in (Phase.CLOSING, Phase.CLOSED):
                 child.done = True
+            elif child.starts and not child.may_restart():
+                child.due_at = time.monotonic() + ASK_AGAIN_S
             else:
                 self._try_to_start(child)
 
@@ -257,7 +282,8 @@ class Supervisor:
             child.log_start = output.tell()
             child.process = subprocess.Popen(
                 [*self._guard_command, *argv],
-                env=child.env | child.env_of_start(child.starts) | {self._mark: child.name},
+                env=child.env | child.env_of_start(child.starts) | {self._mark: child.mark},
+                cwd=child.cwd,
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
@@ -280,7 +306,7 @@ class Supervisor:
         """Its whole group, but for a bridge that is joining a stream."""
         may_be_bridge = child.process and "HEADRACE_RANKS" in child.env
         leader = child.process.pid if child.process else None
-        if not (may_be_bridge and self._spare(process_tree.trees_of([leader], self._mark, child.name))):
+        if not (may_be_bridge and self._spare(process_tree.trees_of([leader], self._mark, child.mark))):
             _signal(child, signal.SIGKILL)
 
     def _spare(self, tree: list[process_tree.ProcessStat]) -> bool:

@@ -60,6 +60,7 @@ from headrace.launch.slurm.simulation_job import OtherJob
 from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps
 from headrace.launch.starts import claim_simulation
 from headrace.launch.supervisor import Supervisor
+from headrace.launch.trainers import begin_with_own_command
 from headrace.transport.keepers import ask
 from headrace.transport.machine import RANKS_VARIABLE
 from headrace.watch.overview import Watcher
@@ -78,7 +79,7 @@ def run_job(directory: Path, options: Options) -> None:
         for claim in [claim_directory] if options.only else [claim_directory, claim_simulation]:
             exits.enter_context(claim(run.directory, LOCKS_S if allocation.requeues else 0))
         supervisor = exits.enter_context(closing(Supervisor()))
-        launch = _first_launch(run, allocation)
+        launch = _first_launch(run, allocation, options)
         while True:
             exits.callback(launch.leave)
             if launch.earlier_close and not _goes_on(launch):
@@ -101,7 +102,7 @@ def run_job(directory: Path, options: Options) -> None:
             launch = Launch(run := Run.open(directory), allocation.id)
 
 
-def _first_launch(run: Run, allocation: Allocation) -> Launch:
+def _first_launch(run: Run, allocation: Allocation, options: Options) -> Launch:
     earlier, jobs, path = last_launch(run), handed_on(run).jobs, run.directory / EXITS_FILE
     if earlier is None and path.exists():
         raise HeadraceError(
@@ -110,6 +111,7 @@ def _first_launch(run: Run, allocation: Allocation) -> Launch:
     # Slurm may requeue a job that has never run, and that is a new one too.
     if is_new := not (allocation.requeues and allocation.id in jobs):
         forget_stop(run)
+        begin_with_own_command(run, options.training)
     elif earlier and earlier.job == allocation.id:
         note_unseen_close(run)
     launch = Launch(run, allocation.id)

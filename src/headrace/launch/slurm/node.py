@@ -9,7 +9,9 @@ import os
 import signal
 import socket
 import time
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -24,6 +26,7 @@ from headrace.launch.record import phase_since
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.placement import NodeRoles
 from headrace.launch.supervisor import STRIKES, Child, Supervisor
+from headrace.launch.trainers import Trainers
 
 SILENCE_S = 3.0
 TURN_S = 2.0
@@ -32,7 +35,7 @@ SPEC_FILE, FAILED, GONE, EXITED = "brief.json", ".failed", ".gone", ".exited"
 LEAVE, LEAVE_NOW = "leave", "leave-now"
 FEEDER_SIGNALS = {LEAVE: signal.SIGUSR1, LEAVE_NOW: signal.SIGUSR2}  # that each of these files stands for
 TICK_S = 0.2
-LOOKS_PER_S = 100  # at the shared file system, by all nodes together
+LOOKS_PER_S = 100  # at the shared file system, by all of one side's nodes together
 
 
 class JobWatchdog:
@@ -99,6 +102,45 @@ class NodeSpec(msgspec.Struct, frozen=True):
         return last_close(run) not in (None, self.earlier_close)
 
 
+class NodeNotes:
+    """What a node tells the batch script of its processes."""
+
+    def __init__(self, directory: Path, phase: Callable[[], Phase | None]) -> None:
+        self._directory, self._phase = directory, phase
+        self._noted: dict[str, tuple[bool, bool]] = {}
+        self._starts: dict[str, int] = {}
+        self._starts_before_drain: dict[str, int] = {}
+
+    def update(self, child: Child) -> None:
+        if child.starts != self._starts.get(child.name):
+            self._starts[child.name] = child.starts
+            if child.is_role or self._phase() is not Phase.DRAINING:
+                self._starts_before_drain[child.name] = child.starts
+        # However long each start lives, one that dies again and again will never finish the drain.
+        is_hopeless = self._starts[child.name] - self._starts_before_drain.get(child.name, 0) >= STRIKES
+        failing = child.keeps_failing
+        gone = (failing and child.is_role) or child.done or is_hopeless
+        if (failing, gone) != self._noted.get(child.name):
+            with suppress(OSError):  # the file system may be away for a while
+                self._leave(child.name + FAILED, child.complaint() if failing else "")
+                self._leave(child.name + GONE, "gone" if gone else "")
+                self._noted[child.name] = failing, gone
+
+    def conclude(self, child: Child) -> None:
+        self.update(child)
+        if (child.finished or not child.is_role) and (how := child.failure()):
+            self._leave(child.name + EXITED, f"{how}\n{child.tail()}")
+
+    def _leave(self, name: str, text: str) -> None:
+        """With no text, take it back."""
+        path = self._directory / name
+        if text:
+            (draft := path.with_suffix(".draft")).write_text(text)
+            draft.replace(path)
+        else:
+            path.unlink(missing_ok=True)
+
+
 def run_node(directory: Path) -> None:
     """Run this node's processes.
 
@@ -110,53 +152,41 @@ def run_node(directory: Path) -> None:
         time.sleep(1)
     if spec.has_closed(run):
         return
-    children = _children(run, spec, this_node())
-    supervisor = Supervisor(lambda: phase_since(run, spec.earlier_close))
-    turn, nodes = int(os.environ["SLURM_PROCID"]), int(os.environ["SLURM_NTASKS"])
-    keepers = spec.placement.keepers
-    turn = keepers.index(this_node()) if this_node() in keepers else len(keepers) + turn
-    if only_feeds := not (keepers or spec.placement.trainers):
-        for number in FEEDER_SIGNALS.values():  # a feeder inherits this, until it has begun to listen
-            signal.signal(number, signal.SIG_IGN)
+    node, keepers, nodes = this_node(), spec.placement.keepers, int(os.environ["SLURM_NTASKS"])
+    turn = keepers.index(node) if node in keepers else len(keepers) + int(os.environ["SLURM_PROCID"])
     watchdog = JobWatchdog(directory / SPEC_FILE, spec, turn, nodes)
-    look_at, noted = time.monotonic(), dict[str, tuple[bool, bool]]()
-    starts, starts_before_drain = dict[str, int](), dict[str, int]()
-    try:
-        supervisor.add(*children)
-        while not any(child.is_role and child.finished for child in children):
+    # Only a job that has nothing but feeders ends before the run does.
+    feeder_signals = {} if keepers or spec.placement.trainers else FEEDER_SIGNALS
+    for number in feeder_signals.values():  # a feeder inherits this, until it has begun to listen
+        signal.signal(number, signal.SIG_IGN)
+    phase = partial(phase_since, run, spec.earlier_close)
+    notes, look_at = NodeNotes(directory, phase), time.monotonic()
+    with closing(Supervisor(phase)) as supervisor:
+        trainers = Trainers(run, supervisor)
+        supervisor.add(*(trainers.enlist(c) if c.is_trainer else c for c in _children(run, spec, node)))
+        while not any(child.is_role and child.finished for child in supervisor.children.values()):
             if supervisor.failure:
                 raise HeadraceError(supervisor.failure)
-            for child in children:
-                if child.starts != starts.get(child.name):
-                    starts[child.name] = child.starts
-                    if child.is_role or phase_since(run, spec.earlier_close) is not Phase.DRAINING:
-                        starts_before_drain[child.name] = child.starts
-                # However long each start lives, one that dies again and again will never finish the drain.
-                is_hopeless = starts[child.name] - starts_before_drain.get(child.name, 0) >= STRIKES
-                failing = child.keeps_failing
-                gone = (failing and child.is_role) or child.done or is_hopeless
-                if (failing, gone) != noted.get(child.name):
-                    with suppress(OSError):  # the file system may be away for a while
-                        _leave_note(directory / f"{child.name}{FAILED}", child.complaint() if failing else "")
-                        _leave_note(directory / f"{child.name}{GONE}", "gone" if gone else "")
-                        noted[child.name] = failing, gone
+            for child in supervisor.children.values():
+                notes.update(child)
             if time.monotonic() > look_at:
-                look_at = time.monotonic() + look_every_s(nodes)
+                # The trainers' nodes are few, and `headrace retrain` waits for them.
+                peers = len(spec.placement.trainers) if node in spec.placement.trainers else nodes
+                look_at = time.monotonic() + look_every_s(peers)
                 watchdog.look()
                 if watchdog.written_off:
                     return
                 if spec.has_closed(run):  # a role that was restarting just then never hears of it
                     break
-                for name, number in FEEDER_SIGNALS.items() if only_feeds else ():
-                    for feeder in children if os.path.exists(directory / name) else ():
+                trainers.follow_orders()
+                for name, number in feeder_signals.items():
+                    for feeder in supervisor.children.values() if os.path.exists(directory / name) else ():
                         supervisor.signal(feeder, number)
             time.sleep(TICK_S)
+        trainers.follow_orders()
         reap(supervisor, run)
-        for child in children:
-            if (child.finished or not child.is_role) and (how := child.failure()):
-                _leave_note(directory / f"{child.name}{EXITED}", f"{how}\n{child.tail()}")
-    finally:
-        supervisor.close()
+        for child in supervisor.children.values():
+            notes.conclude(child)
 
 
 def look_every_s(nodes: int) -> float:
@@ -165,15 +195,6 @@ def look_every_s(nodes: int) -> float:
 
 def this_node() -> str:
     return os.environ["SLURMD_NODENAME"]
-
-
-def _leave_note(path: Path, text: str) -> None:
-    """With no text, take it back."""
-    if text:
-        (draft := path.with_suffix(".draft")).write_text(text)
-        draft.replace(path)
-    else:
-        path.unlink(missing_ok=True)
 
 
 def _children(run: Run, spec: NodeSpec, node: str) -> list[Child]:

@@ -1,0 +1,104 @@
+"""How `headrace retrain` has a run's launchers start other trainers: by a file in the run's directory.
+
+A launcher may have no route to the keepers, and a job's nodes read only the disk. Each starts the new
+trainers beside its old ones (launch/trainers.py). The commit pointer alone decides which of them stay: an
+order has *landed* once the pointer counts that many retrains, even if it was withdrawn at the last moment.
+"""
+
+import os
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from headrace.client.exits import LAUNCHER_LOCK, last_launch, try_to_write
+from headrace.core.errors import HeadraceError
+from headrace.core.run import Run, is_held, locked
+
+ORDERS_DIRECTORY = "retraining"
+
+
+class TrainingOrder(msgspec.Struct, frozen=True):
+    id: str  # a number is used again if its order did not land
+    number: int
+    argv: tuple[str, ...] | None  # None for each launcher's own command
+    cwd: str | None
+    env: dict[str, str]
+    is_withdrawn: bool = False
+
+
+class PlacedOrder:
+    def __init__(self, run: Run, order: TrainingOrder) -> None:
+        self._path = run.directory / ORDERS_DIRECTORY / f"{order.id}.failed"
+
+    def failure(self) -> str:
+        """How one of its trainers failed to start, with the end of its log. Empty if none has."""
+        with suppress(OSError):
+            return self._path.read_text(errors="replace")
+        return ""
+
+    def fail(self, why: str) -> None:
+        """Of several nodes' reasons, the first is kept."""
+        with suppress(OSError), self._path.open("x") as file:
+            file.write(why)
+
+
+def has_launcher(run: Run) -> bool:
+    """For a run that is live: whether anybody would follow an order."""
+    exits = last_launch(run)
+    if not exits or not exits.has_trainers or exits.final or exits.taken_over:
+        return False
+    return bool(exits.job) or is_held(run.directory / LAUNCHER_LOCK)  # a job's lock may not be seen from here
+
+
+@contextmanager
+def order_training(
+    run: Run, number: int, argv: Sequence[str] | None, env: Mapping[str, str]
+) -> Iterator[PlacedOrder]:
+    """Have the launchers start trainers with these variables. Leaving the block withdraws the order.
+
+    `argv` is run in the caller's working directory. With None, it is the current command again.
+    """
+    directory = run.directory / ORDERS_DIRECTORY
+    with locked(directory / "lock", "wait for the other `headrace retrain` to end"):
+        current = landed_order(read_orders(run), number - 1)
+        order = TrainingOrder(os.urandom(8).hex(), number, None, None, dict(env))
+        if argv:
+            order = replace(order, argv=tuple(argv), cwd=os.getcwd())
+        elif current:
+            order = replace(order, argv=current.argv, cwd=current.cwd)
+        kept = [current] if current else []
+        for earlier in directory.glob("*.failed"):
+            earlier.unlink()
+        if error := try_to_write(_path(run), [*kept, order]):
+            raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): put that right, and try again.")
+        try:
+            yield PlacedOrder(run, order)
+        finally:
+            try_to_write(_path(run), [*kept, replace(order, is_withdrawn=True)])
+
+
+def read_orders(run: Run) -> list[TrainingOrder]:
+    """The latest, after the one that had landed when it was placed."""
+    try:
+        return msgspec.json.decode(_path(run).read_bytes(), type=list[TrainingOrder])
+    except FileNotFoundError:
+        return []
+    except (OSError, msgspec.MsgspecError) as error:
+        raise HeadraceError(
+            f"Cannot read {_path(run)} ({error}): mend it, or delete it to go back to the launcher's command."
+        ) from None
+
+
+def landed_order(orders: Sequence[TrainingOrder], retrains: int) -> TrainingOrder | None:
+    return next((order for order in reversed(orders) if order.number <= retrains), None)
+
+
+def forget_orders(run: Run) -> None:
+    _path(run).unlink(missing_ok=True)
+
+
+def _path(run: Run) -> Path:
+    return run.directory / ORDERS_DIRECTORY / "orders.json"

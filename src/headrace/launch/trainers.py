@@ -1,0 +1,107 @@
+"""One machine's trainers, and their replacement at an order of `headrace retrain` (client/training_order.py).
+
+While an order is out, each trainer has a *candidate* beside it, which runs the new command and is never
+restarted. If the order lands, the candidates take the trainers' places and names. If it is withdrawn, or any
+candidate exits first, they are all ended, and the trainers have not been touched.
+"""
+
+import logging
+import shlex
+import threading
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import replace
+
+from headrace.client.close_detector import latest_pointer
+from headrace.client.training_order import PlacedOrder, TrainingOrder, forget_orders, landed_order, read_orders
+from headrace.core.errors import HeadraceError
+from headrace.core.records import Phase
+from headrace.core.run import Run
+from headrace.launch.supervisor import Child, Supervisor
+
+log = logging.getLogger(__name__)
+
+
+def begin_with_own_command(run: Run, training: Sequence[str]) -> None:
+    """For a launch that the user has just made. A job that is requeued goes on with the latest order's."""
+    with suppress(HeadraceError):
+        order, _ = _standing_orders(run)
+        if order and order.argv and training and order.argv != tuple(training):
+            last, now = shlex.join(order.argv), shlex.join(training)
+            log.warning("The run was last retrained with `%s`, and this launch runs `%s`.", last, now)
+    forget_orders(run)
+
+
+def _standing_orders(run: Run) -> tuple[TrainingOrder | None, TrainingOrder | None]:
+    """The latest that has landed, and one that may yet. Raises HeadraceError if the disk cannot tell."""
+    if not (orders := read_orders(run)):
+        return None, None
+    if not (pointer := latest_pointer(run)):
+        raise HeadraceError(f"Cannot tell which training is current: check the keepers' files in {run.directory}.")
+    last, is_closing = orders[-1], pointer.phase in (Phase.CLOSING, Phase.CLOSED)
+    is_over = last.number <= pointer.retrains or last.is_withdrawn or PlacedOrder(run, last).failure()
+    return landed_order(orders, pointer.retrains), None if is_over or is_closing else last
+
+
+def _id(order: TrainingOrder | None) -> str:
+    return order.id if order else ""
+
+
+class Trainers:
+    def __init__(
+        self, run: Run, supervisor: Supervisor, wrap: Callable[[str, list[str]], Sequence[str]] = lambda name, argv: argv
+    ) -> None:
+        self._run, self._supervisor, self._wrap = run, supervisor, wrap
+        self.landed, _ = _standing_orders(run)
+        self.out: TrainingOrder | None = None
+        self._originals: dict[str, Child] = {}  # by name, with the launcher's own command
+        self._candidates: dict[str, Child] = {}  # by their trainers' names
+        self._changing = threading.Lock()
+
+    def enlist(self, trainer: Child) -> Child:
+        """Returns the process to start for it, which runs the current command."""
+        with self._changing:
+            self._originals[trainer.name] = trainer
+            return self._following(trainer.name, self.landed)
+
+    def follow_orders(self) -> None:
+        """Call it every so often, and once more after the close."""
+        with self._changing, suppress(HeadraceError):  # the file system may be away for a while
+            landed, out = _standing_orders(self._run)
+            names = [name for name in self._originals if name in self._supervisor.children]
+            if landed and landed.id != _id(self.landed):
+                log.info("Replacing the trainers, for retraining %d", landed.number)
+                for name in names:
+                    ready = self._candidates.pop(name, None) if landed.id == _id(self.out) else None
+                    self._supervisor.put_in_place_of(name, ready or self._following(name, landed))
+                self.landed = landed
+            if _id(out) != _id(self.out):
+                for candidate in self._candidates.values():
+                    self._supervisor.remove(candidate)
+                self._candidates, self.out = {}, out
+            if out:
+                for name in names:
+                    self._try_out(name, out)
+
+    def _try_out(self, name: str, order: TrainingOrder) -> None:
+        if name not in self._candidates:
+            self._candidates[name] = replace(self._following(name, order), name=f"new-{name}", restart=False)
+            self._supervisor.add(self._candidates[name])
+        if (child := self._candidates[name]).done:
+            how = f"could not be started ({child.start_error})" if child.start_error else f"exited with {child.code}"
+            PlacedOrder(self._run, order).fail(f"The new {name} {how}: see {child.log}.\n{child.tail()}")
+
+    def _following(self, name: str, order: TrainingOrder | None) -> Child:
+        child = replace(self._originals[name], may_restart=lambda: self._is_undisputed(order))
+        if order:
+            child.argv = list(self._wrap(name, list(order.argv))) if order.argv else child.argv
+            child.env, child.cwd, child.mark = child.env | order.env, order.cwd, f"{name}.{order.id}"
+            child.log = child.log.with_name(f"{name}.retrain-{order.number}.log")
+        return child
+
+    def _is_undisputed(self, order: TrainingOrder | None) -> bool:
+        """An old script that was started again as an order landed would pass for the new one."""
+        with suppress(HeadraceError):
+            landed, out = _standing_orders(self._run)
+            return not out and _id(landed) in ("", _id(order))
+        return False

@@ -1,0 +1,91 @@
+"""A launcher's trainers follow the orders of `headrace retrain`. Shells stand in for the training scripts."""
+
+import os
+import signal
+from contextlib import closing
+from types import SimpleNamespace
+
+import psutil
+import pytest
+
+from headrace.client.training_order import order_training
+from headrace.core.errors import HeadraceError
+from headrace.core.records import Phase
+from headrace.core.run import Run
+from headrace.launch.children import ChildFactory
+from headrace.launch.rundir import create_run
+from headrace.launch.supervisor import Supervisor
+from headrace.launch.trainers import Trainers, begin_with_own_command
+from tests.system.rig import until
+
+OLD, NEW = ["sleep", "300"], ["sh", "-c", "echo $WORD >> started; exec sleep 300"]
+
+
+class Machine:
+    def __init__(self, run, supervisor, pointer):
+        self.run, self.supervisor, self.pointer = run, supervisor, pointer
+        self.trainers = Trainers(run, supervisor)
+        self.first = self.trainers.enlist(ChildFactory(run.directory, 1).trainer("trainer-0", OLD, "node", 0))
+
+    def pid(self, name="trainer-0"):
+        return name in self.supervisor.children and self.supervisor.pid(self.supervisor.children[name])
+
+    def until(self, condition):
+        return until(lambda: self.trainers.follow_orders() or condition())
+
+    def started(self):
+        path = self.run.directory / "started"
+        return path.read_text().split() if path.exists() else []
+
+
+@pytest.fixture
+def machine(tmp_path, monkeypatch):
+    create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
+    pointer = SimpleNamespace(retrains=0, phase=Phase.RUNNING)
+    monkeypatch.setattr("headrace.launch.trainers.latest_pointer", lambda run: pointer)
+    monkeypatch.chdir(tmp_path)
+    with closing(Supervisor()) as supervisor:
+        supervisor.add((made := Machine(Run.open(tmp_path), supervisor, pointer)).first)
+        yield made
+
+
+def test_the_new_process_takes_the_old_ones_place_and_its_command_lasts_until_a_new_launch(machine, monkeypatch):
+    old = machine.pid()
+    with order_training(machine.run, 1, NEW, {"WORD": "one"}):
+        monkeypatch.chdir("/")
+        machine.until(machine.started)
+        new, machine.pointer.retrains = machine.pid("new-trainer-0"), 1
+    machine.until(lambda: machine.pid() == new)
+    assert not psutil.pid_exists(old) and list(machine.supervisor.children) == ["trainer-0"]
+    os.kill(new, signal.SIGKILL)
+    machine.until(lambda: machine.started() == ["one", "one"])
+    with order_training(machine.run, 2, None, {"WORD": "two"}):
+        machine.until(lambda: machine.started() == ["one", "one", "two"])
+
+    assert Machine(machine.run, None, None).first.argv == NEW  # as after a requeue
+    begin_with_own_command(machine.run, OLD)
+    assert Machine(machine.run, None, None).first.argv == OLD
+
+
+@pytest.mark.parametrize("argv, said", [(["sh", "-c", "echo typo; exit 3"], "typo"), (["no-such"], "no-such")])
+def test_a_command_that_fails_to_start_is_reported_and_leaves_the_old_process_alone(machine, argv, said):
+    old = machine.pid()
+    with order_training(machine.run, 1, argv, {}) as order:
+        assert said in machine.until(order.failure)
+        machine.until(lambda: list(machine.supervisor.children) == ["trainer-0"])
+        with pytest.raises(HeadraceError, match="the other"), order_training(machine.run, 1, NEW, {}):
+            pass
+    assert machine.pid() == old
+
+
+@pytest.mark.parametrize("lands", [False, True])
+def test_the_pointer_decides_on_an_order_that_was_withdrawn_and_no_old_script_starts_meanwhile(machine, lands):
+    with order_training(machine.run, 1, NEW, {"WORD": "one"}):
+        assert not machine.first.may_restart()  # though the order has yet to be followed
+        os.kill(machine.pid(), signal.SIGKILL)
+        machine.until(machine.started)
+        machine.first.held = True
+    machine.until(lambda: not machine.pid("new-trainer-0"))
+    machine.pointer.retrains, machine.first.held = int(lands), False
+    machine.until(lambda: machine.pid() and len(machine.started()) == 1 + lands)
+    assert machine.first.starts == (1 if lands else 2)
