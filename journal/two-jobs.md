@@ -49,3 +49,11 @@ A role counts as back after 3 s of life, but a trainer may import for longer tha
 
 A ring is offered under a name that comes from the run's secret, so a new run's feeder never hears of it. Taking the ring anyway would let a run without the secret read samples.
 A feeder that has had no rank instead counts its user's ranks whose own feeder is not listening, and `status` names them. A copy of `run.toml` and the secret does get the samples.
+
+## Retraining under a launcher
+
+The order is a file, since a job's nodes already poll the run's directory, and a local launcher may have no route to its keepers. A second `srun` step for the new trainers was weighed: the old ones share
+their step with the stagers, so the nodes would have had to be told anyway.
+
+The new trainers start beside the old, and the commit pointer decides which stay. An old trainer learns that it is replaced before the disk shows it, and if it were restarted it would pass for the new script. So none is restarted
+while an order is out. We first withdrew every order as the command returned. But the command hears of the swap before the disk does, so a launcher could have ended the very trainers that had just taken over.

@@ -49,7 +49,9 @@ def machine(tmp_path, monkeypatch):
         yield made
 
 
-def test_the_new_process_takes_the_old_ones_place_and_its_command_lasts_until_a_new_launch(machine, monkeypatch):
+def test_the_new_process_takes_the_old_ones_place_and_its_command_lasts_until_a_new_launch(
+    machine, monkeypatch
+):
     old = machine.pid()
     with order_training(machine.run, 1, NEW, {"WORD": "one"}):
         monkeypatch.chdir("/")
@@ -67,7 +69,9 @@ def test_the_new_process_takes_the_old_ones_place_and_its_command_lasts_until_a_
     assert Machine(machine.run, None, None).first.argv == OLD
 
 
-@pytest.mark.parametrize("argv, said", [(["sh", "-c", "echo typo; exit 3"], "typo"), (["no-such"], "no-such")])
+@pytest.mark.parametrize(
+    "argv, said", [(["sh", "-c", "echo typo; exit 3"], "typo"), (["no-such"], "no-such")]
+)
 def test_a_command_that_fails_to_start_is_reported_and_leaves_the_old_process_alone(machine, argv, said):
     old = machine.pid()
     with order_training(machine.run, 1, argv, {}) as order:
@@ -79,12 +83,15 @@ def test_a_command_that_fails_to_start_is_reported_and_leaves_the_old_process_al
 
 
 @pytest.mark.parametrize("lands", [False, True])
-def test_the_pointer_decides_on_an_order_that_was_withdrawn_and_no_old_script_starts_meanwhile(machine, lands):
-    with order_training(machine.run, 1, NEW, {"WORD": "one"}):
+def test_the_pointer_decides_on_an_order_that_was_withdrawn_and_no_old_script_starts_meanwhile(
+    machine, lands
+):
+    with pytest.raises(KeyboardInterrupt), order_training(machine.run, 1, NEW, {"WORD": "one"}):
         assert not machine.first.may_restart()  # though the order has yet to be followed
         os.kill(machine.pid(), signal.SIGKILL)
         machine.until(machine.started)
         machine.first.held = True
+        raise KeyboardInterrupt
     machine.until(lambda: not machine.pid("new-trainer-0"))
     machine.pointer.retrains, machine.first.held = int(lands), False
     machine.until(lambda: machine.pid() and len(machine.started()) == 1 + lands)

@@ -107,7 +107,7 @@ class User(Rig):
         """Returns the ledger, which cannot be opened here while run.toml names the site's hosts."""
         with free_keepers(keepers) as addresses:
             self.site.run(*HEADRACE, "move", self.directory, "--keepers", ",".join(addresses))
-            return headrace.Ledger.open(self.directory)
+            return headrace.Ledger.open(self.directory, at_hand=True)
 
 
 def test_the_script_runs_on_one_node_and_a_failing_simulation_fails_the_job(site, tmp_path):

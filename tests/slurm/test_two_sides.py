@@ -1,5 +1,6 @@
 """The training's troubles are kept from the simulation, in one job or in two."""
 
+import shlex
 
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_failures import ENDLESS
@@ -30,7 +31,7 @@ def test_the_simulation_outlives_every_training_node_and_another_job_takes_the_t
 
 
 @needs_mpi
-def test_each_side_has_a_job_that_is_requeued_while_the_other_goes_on(site, tmp_path):
+def test_each_side_has_a_job_that_is_retrained_or_requeued_while_the_other_goes_on(site, tmp_path):
     def see_new_samples_used():
         latest = max(put.put[2] for put in user.notes.read("put"))
         until(
@@ -44,12 +45,16 @@ def test_each_side_has_a_job_that_is_requeued_while_the_other_goes_on(site, tmp_
     user.await_start(restarts=0)
     learning = user.submit(1, *user.own_programs(), "--only=training", "--drain-s=0")
     see_new_samples_used()
+    second = shlex.join(["env", "HEADRACE_NAME=second", *user.command("training")])
+    site.run(*HEADRACE, "retrain", user.directory, "--training", second)
+    user.see_training("second")
     user.warn(learning)
     until(lambda: "After 1 requeue" in user.output(learning))
     see_new_samples_used()
     site.run("scontrol", "requeue", learning)  # with no close
     until(lambda: "After 2 requeue" in user.output(learning))
     see_new_samples_used()
+    user.see_training("second")
     assert {start.restarts for start in user.notes.read("start")} == {0}
 
     user.warn(simulating)

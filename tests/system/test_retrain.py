@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shlex
 import signal
 import subprocess
 import sys
@@ -128,3 +129,20 @@ def test_trainers_that_are_started_by_hand_go_back_with_another_rate_though_the_
         assert user.export("--best", "--optimizer")["version"] == best
         assert re.search(rf" {version - 1} .* undone", ended(user.verb("checkpoints"), 0))
         assert "The run has closed" in ended(user.verb("retrain"), 2)
+
+
+def test_a_launcher_keeps_its_trainers_if_the_new_script_fails_and_else_replaces_them(tmp_path):
+    with live_run(tmp_path, training=training(tmp_path, 0.03)) as user:
+        user.see_commits(1)
+        before, wider = user.run.pids(), shlex.join(training(tmp_path, 0.001, width=5))
+        assert "does not fit this script's model" in ended(user.verb("retrain", "--training", wider), 2)
+        user.see_commits(1)
+        assert user.run.pids() == before
+
+        ended(user.verb("retrain", "--training", wider, "--from", "scratch"), 0)
+        user.see_commits(2)
+        assert {name for name, _ in user.run.pids().items() ^ before.items()} == {"trainer-0"}
+        user.finish(width=5)
+        user.run.wait(PATIENCE_S)
+        assert user.run.exit_codes()["trainer-0"] == 0
+    assert headrace.overview(user.run.directory)["succeeded"]

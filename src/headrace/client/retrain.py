@@ -9,6 +9,7 @@ from pathlib import Path
 
 from headrace.client.client import GIVE_UP_S, REPLY_S
 from headrace.client.close_detector import latest_pointer
+from headrace.client.training_order import has_launcher, order_training
 from headrace.core.checkpoints import choose
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Answer, Ask
@@ -48,6 +49,9 @@ def retrain(
         raise HeadraceError("No trainer has joined the run yet, so there is none to replace: wait for one.")
     request, file = _request(pointer, source)
     env = as_variable(request, file)
+    if has_launcher(run):
+        with order_training(run, request.number, argv, env) as order:
+            return _await_takeover(run, request, order.failure)
     words = [f"{name}={shlex.quote(value)}" for name, value in env.items()]
     print(
         "No launcher runs this run's trainers. Start the new ones beside the old, on each training node:\n"

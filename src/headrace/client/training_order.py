@@ -57,7 +57,7 @@ def has_launcher(run: Run) -> bool:
 def order_training(
     run: Run, number: int, argv: Sequence[str] | None, env: Mapping[str, str]
 ) -> Iterator[PlacedOrder]:
-    """Have the launchers start trainers with these variables. Leaving the block withdraws the order.
+    """Have the launchers start trainers with these variables. An exception in the block withdraws the order.
 
     `argv` is run in the caller's working directory. With None, it is the current command again.
     """
@@ -73,11 +73,14 @@ def order_training(
         for earlier in directory.glob("*.failed"):
             earlier.unlink()
         if error := try_to_write(_path(run), [*kept, order]):
-            raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): put that right, and try again.")
+            raise HeadraceError(
+                f"Cannot write in {directory} ({error.strerror}): put that right, and try again."
+            )
         try:
             yield PlacedOrder(run, order)
-        finally:
+        except BaseException:
             try_to_write(_path(run), [*kept, replace(order, is_withdrawn=True)])
+            raise
 
 
 def read_orders(run: Run) -> list[TrainingOrder]:

@@ -155,7 +155,9 @@ class LocalLauncher(Launcher):
     def end_on_mistake(self, has_trained: Callable[[], bool]) -> Child | None:
         # A trainer or a member that fails while another does not has a trouble of its own.
         trainers = self.children("trainer")
-        is_retrained = self._trainers.landed or self._trainers.out  # a mistake there must not end the simulation
+        is_retrained = (
+            self._trainers.landed or self._trainers.out
+        )  # a mistake there must not end the simulation
         child = None if is_retrained else shared_mistake([[trainer] for trainer in trainers], has_trained)
         if child is None and not (self.queue is not None and self.queue.has_succeeded):
             child = shared_mistake(self._first_simulations, has_trained)

@@ -14,8 +14,9 @@ import msgspec
 from msgspec.structs import replace
 
 from headrace.client.close_detector import latest_pointer
-from headrace.client.exits import former_launch_marks, try_to_write
+from headrace.client.exits import try_to_write
 from headrace.core.errors import HeadraceError
+from headrace.core.migrations import former_launch_marks
 from headrace.core.run import Run, locked
 from headrace.ring.layout import START_VARIABLE
 

@@ -13,7 +13,13 @@ from contextlib import suppress
 from dataclasses import replace
 
 from headrace.client.close_detector import latest_pointer
-from headrace.client.training_order import PlacedOrder, TrainingOrder, forget_orders, landed_order, read_orders
+from headrace.client.training_order import (
+    PlacedOrder,
+    TrainingOrder,
+    forget_orders,
+    landed_order,
+    read_orders,
+)
 from headrace.core.errors import HeadraceError
 from headrace.core.records import Phase
 from headrace.core.run import Run
@@ -37,7 +43,9 @@ def _standing_orders(run: Run) -> tuple[TrainingOrder | None, TrainingOrder | No
     if not (orders := read_orders(run)):
         return None, None
     if not (pointer := latest_pointer(run)):
-        raise HeadraceError(f"Cannot tell which training is current: check the keepers' files in {run.directory}.")
+        raise HeadraceError(
+            f"Cannot tell which training is current: check the keepers' files in {run.directory}."
+        )
     last, is_closing = orders[-1], pointer.phase in (Phase.CLOSING, Phase.CLOSED)
     is_over = last.number <= pointer.retrains or last.is_withdrawn or PlacedOrder(run, last).failure()
     return landed_order(orders, pointer.retrains), None if is_over or is_closing else last
@@ -49,7 +57,10 @@ def _id(order: TrainingOrder | None) -> str:
 
 class Trainers:
     def __init__(
-        self, run: Run, supervisor: Supervisor, wrap: Callable[[str, list[str]], Sequence[str]] = lambda name, argv: argv
+        self,
+        run: Run,
+        supervisor: Supervisor,
+        wrap: Callable[[str, list[str]], Sequence[str]] = lambda name, argv: argv,
     ) -> None:
         self._run, self._supervisor, self._wrap = run, supervisor, wrap
         self.landed, _ = _standing_orders(run)
@@ -88,7 +99,11 @@ class Trainers:
             self._candidates[name] = replace(self._following(name, order), name=f"new-{name}", restart=False)
             self._supervisor.add(self._candidates[name])
         if (child := self._candidates[name]).done:
-            how = f"could not be started ({child.start_error})" if child.start_error else f"exited with {child.code}"
+            how = (
+                f"could not be started ({child.start_error})"
+                if child.start_error
+                else f"exited with {child.code}"
+            )
             PlacedOrder(self._run, order).fail(f"The new {name} {how}: see {child.log}.\n{child.tail()}")
 
     def _following(self, name: str, order: TrainingOrder | None) -> Child:
