@@ -31,7 +31,14 @@ NO_TRAINERS = {"trainer-0": "see its log", "trainer-1": "see its log"}
 
 
 def leader(phase="running", trainers=2, in_flight=0, error=None):
-    return {"phase": phase, "trainers": trainers, "samples": {"in_flight": in_flight}, "error": error}
+    groups = [["stager"]] if trainers else []
+    return {
+        "phase": phase,
+        "trainers": trainers,
+        "groups": groups,
+        "samples": {"in_flight": in_flight},
+        "error": error,
+    }
 
 
 class Story:
@@ -147,6 +154,8 @@ def test_a_simulation_outlives_every_trainer_node_and_most_keepers(is_joined):
     assert sum("--join" in text for text in story.said) == 1
     effects = story.look(SimulationExit(None), status=leader(trainers=is_joined))
     assert effects == [ReleaseStream()] * is_joined and bool(story.life.gave_up) != is_joined
+    story.look(status=leader("closing", trainers=0))
+    assert bool(story.life.gave_up) != is_joined
 
 
 def test_an_ensemble_with_no_trainer_node_lets_its_members_finish_and_then_pauses():

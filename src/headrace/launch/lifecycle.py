@@ -195,9 +195,10 @@ class Lifecycle:
 
     @property
     def _lacks_nodes(self) -> bool:
-        """Trainers that another job has added make up for the launcher's own."""
+        """Nodes that another job has added make up for the launcher's own. They leave as the run closes."""
         seen = self.seen
-        return bool(seen.breakdown) or (seen.lacks_trainer_nodes and not seen.status.get("trainers", 1))
+        has_no_stager = seen.status.get("phase") in ("running", "draining") and not seen.status.get("groups")
+        return bool(seen.breakdown) or (seen.lacks_trainer_nodes and has_no_stager)
 
     def _heed_lost_nodes(self, now: float) -> Iterator[LaunchEffect]:
         breakdown = self.seen.breakdown

@@ -167,7 +167,7 @@ class Supervisor:
             self.children = {name: other for name, other in self.children.items() if other is not child}
 
     def put_in_place_of(self, name: str, child: Child) -> None:
-        """End the process of that name, and give the name to `child`, which is started unless it is running."""
+        """End the process of that name, and give the name to `child`, which is started if need be."""
         with self._changed:
             self.end(old := self.children[name])
             self._changed.wait_for(lambda: self.failure or not old.process)

@@ -242,7 +242,9 @@ class SlurmJob(JobShell, Launcher):
             failing=nodes.failed,
             # Nothing breaks if the simulation is first, but its early steps are dropped.
             is_ready=bool(status.get("trainers")) and status["feeders"] >= placement.simulating,
-            has_trainers=lacks_nodes or not is_in_doubt or nodes.has_trainers(),
+            has_trainers=bool(status.get("trainers"))
+            if lacks_nodes
+            else not is_in_doubt or nodes.has_trainers(),
             lacks_trainer_nodes=lacks_nodes,
             breakdown=self._breakdown(),
             elsewhere=self._other_job.ending() if self._options.only else None,

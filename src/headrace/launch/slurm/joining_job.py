@@ -50,7 +50,7 @@ def join_job(directory: Path, training: list[str], trainers_per_node: int) -> No
                 nodes.look()
                 why = dead_end(nodes.failed, nodes.spec.placement.count_processes(trainers_per_node))
                 # Trouble that comes later than a crash loop can last is no mistake in the job, and may pass.
-                if why and time.monotonic() < joined_at + STRIKES * SETTLED_S:
+                if why and (time.monotonic() < joined_at + STRIKES * SETTLED_S or not nodes.has_trainers()):
                     raise HeadraceError(why)
         if not nodes.spec.has_closed(Run.open(directory)):
             raise HeadraceError(f"Headrace's step has ended early.\n{nodes.child.tail()}")
