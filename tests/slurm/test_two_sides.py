@@ -20,11 +20,12 @@ def test_the_simulation_outlives_every_training_node_and_another_job_takes_the_t
     user.see_training("trainer-node3-0")
     committed = until(lambda: max(0, user.status()["committed"]))
     user.fail("node3")  # and so most keepers
+    until(lambda: "with --join" in user.output(job))
     extra = user.submit(1, *user.own_programs(), "--join")
     user.see_training(f"trainer-node4.{extra}-0")
     user.notes.flag("finish")
     state, said = user.await_end(job)
-    assert state == user.await_end(extra)[0] == "COMPLETED" and "with --join" in said, said
+    assert state == user.await_end(extra)[0] == "COMPLETED", said
     assert {start.restarts for start in user.notes.read("start")} == {0}
     user.check_whatever_happened(ledger := user.bring_home(keepers=3))
     assert max(v.restores for v in ledger.versions() if v.restores is not None) >= committed
