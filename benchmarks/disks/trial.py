@@ -65,7 +65,7 @@ class Trial:
         self._keepers = [f"keeper-{index}" for index in range(case.keepers)]
         pointer = latest_pointer(Run.open(original.directory))
         assert pointer and pointer.commit
-        self._commit = pointer.commit
+        self._commit, self._closes = pointer.commit, pointer.closes
         self._may_refuse = (case.keepers == 1 and case.kind != SAMPLES) or case.kind in SHARED
 
     def perform(self) -> dict[str, str]:
@@ -99,7 +99,7 @@ class Trial:
     def _resume(self) -> None:
         for index in self._rng.sample(range(self._case.keepers), self._case.keepers):
             time.sleep(self._rng.choice(DELAYS_S) if self._processes else 0)
-            self._start(f"keeper-{index}", "keeper", f"--index={index}", "--resume=1")
+            self._start(f"keeper-{index}", "keeper", f"--index={index}", f"--resume={self._closes}")
         run = Run.open(self._directory)
         self._until("a keeper to lead", lambda: self._leads(run))
         commit = self._check_checkpoint(Source.with_records(run))

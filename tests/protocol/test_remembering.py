@@ -6,7 +6,7 @@ from statistics import fmean
 
 import pytest
 
-from headrace.core.messages import Answer, PastBlock
+from headrace.core.messages import Answer, Assignment, PastBlock
 from headrace.core.records import Phase
 from headrace.stager.past.sharing import PAUSES_S
 from tests.protocol.script import KEEPERS, story
@@ -112,6 +112,29 @@ def test_a_stops_deadline_cuts_the_wait_for_a_hung_disk():
         run.stop(deadline_s=1.0)
         run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 9)
         assert run.pointer.is_saved
+
+
+def test_a_stager_that_sleeps_through_a_close_writes_nothing_during_the_next_job():
+    with a_job() as run:
+        hold, run.site.stopping = run.hold(Assignment, lambda it: it.phase is Phase.CLOSING), True
+        run.until("the run is closing", lambda: hold.caught, 30)
+        run.pause(*STAGERS)
+        hold.release()
+        run.until("it has closed without them", lambda: run.pointer.phase is Phase.CLOSED, 30)
+        run.wait(2)
+        run.resume(*STAGERS)
+        run.wait(3)
+        assert jobs_saved(run) == []
+
+
+def test_a_save_that_goes_missing_in_mid_job_is_reported_once_it_is_needed():
+    with a_job() as run:
+        requeue(run)
+        assert status(run)["carry_over_errors"] == []
+        run.site.saved.folder().files.clear()
+        run.restart(*STAGERS)
+        run.train(25, within_s=20)
+        assert "2 of the 2 file" in status(run)["carry_over_errors"][0]
 
 
 def test_a_stager_that_is_killed_as_it_loads_loads_again():

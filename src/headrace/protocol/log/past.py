@@ -139,7 +139,9 @@ class Chronicle(Struct, array_like=True):
             self.eras[at] = replace(era, forgotten=(replay, evaluation))
         if all_heard:
             by_disk = dict(sorted(each.found for each in reports))
-            self.files_found = max(self.files_found or 0, sum(by_disk.values()))
+            # A file that was loaded earlier in the job is not missed until something is forgotten.
+            earlier = 0 if any(any(era.forgotten) for era in self.eras) else self.files_found or 0
+            self.files_found = max(earlier, sum(by_disk.values()))
 
     def close_job(self, present: Sequence[Recollection | None]) -> None:
         """With the last word of each stager that was there as the close began."""

@@ -22,6 +22,7 @@ log = logging.getLogger(__name__)
 
 LOADING_SHARE = 0.25  # of the time for a save, for a load that the close has overtaken
 TIDY_S = 2.0
+WAKING_S = 1.0  # for reading what was sent during a freeze
 LONGEST_TROUBLE = 1024
 
 
@@ -42,6 +43,7 @@ class CarryOver:
         self._tidy: DiskTask | None = None
         self._closing: tuple[float, float] | None = None  # since when, and the time for a save
         self._tidy_until = 0.0
+        self._frozen_s, self._waking_until = view.host.now() - view.clock(), 0.0
         self._told: Recollection | None = None
         self.may_sign_off = False
 
@@ -65,6 +67,7 @@ class CarryOver:
 
     def tick(self, has_trainers: bool) -> None:
         view = self._view
+        self._note_freeze()
         self.giver.tick()
         if self._load and view.clock() > self._load.moved_at + view.config.staging.carry_over_s:
             self._give_up(self._load, "load")
@@ -77,7 +80,8 @@ class CarryOver:
         view, past, now = self._view, self._past, self._view.host.now()
         assert past is not None and view.assignment is not None
         saves = view.config.staging.carry_over_mb > 0
-        if self.may_sign_off or view.assignment.phase is Phase.CLOSED:
+        self._note_freeze()
+        if self.may_sign_off or view.assignment.phase is Phase.CLOSED or view.clock() < self._waking_until:
             return
         since, save_s = self._closing = self._closing or (now, past.save_s)
         if self._load and self.is_loading and saves:
@@ -97,6 +101,13 @@ class CarryOver:
         view = self._view
         if self._past and view.config.staging.carry_over_mb and self._tidy is None:
             self._tidy, self._tidy_until = self._start(self._files.tidy(self._past)), view.host.now() + TIDY_S
+
+    def _note_freeze(self) -> None:
+        """After a long one, the word that the run is closing may be from before the next job began."""
+        view = self._view
+        before_s, self._frozen_s = self._frozen_s, view.host.now() - view.clock()
+        if self._frozen_s - before_s > view.config.run.lost_after_s:
+            self._waking_until = view.clock() + WAKING_S
 
     def _start(self, script: Script) -> DiskTask:
         return DiskTask(script, self._in_thread, self._view.clock)
