@@ -1,0 +1,52 @@
+# The verdict "diverging", and a steady share of shedding
+
+## The problem
+
+A run whose learning rate was wrong was called "Healthy" at a loss of 6e7. But a simulation's loss also leaps when an instability grows, and the right answer to that is to wait.
+
+## The curves
+
+`benchmarks/diverging` trains small models in plain PyTorch, with half of each batch replayed: five models, three optimizers, four losses, and nine streams, among them jumps and growth of up to 1,000 times in amplitude.
+Every other run has its rate raised 10 to 3,000 times. A run's true squared error labels it: *diverged* if that is 10 times an untrained model's over 50 versions, *set back* if it is only worse than untrained, and otherwise *sound*.
+Seeds under 300 chose the rule. Each sound run is also watched from version 150 on, as if it had begun with trained weights.
+
+## The rules
+
+The *level* is the median loss of 21 versions. The runs were still being made, so the rows have different totals.
+
+| The verdict is given when the level is above | False alarms | If begun trained | Found in 50 versions |
+|---|---|---|---|
+| 10 times the best so far | 51 of 93 | | 45 of 51 |
+| 10 times the worst so far, usually the first | 22 of 93 | | 34 of 51 |
+| The same, times the square of all growth in the samples' values | 0 of 93 | | 25 of 51 |
+| The same, with that allowance fading by 3% a version | 1 of 93 | 26 | 33 of 51 |
+| The same, only if the loss is also erratic | 0 of 93 | 6 | 30 of 51 |
+| 3 times the worst, fading by 1% | 0 of 131 | 38 | 43 of 54 † |
+| **That, and 300 times the best** | 0 of 141 | 0 | 42 of 58 † |
+| The same, with the allowance's logarithm fading by 1% | 3 of 141 | 7 | 46 of 58 † |
+
+† Without the runs whose loss is a likelihood.
+
+So the loss alone cannot tell the two apart, and the samples' values can. Each stager reads 64 values of up to eight fields in each batch, about 0.1 ms on a busy core, and tells of a range only when it has widened.
+That goes with the gradient, so the leader hears of it in the same version as of the loss. Two other signals were not built. The weights' norm grows in a new regime too, as the outputs must.
+The loss on old samples alone would be the best, but a loop gives one loss for a whole batch.
+
+## On curves that it was not tuned to
+
+@DIV@
+
+These runs give the watch each batch's true range, where stagers only sample it. `tests/watch/test_diverging.py` has both cases on real processes.
+
+## The share that is shed
+
+The verdict swung from 69% to 8% in seconds. For the first 30 s of an overload nothing is dropped, and then the backlog is thinned at once, so a window of 10 s had 30 s of drops.
+Two real runs of 170 s were recorded, and each rule was put to their counts. The table has the least and the greatest figure shown.
+
+| | Steps of 0.1 s; truly 44% | Steps of 3 s; truly 49% |
+|---|---|---|
+| Dropped over offered, in 10 s | 38 to 100% | 43 to 100% |
+| The same in 60 s | 41 to 64% | 46 to 74% |
+| At most what was not taken, in 10 s | 38 to 47% | 38 to 56% |
+| **Both** | 41 to 45% | 45 to 50% |
+
+The cost is that the figure takes a minute to follow a change. Trainers that starve are still judged by the last 10 s, or an overload that has passed would be called waste.
