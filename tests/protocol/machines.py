@@ -41,6 +41,7 @@ class OneRound:
             0.001,
             False,
             self.rows_are_whole,
+            [status.stager for status in self._statuses.values() if status.replicas],
         )
         self.proposed += [effect for effect in self.machine.step(survey, now) if isinstance(effect, Propose)]
         return self.machine.phase.name, sorted(self.machine.planned.partials) if self.machine.planned else []

@@ -46,6 +46,8 @@ class Network:
         self.slow: dict[str, float] = {}  # by machine: the most that is added to each message
         self.loss = 0.0  # the share of packets between machines that must be sent again
         self.bytes_per_s: dict[str, float] = {}  # by machine: of each link that carries gradients or weights
+        self.losses: dict[str, float] = {}  # by machine: as `loss`, on its links alone
+        self.one_way: dict[str, str] = {}  # by machine: "in" or "out", if `bytes_per_s` holds only that way
         self.ambushes: dict[type[Message], Callable[[End], None]] = {}  # each sprung once, by a delivery
         self.show: Callable[[End, Message], None] | None = None
         self.invariants: Invariants | None = None
@@ -84,15 +86,16 @@ class Network:
 
     def retransmit_s(self, source: str, target: str, packets: int, timeout_s: float) -> float:
         """The time lost to so many packets that only a timeout recovers. It doubles with each in a row."""
-        lost_s = 0.0
-        for _ in range(packets if self.loss and source != target else 0):
+        lost_s, loss = 0.0, max(self.loss, self.losses.get(source, 0.0), self.losses.get(target, 0.0))
+        for _ in range(packets if loss and source != target else 0):
             wait_s = timeout_s
-            while self.world.random.random() < self.loss:
+            while self.world.random.random() < loss:
                 lost_s, wait_s = lost_s + wait_s, 2 * wait_s
         return lost_s
 
     def carry_s(self, source: str, target: str, nbytes: int) -> float:
-        rates = [self.bytes_per_s[end] for end in (source, target) if end in self.bytes_per_s]
+        ends = [end for end, way in ((source, "out"), (target, "in")) if self.one_way.get(end, way) == way]
+        rates = [self.bytes_per_s[end] for end in ends if end in self.bytes_per_s]
         return nbytes / min(rates) if rates and source != target else 0.0
 
     def delay_s(self, source: str, target: str) -> float:
@@ -216,7 +219,7 @@ class End:
         world, source, process = network.world, self.peer.process.machine, self.process
         for _ in range(turns):
             delay_s = network.delay_s(source, process.machine)
-            if network.loss:  # mostly, a later message shows the loss before the timeout does
+            if network.loss or network.losses:  # mostly, a later message shows a loss before the timeout
                 timeout_s = RETRANSMIT_S * world.random.uniform(0.2, 1)
                 delay_s += network.retransmit_s(source, process.machine, 1, timeout_s)
             self.due_at = max(self.due_at, world.now + delay_s)

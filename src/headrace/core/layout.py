@@ -208,22 +208,29 @@ def _share_out(row: list[int], width: int) -> dict[int, list[int]]:
 class Routes:
     """Who sums what, leaving out the suspected members. Only their slices get new owners.
 
+    A *relieved* member is present, so it sends its partial sums and is sent the mean. But it owns nothing,
+    unless its row has nobody else.
+
     An owner deals with its slices' roots, and those of one column's slices are spread down that column. So a
     stager that stood in for many would link to as many whole columns. Two rules keep its links few. The
     members of a row are shared out among its empty places, and each stands in for only one. And while any
     row is *thin*, with too few members for that, all of a column's slices go one way, through a single root.
     """
 
-    def __init__(self, layout: Layout, suspected: Iterable[int]) -> None:
+    def __init__(self, layout: Layout, suspected: Iterable[int], relieved: Iterable[int] = ()) -> None:
         assert layout.model is not None
-        absent = set(suspected)
+        absent, spared = set(suspected), set(relieved)
         self.model, self._layout = layout.model, layout
-        self._rows = [[0 if m.id in absent else m.id for m in group] for group in layout.groups]
-        self.present = [[member for member in row if member] for row in self._rows]
+        self.present = [[m.id for m in group if m.id not in absent] for group in layout.groups]
+        self._able = [set(row) - spared or set(row) for row in self.present]  # to own slices
+        self._rows = [
+            [m.id if m.id in able else 0 for m in group]
+            for group, able in zip(layout.groups, self._able, strict=True)
+        ]
         self.groups = [g for g, row in enumerate(self.present) if row]
         self._width = max(map(len, self._rows))
         self._stand_ins = [_share_out(row, self._width) for row in self._rows]
-        sound = [g for g in self.groups if 2 * len(self.present[g]) >= self._width]
+        sound = [g for g in self.groups if 2 * len(self._able[g]) >= self._width]
         self._fixed_roots = (sound or self.groups) if sound != self.groups else []  # their groups
         self._edges = cut_into_slices(
             self.model, self._width, len(self._rows), MIN_SLICE_BYTES, MAX_SLICE_BYTES
@@ -251,7 +258,7 @@ class Routes:
         return self.owner(self.root_group(piece), piece)
 
     def owned_by(self, group: int, member: int) -> list[int]:
-        if member not in self.present[group]:
+        if member not in self._able[group]:
             return []
         return [piece for piece in range(self.slices) if self.owner(group, piece) == member]
 
@@ -271,7 +278,7 @@ class Routes:
     @cached_property
     def owners_by_group(self) -> dict[int, set[int]]:
         if self.slices >= self._width:
-            return {group: set(self.present[group]) for group in self.groups}
+            return {group: self._able[group] for group in self.groups}
         return {group: {self.owner(group, piece) for piece in range(self.slices)} for group in self.groups}
 
     @cached_property

@@ -108,7 +108,7 @@ class Broadcaster(Receiver):
             {status.stager: status for status in membership.answering(now)} if rounds.suspected else statuses
         )
         silent, suspected = membership.silent(now), sorted(rounds.suspected)
-        returning = rounds.returning(now)
+        returning, relieved = rounds.returning(now), tuple(sorted(rounds.relieved))
         donors = Donors(answering, commit_log.pointer)
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
@@ -152,6 +152,7 @@ class Broadcaster(Receiver):
                 state=commit_log.pointer.state if rounds.layout.model else 0,
                 committed=commit.file.number if commit else -1,
                 suspected=suspected,
+                relieved=relieved,
                 plan=rounds.plan_for(g),
                 batch_s=rounds.batch_s,
                 cutoff=rounds.cutoff,
@@ -203,7 +204,8 @@ class Broadcaster(Receiver):
     def _link_relays(self, members: list[int], silent: set[int], now: float) -> list[int]:
         """Relays are taken from the end of the row, where there is least summing."""
         routes = self._rounds.routes
-        chosen = self.relays.choose(members[::-1], members[: routes.slices] if routes else (), silent, now)
+        owners = members[: routes.slices] if routes else ()
+        chosen = self.relays.choose(members[::-1], owners, silent, now, self._rounds.relieved)
         self._dismiss((self.links.keys() & members).difference(chosen))
         for relay in chosen:
             if relay not in self.links:

@@ -38,6 +38,7 @@ from headrace.protocol.log.election import (
     JoinRefused,
     KeeperTicked,
     Lead,
+    LeadStore,
     StepDown,
 )
 from headrace.protocol.log.peers import Advertise, Learn
@@ -82,6 +83,7 @@ class Keeper(Receiver):
         self._store_error, self._held_open = store_error, held_open
         self._host, self._config, self._on_closed = host, config, on_closed
         self._peers = PeerLinks(host, disk, config.run.keepers, index, config.run.id)
+        self._members = store
         self._store = CheckedStore(host, store, self._peers, mend_store, config.run.id)
         self._blobs = BlobStore(host, disk, self._peers)
         self._repair = CheckpointRepair(host, disk, self._peers, self._blobs)
@@ -154,7 +156,8 @@ class Keeper(Receiver):
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)
         is_read = self._host.now() < max(self._awaits_readers_until, self._blobs.read_until + NEXT_FILE_S)
         is_sound, reach = self._store.own_is_sound, leader.reach if leader else LeaderReach()
-        self._step(KeeperTicked(resigned, deaf, self._is_whole(), progress, is_sound, is_read, reach))
+        whole, store_leader = self._is_whole(), self._store.leader
+        self._step(KeeperTicked(resigned, deaf, whole, progress, is_sound, is_read, reach, store_leader))
         if not self._exiting:
             self._host.after(TICK_S, self._tick)
 
@@ -187,6 +190,8 @@ class Keeper(Receiver):
                     SwapRunner(self._host, self._store, effect, self._step)
                 case Lead():
                     self._lead(effect)
+                case LeadStore(slow):
+                    self._members.move_lead(slow, self._peers.index)
                 case StepDown():
                     assert self.leader is not None
                     self.leader.end()

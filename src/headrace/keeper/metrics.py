@@ -343,6 +343,8 @@ def describe(
             "quiet": member in rounds.suspected,
             "head": member in relays,
             "reducer": member in owners,
+            "slow": rounds.slow_nodes.why(member),
+            "sidelined": member in rounds.slow_nodes.sidelined,
             "trainers": seen.status.trainers if seen.status else 0,
             "fill": seen.status.fill if seen.status else 0.0,
         }

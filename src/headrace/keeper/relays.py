@@ -54,22 +54,27 @@ class Relays:
         if member in self._membership.seen:
             self._invited.add(member)
 
-    def choose(self, row: list[int], owners: Container[int], silent: set[int], now: float) -> list[int]:
+    def choose(
+        self, row: list[int], owners: Container[int], silent: set[int], now: float, slow: Container[int] = ()
+    ) -> list[int]:
         """The row's relays, the first one first. Dial those that are new, and hang up on any other.
 
-        New ones are taken from the start of `row`, and from those that are not `owners`.
+        New ones are taken from the start of `row`, and from those that are neither `slow` nor `owners`.
         """
+
+        def burden(member: int) -> tuple[bool, bool]:
+            return member in slow, member in owners
+
         self._invited.difference_update(member for member in row if member not in silent)
         linked = [member for member in row if member in self._linked]
         answering = self._keep_answering([m for m in linked if m not in silent], row, silent)
-        # The first to join became both relays and owners. Where some sum nothing, relieve them in turn.
+        # The first to join became both relays and owners. Where some sum nothing, replace them in turn.
         is_calm = len(answering) == RELAYS and silent.isdisjoint(row) and not any(map(self._unheard, linked))
-        if is_calm and any(m not in owners and m not in linked for m in row):
-            answering = sorted(answering, key=lambda relay: relay in owners)
-            if answering[-1] in owners:
-                answering.pop()
+        if is_calm and any(burden(m) < max(map(burden, answering)) for m in row if m not in linked):
+            answering = sorted(answering, key=burden)[:-1]
+        answering.sort(key=lambda relay: (self._unheard(relay), relay in slow))
         spares = [m for m in row if m not in silent and self._may_call(m, now)]
-        spares.sort(key=lambda m: (m in owners, self._last_called(m)))
+        spares.sort(key=lambda m: (burden(m), self._last_called(m)))
         answering += spares[: max(0, RELAYS - len(answering))]
 
         mute = sorted((m for m in linked if m in silent), key=self._last_called)

@@ -158,7 +158,8 @@ class Invariants:
         require("C3", not shown_early, "a commit was shown before enough disks led to it")
         if plan := assignment.plan:
             attempt = self._attempts[plan.attempt]
-            routes = assignment.term, decision, assignment.epoch, assignment.suspected, plan.groups
+            left_out = assignment.suspected, assignment.relieved
+            routes = assignment.term, decision, assignment.epoch, left_out, plan.groups
             if attempt.planned_at is None:
                 attempt.planned_at, attempt.routes, attempt.suspected = now, routes, assignment.suspected
             require("I8", attempt.routes == routes, "two plans have one attempt's number")

@@ -100,7 +100,8 @@ class GroupRelay(Receiver):
 
     def _is_urgent(self, before: Status, status: Status, assignment: Assignment) -> bool:
         """Whether the round may be waiting for just this: a group's last gradient, or its first results."""
-        statuses = [other for mate, other in self._latest.items() if mate not in assignment.suspected]
+        unawaited = {*assignment.suspected, *assignment.relieved}
+        statuses = [other for mate, other in self._latest.items() if mate not in unawaited]
         if status.share and status.share != before.share and (routes := self._view.routes):
             sharers = {other.stager for other in statuses if other.share and other.attempt == status.attempt}
             if sharers >= routes.owners_by_group.get(self._view.group, set()):
@@ -170,7 +171,7 @@ class GroupRelay(Receiver):
 
 def _urgent_part(assignment: Assignment) -> tuple[object, ...]:
     """What cannot wait for the next heartbeat, a plan aside."""
-    place = assignment.epoch, assignment.suspected, assignment.first_relay
+    place = assignment.epoch, assignment.suspected, assignment.relieved, assignment.first_relay
     return (
         assignment.term,
         assignment.heartbeat,

@@ -288,6 +288,7 @@ class Stager(Receiver):
             share=share,
             pieces=allreduce.received,
             waiting=waiting,
+            transits=self._reducer.links.transits.slowest(version),
             arriving=tuple(view.slices_from.recent()) if waiting[1] else (),
             catching_up=bool(view.catch_up_from.recent()),
             log=self._log.newest_run,

@@ -107,10 +107,9 @@ class View:
         if layout.model and layout.model.nbytes != self._models.vector_bytes:
             # A stager sums and keeps a log even if it has no trainer.
             self._divide_memory(self._models._replace(vector_bytes=layout.model.nbytes))
-        if layout.model and (
-            moved or self.assignment is None or assignment.suspected != self.assignment.suspected
-        ):
-            self.routes = Routes(layout, assignment.suspected)
+        left_out, before = (assignment.suspected, assignment.relieved), self.assignment
+        if layout.model and (moved or before is None or left_out != (before.suspected, before.relieved)):
+            self.routes = Routes(layout, *left_out)
         if assignment.decision and assignment.decision.version != self.version:
             self.version, self.opened_at = assignment.decision.version, self.clock()
         self.assignment = assignment

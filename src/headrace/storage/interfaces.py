@@ -54,6 +54,9 @@ class StoreMembers(ConsensusStore, Protocol):
     def read_from(self, member: int, done: Callable[[Contents | None], None]) -> None:
         """As `read`, of all keys."""
 
+    def move_lead(self, leader: int, successor: int) -> None:
+        """Ask the member that leads to hand over. `leader` shows whether it has."""
+
 
 class ChunkWriter(Protocol):
     """A file that is being written chunk by chunk. Nothing of it can be seen before it is finished."""

@@ -32,6 +32,7 @@ class Heartbeat(Message):
     whole: bool = False  # it knows that the run has closed, and has a good copy of everything
     progress: Natural = 0  # grows for as long as it gets on with that
     reach: LeaderReach = LeaderReach()  # if it leads
+    accused: int | None = None  # the keeper that it finds slow: see protocol/log/slow_keepers.py
 
 
 class Knock(Message):

@@ -2,7 +2,7 @@
 
 from msgspec import Struct, field
 
-from headrace.core.bounds import Amount, Int31, Name, Natural, Seconds, Weight
+from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Weight
 from headrace.core.eras import Past
 from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.messages.base import Cargo, Message
@@ -78,7 +78,7 @@ class RunWeights(Struct, frozen=True, array_like=True):
 
 
 class Assignment(Message):
-    """The state of the run, for one group. A Plan always goes with this epoch and these suspected members."""
+    """The state of the run, for one group. A Plan always goes with this epoch, `suspected` and `relieved`."""
 
     term: int
     serial: int
@@ -122,6 +122,7 @@ class Assignment(Message):
     has_replica: bool = True  # a trainer that answers holds this version, and could give a snapshot of it
     weights: RunWeights = RunWeights()
     is_final: bool = False  # this version is saved, and the run will close without training again
+    relieved: tuple[int, ...] = ()  # members that own no slices, because they are slow
 
 
 class Absent(Struct, array_like=True):
@@ -212,6 +213,7 @@ class Status(Message):
     yet_to_vote: Natural = 0  # active replicas that are on their way to this version, by updates
     misses: Natural = 0  # the most in a row that any of its trainers has had, of those that get no extension
     owed_s: Amount = 0.0  # what a gradient takes that must not miss, while it is to come: see LastChances
+    transits: tuple[tuple[int, Amount], ...] = ()  # the peers whose slices took longest in this round
 
 
 class EventBatches(Message):
@@ -235,6 +237,7 @@ class Slice(Cargo):
     lo: int
     hi: int
     samples: Weight = 1  # how many it is the sum over
+    sent_at: Reading = 0.0  # by the clock of whoever queued it on this link
 
 
 class Withdrawn(Message):

@@ -13,6 +13,9 @@ cut off from all trainers, from all that hold the latest version, or from all fe
 standby; it says that it cannot commit; or it takes no calls. Trainers count for more than feeders, so that
 keepers who each reach only one of the two do not take turns, and commit nothing.
 
+A leader that a majority find slow is replaced as well, and so is etcd's (slow_keepers.py). In case leading is
+what makes a keeper slow, each such change puts the next off for twice as long.
+
 Once the run has closed, keepers stay until each has a whole copy of it, for as long as any gets on with that.
 Each also stays while it is being read.
 """
@@ -53,6 +56,7 @@ SEARCHING_S = 1.5  # a feeder asks every keeper within this, so one that takes l
 MOST_KNOCKS = 2  # in a row that only the leader leaves unanswered
 STUCK_S = 1.0  # for a leader that cannot commit to notice if that has passed
 UNFIT_S = 120.0  # after leading without reaching the trainers, before a feeder or a holder is a reason again
+FIRST_RESPITE_S, LONGEST_RESPITE_S = 2.0, 3600.0
 LINGER_S = 1.5  # after the run has closed, to tell everybody
 LONGEST_LINGER_S = 10.0  # for a keeper that is silent, or whose copy gets no further
 TELL_S = 0.2  # for a few heartbeats to say that our copy is whole
@@ -77,6 +81,7 @@ class KeeperTicked:
     member_is_sound: bool = True  # our etcd member has been seen to have the run's keys
     is_read: bool = False  # a reader is fetching our files, or may be about to
     reach: LeaderReach = field(default_factory=LeaderReach)  # if we lead
+    store_leader: int | None = None  # the keeper whose member leads etcd
 
 
 @dataclass(slots=True)
@@ -123,13 +128,22 @@ class StepDown:
 
 
 @dataclass(slots=True)
+class LeadStore:
+    """Have our member of etcd take the lead from this keeper's."""
+
+    slow: int
+
+
+@dataclass(slots=True)
 class ExitKeeper:
     """The run is over."""
 
     whole: bool  # our copy of it is
 
 
-ElectionEffect = ReadStore | CompareAndSwap | Learn | Advertise | Lead | StepDown | ExitKeeper | Notice
+ElectionEffect = (
+    ReadStore | CompareAndSwap | Learn | Advertise | Lead | StepDown | LeadStore | ExitKeeper | Notice
+)
 
 
 class ElectionPhase(Enum):
@@ -137,6 +151,18 @@ class ElectionPhase(Enum):
     READING = auto()
     SWAPPING = auto()
     LEADING = auto()
+
+
+class Respite:
+    """The time for which nobody is replaced for being slow. It doubles, unless the last was long ago."""
+
+    def __init__(self) -> None:
+        self.until, self._seconds = float("-inf"), 0.0
+
+    def begin(self, now: float) -> None:
+        is_soon = now < self.until + max(UNFIT_S, self._seconds)
+        self._seconds = min(2 * self._seconds, LONGEST_RESPITE_S) if is_soon else FIRST_RESPITE_S
+        self.until = now + self._seconds
 
 
 class Election:
@@ -171,6 +197,8 @@ class Election:
         self._open_at = now  # when the run was last known to be open, or about to be
         self._lacked_at = now  # when our copy was last not whole
         self._progress, self._progress_at = 0, now  # of all keepers' copies
+        self._respite, self._store_respite = Respite(), Respite()
+        self._slow_term: int | None = None  # the current one, if we have found its leader slow
 
     def step(self, event: ElectionEvent, now: float) -> list[ElectionEffect]:
         match self.phase, event:
@@ -205,6 +233,7 @@ class Election:
         is_open = peers.pointer.phase is not Phase.CLOSED
         if not peers.leaders_reach(now).cannot_commit or 1 + len(peers.fresh(now)) < peers.copies:
             self._unstuck_at = now
+        effects += self._mind_the_slow(tick.store_leader, now) if is_open else []
         close, told = peers.pointer.close, self._told_to_resume
         if told is not None and peers.confirmed and close != told:
             self._told_to_resume = None
@@ -234,6 +263,22 @@ class Election:
         if self._is_time_to_exit(now) and not tick.is_read:
             effects.append(ExitKeeper(tick.caught_up))
         return effects
+
+    def _mind_the_slow(self, store_leader: int | None, now: float) -> list[ElectionEffect]:
+        pointer, slow = self._peers.pointer, self._peers.slow(now)
+        if self._slow_term not in (None, pointer.term):
+            self._slow_term = None
+            self._respite.begin(now)
+        if slow == pointer.keeper:
+            self._slow_term = pointer.term
+        may_move = self.phase is ElectionPhase.LEADING and now >= self._store_respite.until
+        if slow is None or slow != store_leader or not may_move:
+            return []
+        self._store_respite.begin(now)
+        return [
+            Notice(logging.WARNING, f"Keeper {slow} is slow, so etcd gets another leader"),
+            LeadStore(slow),
+        ]
 
     def _is_time_to_exit(self, now: float) -> bool:
         peers = self._peers
@@ -270,6 +315,9 @@ class Election:
         """The leader reaches us and etcd, but not all that the run needs, or they cannot reach it."""
         pointer, reach = self._peers.pointer, self._peers.leaders_reach(now)
         if self._knocks >= (pointer.term, MOST_KNOCKS) and pointer.phase is not Phase.CLOSED:
+            return True
+        is_slow = self._slow_term == pointer.term and self._peers.slow(now) == pointer.keeper
+        if is_slow and now >= self._respite.until and pointer.phase in (Phase.RUNNING, Phase.DRAINING):
             return True
         if reach.cannot_commit and now - self._unstuck_at > STUCK_S * (1 + self._turn / 2):
             return True

@@ -12,6 +12,7 @@ from statistics import median
 
 from headrace.core.messages import Heartbeat, LeaderReach
 from headrace.core.records import CommitPointer
+from headrace.protocol.log.slow_keepers import Stumbles
 
 HEARTBEAT_S = 0.05
 FRESH_S = 1.0
@@ -139,6 +140,8 @@ class Peers:
         self.leader_is_deaf = False
         self.longest_gap_s = 0.0  # between its heartbeats, of late
         self._delays = RecurringDelay()
+        self._stumbles = Stumbles()
+        self._accused: int | None = None
         self._own = Advertise()
         self._heard: dict[int, tuple[Heartbeat, float]] = {}  # each keeper's last, and when it came
         self._progress: dict[int, int] = {}  # the most that each has told of, as a restart begins at 0
@@ -158,6 +161,11 @@ class Peers:
     def fresh(self, now: float) -> list[int]:
         """The other keepers that have been heard from lately."""
         return [keeper for keeper, (_, at) in self._heard.items() if at > now - FRESH_S]
+
+    def slow(self, now: float) -> int | None:
+        """The keeper that we find slow, if a majority do."""
+        others = sum(self._heard[keeper][0].accused == self._accused for keeper in self.fresh(now))
+        return self._accused if 1 + others >= self.copies else None
 
     def closes_to_open(self, now: float) -> list[int | None]:
         """What the other keepers were told to resume."""
@@ -190,12 +198,14 @@ class Peers:
             own.whole,
             own.progress,
             own.reach,
+            self._accused,
         )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:
         match event:
             case PeersTicked():
                 self._delays.fade(0.5 ** (HEARTBEAT_S / DELAY_HALF_LIFE_S))
+                self._accused = self._stumbles.accused(self.fresh(now), now)
                 return [*self._note(), SendHeartbeats()]
             case HeartbeatHeard(heartbeat, same_link):
                 return self._on_heartbeat(heartbeat, same_link, now) + self._count_copies()
@@ -223,6 +233,9 @@ class Peers:
             last, heard_at = self._heard[heartbeat.keeper]
             if (delay_s := now - heard_at - (heartbeat.sent_at - last.sent_at)) < LONGEST_DELAY_S:
                 self._delays.note(delay_s, now)
+            self._stumbles.note(
+                heartbeat.keeper, heartbeat.sent_at - last.sent_at - HEARTBEAT_S, delay_s, now
+            )
         self._heard[heartbeat.keeper] = heartbeat, now
         self._progress[heartbeat.keeper] = max(heartbeat.progress, self._progress.get(heartbeat.keeper, 0))
         effects: list[PeersEffect] = []

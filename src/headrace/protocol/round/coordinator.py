@@ -21,7 +21,7 @@ from statistics import median_low
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import Plan, Status
-from headrace.core.records import Decision, PartialSum
+from headrace.core.records import Decision, PartialSum, Phase
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import RecordDigest
@@ -38,6 +38,7 @@ from headrace.protocol.round.round import (
     RoundPhase,
     Surveyed,
 )
+from headrace.protocol.round.slow_nodes import SlowNodes
 from headrace.protocol.round.stalls import Stalls, earliest_stage, gaps_in
 from headrace.protocol.round.vote import Turnout, Vote, Voters
 from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine
@@ -155,9 +156,11 @@ class Coordinator:
     ) -> None:
         """The other two machines are only read. `now` is by the membership's clock."""
         self._commit_log, self._membership, self._config = commit_log, membership, config
-        # Every stager must derive the same routes, so these two stand still while an attempt is planned.
+        # Every stager must derive the same routes, so these stand still while an attempt is planned.
         self.layout, self.suspected = Layout(), set[int]()  # the quarantined count as suspected here
+        self.relieved: set[int] = set()
         self.routes: Routes | None = None
+        self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
         self.decided_at = now
         self.batch_s = 0.0  # see Assignment
@@ -324,8 +327,9 @@ class Coordinator:
             return []
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
         silent = membership.silent(now)
+        statuses = [status for status in self.statuses() if status.stager not in silent]
         survey = Surveyed(
-            [status for status in self.statuses() if status.stager not in silent],
+            self._without_the_sidelined(statuses),
             self.routes,
             membership.members,
             self.vote.state,
@@ -333,8 +337,17 @@ class Coordinator:
             membership.answer_s,
             alone=len(membership.seen) - len(self.suspected | silent) <= 1,
             rows_are_whole=not self._quarantine.lately(now),
+            with_replicas=[status.stager for status in statuses if status.replicas],
         )
         return self._step_round(survey, now)
+
+    def _without_the_sidelined(self, statuses: list[Status]) -> list[Status]:
+        """They count after all if nobody else has a gradient, or if a drain waits for their samples."""
+        if not (sidelined := self.slow_nodes.sidelined):
+            return statuses
+        is_running = self._commit_log.log_state.phase is Phase.RUNNING
+        rest = [s for s in statuses if s.stager not in sidelined or (s.unseen and not is_running)]
+        return rest if any(s.working or s.announced or s.partials for s in rest) else statuses
 
     def _count_vote(self, now: float, is_awaited: bool = False) -> None:
         if self.vote.state or self.vote.version != self.version:
@@ -382,6 +395,11 @@ class Coordinator:
 
     def _review(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
         effects: list[CoordinatorEffect] = []
+        membership = self._membership
+        silent = {stager for stager in membership.silent(now) if membership.seen[stager].status}
+        self.slow_nodes.note_silent(
+            silent, len(membership.seen), membership.patience_s + membership.heartbeat_s
+        )
         if planned := self.round.planned:
             effects = self._fail_plan("frozen", now) if frozen else self._check_plan(planned, now)
         if self.round.can_be_rerouted(now):
@@ -423,10 +441,12 @@ class Coordinator:
         membership, layout = self._membership, self._newer_layout()
         self._quarantined = self._quarantine.at(now, self.version, membership)
         suspected = membership.suspected(now) | self._quarantined
-        if layout is None and suspected == self.suspected:
+        relieved = self.slow_nodes.relieved
+        if layout is None and (suspected, relieved) == (self.suspected, self.relieved):
             return []
-        self.layout, self.suspected = layout or self.layout, suspected
-        self.routes = Routes(self.layout, suspected) if self.layout.model and self.layout.groups else None
+        self.layout, self.suspected, self.relieved = layout or self.layout, suspected, relieved
+        has_grid = self.layout.model and self.layout.groups
+        self.routes = Routes(self.layout, suspected, relieved) if has_grid else None
         return [*self._step_round(PlanFailed(), now, "the routes changed"), Broadcast()]
 
     # From one version to the next.
@@ -448,9 +468,22 @@ class Coordinator:
         self._stalls.note_decision()
         self._open()
         effects: list[CoordinatorEffect] = [TraceMark("swapped", base=self.version - 1)]
-        effects.append(TracePhase(self.round.phase.name))
+        effects += [TracePhase(self.round.phase.name), *self._judge_speeds(now)]
         if layout := self._newer_layout():
             effects += [AdoptLayout(layout), Then(Reroute())]
         else:
             effects += self._reroute(now)
         return [*effects, *restored, Broadcast()]
+
+    def _judge_speeds(self, now: float) -> list[Notice]:
+        slow, seen = self.slow_nodes, self._membership.seen
+        relieved, sidelined = slow.relieved, slow.sidelined
+        slow.judge(self.statuses(), seen, self.cycle_s, now)
+        news = dict.fromkeys(slow.relieved - relieved, "owns no slices")
+        news |= dict.fromkeys(slow.sidelined - sidelined, "is left out of rounds")
+        return [
+            Notice(
+                logging.WARNING, f"Stager {seen[stager].member.name} {what} for now, as {slow.why(stager)}"
+            )
+            for stager, what in news.items()
+        ]

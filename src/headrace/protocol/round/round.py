@@ -40,6 +40,7 @@ class Surveyed:
     answer_s: float  # how long a healthy stager takes to answer
     alone: bool  # only one stager answers, so there can be no second copy
     rows_are_whole: bool  # no link between stagers is known to have been cut lately
+    with_replicas: list[int]  # the stagers that have any, whether or not their gradients are wanted
 
 
 @dataclass(slots=True)
@@ -408,7 +409,7 @@ class Round:
         if not (update := held_twice or copies.in_stagers(1)):
             return []
         # I20: a cut could leave a mean in pieces, so that no trainer could apply it. One must have it all.
-        if not copies.is_at_hand([status.stager for status in survey.statuses if status.replicas], update):
+        if not copies.is_at_hand(survey.with_replicas, update):
             return []
         history = self._history
         history.gradients_seen = {

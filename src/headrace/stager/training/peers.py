@@ -7,9 +7,12 @@ something, and is reported so that it can be sent again.
 from collections.abc import Callable
 from typing import Any
 
+from msgspec.structs import replace
+
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import Bye, Message, Slice, WantSlices, Withdrawn
+from headrace.protocol.round.transits import Transits
 from headrace.stager.view import View
 
 IDLE_S, CROWDED_IDLE_S = 30.0, 1.0
@@ -32,6 +35,7 @@ class GradientLinks(Receiver):
         self._busy: set[int] = set()
         self._suspected_since: dict[int, float] = {}
         self._swept_at = 0.0
+        self.transits = Transits()
 
     def send(self, peer: int, message: Message, payload: Any | None) -> None:
         if peer not in self._current:
@@ -41,6 +45,8 @@ class GradientLinks(Receiver):
             self._adopt(link, peer)
             self._dialled.add(link)
         self._busy.add(peer)
+        if isinstance(message, Slice):
+            message = replace(message, sent_at=self._view.host.now())
         self._current[peer].send(message, *(() if payload is None else (payload,)))
 
     def cancel(self, keep: Callable[[Message], bool]) -> None:
@@ -101,11 +107,14 @@ class GradientLinks(Receiver):
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
         if isinstance(message, Slice):
+            self.transits.note_header(self.peer_of(link), message.sent_at, self._view.host.now())
             return self._place(link, message, nbytes)
         return super().place(link, message, nbytes)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         peer = self._peers[link]
+        if isinstance(message, Slice):
+            self.transits.note_slice(peer, message.sent_at, self._view.version, self._view.host.now())
         if isinstance(message, Slice | WantSlices | Withdrawn):
             self._busy.add(peer)
             return self._on_message(peer, message, payload)
@@ -125,6 +134,7 @@ class GradientLinks(Receiver):
     def _forget(self, link: Link) -> int:
         peer = self._peers.pop(link)
         self._dialled.discard(link)
+        self.transits.forget(peer)
         if self._current.get(peer) is link:
             del self._current[peer]
         return peer

@@ -367,6 +367,13 @@ class EtcdClient:
     def prefer(self, member: int) -> None:
         self._member, self._timeouts = member, 0
 
+    def move_lead(self, leader: int, successor: int) -> None:
+        for member_id, keeper in self._keepers.items():
+            if keeper == successor:
+                body = msgspec.json.encode({"targetID": str(member_id)})
+                call = Call(leader, "/v3/maintenance/transfer-leadership", body, lambda _: None)
+                self._pool.start(call, MAX_DEADLINE_S)
+
     def swap(
         self, revision: int, puts: dict[str, bytes], deletes: list[str], done: Callable[[int | None], None]
     ) -> None:

@@ -1,0 +1,117 @@
+"""Keeps a node that is slow, but alive, from setting everybody's pace. None of this affects safety.
+
+Each stager runs up a *debt*: the time by which its slices were late (transits.py), or that rounds lost as it
+fell silent, less a small allowance. Each time that the debt reaches its limit, the stager goes down a step.
+
+    relieved    It owns no slices and is no relay, which halves its traffic. Its gradients still count.
+    sidelined   No round counts its gradients or waits for them, unless nobody else has any.
+
+A sidelined stager still sends its slices and is sent the mean. So it is seen to mend at no cost to the rest,
+and stays out for as long as it runs up debt. Whether it could own slices again shows only by trying. Each
+step lasts twice as long as the last time, so those trials grow ever rarer.
+"""
+
+from collections.abc import Collection
+from dataclasses import dataclass, field
+
+from headrace.core.messages import Status
+from headrace.protocol.round.transits import delays_by_stager
+
+ALLOWANCE = (
+    0.03  # of the time. To be sidelined, a stager must also cost more than its share of the gradients.
+)
+LEAST_LIMIT_S, LIMIT_ROUNDS = 0.2, 0.5
+MOST_AT_ONCE = 0.6  # of the limit, so that one hiccup moves nobody
+RELIEVED_S, RELIEVED_ROUNDS = 8.0, 64  # the first time: whichever is longer
+SIDELINED_S, SIDELINED_ROUNDS = 1.5, 4
+MOST_DOUBLINGS = 6
+FORGIVEN_AFTER = 4  # times the last term
+WAKING_VERSIONS = 2  # after a silence, in which slices that it held up are not held against anybody again
+
+LATE_SLICES = "its slices are slow to arrive: check its link"
+SILENCES = "it keeps falling silent: check its link and its load"
+
+
+@dataclass(slots=True)
+class _Term:
+    """The time for which a stager is a step down."""
+
+    began_at: float = float("-inf")
+    seconds: float = 0.0
+    doublings: int = 0
+
+    @property
+    def until(self) -> float:
+        return self.began_at + self.seconds
+
+    def impose(self, first_s: float, now: float) -> None:
+        """One that is still running begins again, and is no longer for that."""
+        if now >= self.until:
+            is_relapse = now < self.until + FORGIVEN_AFTER * self.seconds
+            self.doublings = min(self.doublings + 1, MOST_DOUBLINGS) if is_relapse else 0
+        self.began_at, self.seconds = now, first_s * 2**self.doublings
+
+
+@dataclass(slots=True)
+class _Record:
+    debt_s: float = 0.0
+    why: str = ""
+    relieved: _Term = field(default_factory=_Term)
+    sidelined: _Term = field(default_factory=_Term)
+
+
+class SlowNodes:
+    def __init__(self, now: float) -> None:
+        self.relieved: set[int] = set()  # the sidelined among them
+        self.sidelined: set[int] = set()
+        self._records: dict[int, _Record] = {}
+        self._lost_s: dict[int, float] = {}  # to the silences that began in this round
+        self._silent_in: dict[int, int] = {}  # by stager: the last round, while that is recent
+        self._silent: set[int] = set()
+        self._rounds, self._judged_at = 0, now
+
+    def why(self, stager: int) -> str | None:
+        """For people: why it owns nothing."""
+        return self._records[stager].why if stager in self.relieved else None
+
+    def note_silent(self, silent: set[int], stagers: int, lost_s: float) -> None:
+        """If many fall silent together, the fault is more likely a relay's, or the leader's own."""
+        if len(newly := silent - self._silent) <= max(1, stagers // 8):
+            self._lost_s.update(dict.fromkeys(newly, lost_s))
+        self._silent = silent
+        self._silent_in.update(dict.fromkeys(silent, self._rounds))
+
+    def judge(self, statuses: list[Status], members: Collection[int], round_s: float, now: float) -> None:
+        """Call as each version is decided. `round_s` is what a round takes when nothing holds it up."""
+        elapsed_s, self._judged_at = now - self._judged_at, now
+        reports = {
+            status.stager: status.transits for status in statuses if status.stager not in self._silent_in
+        }
+        late_s, lost_s, self._lost_s = delays_by_stager(reports), self._lost_s, {}
+        for stager in late_s.keys() | lost_s.keys():
+            self._records.setdefault(stager, _Record())
+        self._records = {stager: record for stager, record in self._records.items() if stager in members}
+
+        limit_s = max(LEAST_LIMIT_S, LIMIT_ROUNDS * round_s)
+        for stager, record in self._records.items():
+            allowance = max(ALLOWANCE, 1 / len(members)) if stager in self.relieved else ALLOWANCE
+            cost_s = late_s.get(stager, 0.0) + lost_s.get(stager, 0.0) - allowance * elapsed_s
+            if stager in self.sidelined and stager in self._silent:
+                cost_s = elapsed_s
+            record.debt_s = max(0.0, record.debt_s + min(cost_s, MOST_AT_ONCE * limit_s))
+            if record.debt_s >= limit_s and cost_s > 0:
+                record.debt_s, record.why = limit_s / 2, LATE_SLICES if stager in late_s else SILENCES
+                record.relieved.impose(max(RELIEVED_S, RELIEVED_ROUNDS * round_s), now)
+                if stager in self.relieved:
+                    record.sidelined.impose(max(SIDELINED_S, SIDELINED_ROUNDS * round_s), now)
+        self._choose((len(members) - 1) // 2, now)
+        self._rounds += 1
+        self._silent_in = {s: at for s, at in self._silent_in.items() if self._rounds - at <= WAKING_VERSIONS}
+
+    def _choose(self, most: int, now: float) -> None:
+        """Slow means slower than most, so only a minority can be. The sidelined have the first claim."""
+        records = self._records
+        serving = [stager for stager, record in records.items() if now < record.relieved.until]
+        serving.sort(key=lambda s: (now >= records[s].sidelined.until, -records[s].relieved.began_at))
+        self.relieved = set(serving[:most])
+        self.sidelined = {stager for stager in self.relieved if now < records[stager].sidelined.until}

@@ -1,0 +1,76 @@
+"""How long slices take from one stager to another, and whose fault it is when some take far too long.
+
+A *transit* runs from when the sender queues a slice until the receiver has read its last byte. So it grows
+with a thin link, lost packets and a stopped process, and not with a late trainer or with a sum that waits for
+somebody else. Each stager times what it receives (`Transits`), and the leader compares (`delays_by_stager`).
+"""
+
+import heapq
+from collections import defaultdict
+from collections.abc import Mapping
+from operator import itemgetter
+from statistics import median_low
+
+MOST_REPORTED = 3  # peers
+CLOCK_DRIFT = 2e-4  # the most that two nodes' clocks part by, in seconds a second
+LATE = 2.0  # times the usual transit
+
+Slowest = tuple[tuple[int, float], ...]  # peers, each with its longest transit
+
+
+class Transits:
+    """Clocks need not agree: the quickest that a peer's header has come is taken for no time at all."""
+
+    def __init__(self) -> None:
+        self._offsets_s: dict[int, tuple[float, float]] = {}  # our clock less the peer's, and when that was
+        self._longest_s: dict[int, float] = {}
+        self._version = -1
+
+    def note_header(self, peer: int, sent_at: float, now: float) -> None:
+        """The link's own thread may call this."""
+        offset_s, at = self._offsets_s.get(peer, (now - sent_at, now))
+        self._offsets_s[peer] = min(now - sent_at, offset_s + CLOCK_DRIFT * (now - at)), now
+
+    def note_slice(self, peer: int, sent_at: float, version: int, now: float) -> None:
+        if version != self._version:
+            self._version, self._longest_s = version, {}
+        offset_s, _ = self._offsets_s.get(peer, (now - sent_at, now))
+        self._longest_s[peer] = max(self._longest_s.get(peer, 0.0), now - sent_at - offset_s)
+
+    def forget(self, peer: int) -> None:
+        self._offsets_s.pop(peer, None)
+
+    def slowest(self, version: int) -> Slowest:
+        """Of the slices that have arrived since this stager heard of that version."""
+        if version != self._version:
+            return ()
+        return tuple(sorted(self._longest_s.items(), key=itemgetter(1))[-MOST_REPORTED:])
+
+
+def delays_by_stager(reports: Mapping[int, Slowest]) -> dict[int, float]:
+    """The few stagers that explain all late transits, and by how much each one's were late.
+
+    A late transit has two ends. The one that is late with more peers is at fault, whichever way the slices
+    went. If nothing tells them apart, both are named, and later rounds show which one it always is.
+    """
+    pairs: defaultdict[int, dict[int, float]] = defaultdict(dict)
+    for receiver, slowest in reports.items():
+        for sender, seconds in slowest:
+            if sender in reports and sender != receiver:
+                pairs[sender][receiver] = pairs[receiver][sender] = max(
+                    seconds, pairs[sender].get(receiver, 0)
+                )
+    if not pairs:
+        return {}
+    # Each stager's second slowest, which one bad peer does not change.
+    limit_s = LATE * median_low(heapq.nlargest(2, peers.values())[-1] for peers in pairs.values())
+    late = {
+        stager: {peer for peer, seconds in peers.items() if seconds > limit_s}
+        for stager, peers in pairs.items()
+    }
+    guilt = {stager: (len(peers), len(pairs[stager]) == 1) for stager, peers in late.items() if peers}
+    explained = {
+        stager: [pairs[stager][peer] for peer in late[stager] if guilt[peer] <= guilt[stager]]
+        for stager in guilt
+    }
+    return {stager: max(transits_s) - limit_s for stager, transits_s in explained.items() if transits_s}
