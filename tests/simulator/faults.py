@@ -11,8 +11,10 @@ from random import Random
 
 from headrace.core import messages
 from headrace.core.records import CommitPointer
+from tests.simulator import grey
 from tests.simulator.network import End
 from tests.simulator.phases import PHASES
+from tests.simulator.scenario import GREY
 from tests.simulator.site import Post, Site
 from tests.simulator.storage import Platter
 from tests.simulator.world import Action
@@ -61,6 +63,8 @@ class Faults:
         if site.scenario.late_share:
             others = self._kinds[: random.choice((0, 2, 4, 8))]
             self._kinds = others + [Faults.aim_at_phases] * max(1, len(others))
+        if any(seed in seeds for seeds in GREY):
+            self._kinds += [Faults.turn_grey] * len(self._kinds)
         self._aims: dict[str, None] = {}  # the phases at which a strike is waiting
         self._victim = random.randrange(len(site.platters))
         self._backups: list[tuple[dict, CommitPointer | None]] = [({}, None)]
@@ -201,6 +205,22 @@ class Faults:
         machine = self._random.choice(self._machines)
         self._network.slow[machine] = self._random.choice((0.02, 0.1, 0.5))
         self._until(lambda: self._network.slow.pop(machine, None))
+
+    def turn_grey(self) -> None:
+        site, pick = self._site, self._random.choice
+        machine = pick((pick(self._machines), *(post.machine for post in site.of("stager"))))
+        if self._random.random() < 0.25:
+            machine = f"keeper-{max(0, site.truth.pointer.keeper)}"
+        begin, *how = pick(
+            (
+                (grey.thin_link, pick((0.1, 0.5, 2.0)), pick((None, "in", "out"))),
+                (grey.lossy_link, pick((0.02, 0.05, 0.2))),
+                (grey.throttle, pick((0.05, 0.18)), pick((0.02, 0.05))),
+                (grey.flap, pick((0.2, 1.0)), pick((0.3, 1.0))),
+            )
+        )
+        self._world.say(f"{begin.__name__} {machine} {how}")
+        self._hinder([machine], self._machines, begin(site, machine, *how))
 
     # The store and the disks.
 

@@ -38,6 +38,7 @@ RETRAINED = range(
     1_600_000, 1_700_000
 )  # in these seeds, the user retrains amid the faults: see retraining.py
 BUSY = range(700_000, 800_000)  # in these seeds, trainers are busy for up to minutes: see busy.py
+GREY = range(3_500_000, 3_600_000), range(600_000, 700_000)  # half of their faults are grey: see grey.py
 HOLDING_OUT_FROM = 1_000_000  # seeds from here on hold samples out, and evaluate
 CARRYING = range(1_500_000, 1_600_000)  # all resumed, with faults in the save and load: see saved.py
 CUTTING_FROM = 2_000_000  # and from here on, ranks put whole arrays

@@ -4,6 +4,7 @@ import sys
 
 import pytest
 
+from tests.simulator.scenario import GREY
 from tests.simulator.story import check_seeds, simulate
 
 SEEDS, CHUNK = 500, 10
@@ -47,6 +48,11 @@ REGRESSIONS = {
 @pytest.mark.parametrize("first", range(0, SEEDS, CHUNK))
 def test_every_promise_holds(first):
     check_seeds(range(first, first + CHUNK), must_see=("used", "versions", "faults"))
+
+
+@pytest.mark.parametrize("seeds", GREY, ids=["with misses", "plain"])
+def test_every_promise_holds_under_grey_faults(seeds):
+    check_seeds(seeds[:CHUNK], must_see=("used", "versions", "faults"))
 
 
 @pytest.mark.parametrize("seed", REGRESSIONS, ids=REGRESSIONS.values())

@@ -87,7 +87,9 @@ class SlowNodes:
         reports = {
             status.stager: status.transits for status in statuses if status.stager not in self._silent_in
         }
-        late_s, lost_s, self._lost_s = delays_by_stager(reports), self._lost_s, {}
+        debts_s = {stager: record.debt_s for stager, record in self._records.items()}
+        late_s = delays_by_stager(reports, self.sidelined, debts_s)
+        lost_s, self._lost_s = self._lost_s, {}
         for stager in late_s.keys() | lost_s.keys():
             self._records.setdefault(stager, _Record())
         self._records = {stager: record for stager, record in self._records.items() if stager in members}

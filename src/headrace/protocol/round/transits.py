@@ -7,7 +7,7 @@ somebody else. Each stager times what it receives (`Transits`), and the leader c
 
 import heapq
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from operator import itemgetter
 from statistics import median_low
 
@@ -47,11 +47,14 @@ class Transits:
         return tuple(sorted(self._longest_s.items(), key=itemgetter(1))[-MOST_REPORTED:])
 
 
-def delays_by_stager(reports: Mapping[int, Slowest]) -> dict[int, float]:
+def delays_by_stager(
+    reports: Mapping[int, Slowest], known: Container[int], debts_s: Mapping[int, float]
+) -> dict[int, float]:
     """The few stagers that explain all late transits, and by how much each one's were late.
 
-    A late transit has two ends. The one that is late with more peers is at fault, whichever way the slices
-    went. If nothing tells them apart, both are named, and later rounds show which one it always is.
+    A late transit has two ends, and either may be at fault, whichever way the slice went. It is the one that
+    is `known` to be slow, or else is late with more peers, or has no other peer, or has been late before. If
+    nothing tells them apart, both are named.
     """
     pairs: defaultdict[int, dict[int, float]] = defaultdict(dict)
     for receiver, slowest in reports.items():
@@ -68,7 +71,11 @@ def delays_by_stager(reports: Mapping[int, Slowest]) -> dict[int, float]:
         stager: {peer for peer, seconds in peers.items() if seconds > limit_s}
         for stager, peers in pairs.items()
     }
-    guilt = {stager: (len(peers), len(pairs[stager]) == 1) for stager, peers in late.items() if peers}
+    guilt = {
+        stager: (stager in known, len(peers), len(pairs[stager]) == 1, debts_s.get(stager, 0.0))
+        for stager, peers in late.items()
+        if peers
+    }
     explained = {
         stager: [pairs[stager][peer] for peer in late[stager] if guilt[peer] <= guilt[stager]]
         for stager in guilt
