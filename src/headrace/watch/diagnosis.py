@@ -277,6 +277,11 @@ def _waiting(run: Situation) -> Finding | None:
     return None
 
 
+def _slowness(stager: dict[str, Any]) -> str:
+    what = "is left out of rounds" if stager["sidelined"] else "owns no slices"
+    return f"{stager['name']} {what} ({stager['slow']})"
+
+
 def _incidents(run: Situation) -> Iterator[Finding]:
     current, status = run.current, run.status
     since = 0.0 if run.finished else current.time - RECENT_S
@@ -284,6 +289,10 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         evidence = few([f"{cell['name']} ({cell['why']})" for cell in late])
         advice = "rounds wait only if most are, so look at the node only if it lasts"
         yield Finding("late", f"{plural(len(late), 'trainer')} late", evidence, advice)
+    if slow := [each for group in status.get("groups", ()) for each in group if each.get("slow")]:
+        evidence = few([_slowness(each) for each in slow])
+        advice = "check the link and the load there"
+        yield Finding("slow_nodes", f"{plural(len(slow), 'node')} slow", evidence, advice)
     if gone := [each.trainer.name for each in current.gone.values() if each.time > since]:
         advice = "see the logs" if run.finished else "a trainer that is started again rejoins by itself"
         yield Finding("gone", f"{plural(len(gone), 'trainer')} gone", few(gone), advice)

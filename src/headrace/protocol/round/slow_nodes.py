@@ -28,8 +28,8 @@ MOST_DOUBLINGS = 6
 FORGIVEN_AFTER = 4  # times the last term
 WAKING_VERSIONS = 2  # after a silence, in which slices that it held up are not held against anybody again
 
-LATE_SLICES = "its slices are slow to arrive: check its link"
-SILENCES = "it keeps falling silent: check its link and its load"
+LATE_SLICES = "its slices are slow to arrive"
+SILENCES = "it keeps falling silent"
 
 
 @dataclass(slots=True)

@@ -1,0 +1,68 @@
+"""Who is blamed for late slices, and for how long."""
+
+from itertools import groupby
+from random import Random
+
+import pytest
+
+from headrace.protocol.round.slow_nodes import SlowNodes
+from headrace.protocol.round.transits import Transits
+from tests.protocol.rig import status
+
+ROUND_S, WIDTH = 0.1, 4
+
+
+def rounds(stagers, transit_s, count):
+    """Yields the verdicts after each round of a grid. `transit_s` takes both ends of a link, and those."""
+    slow, members = SlowNodes(0.0), range(1, stagers + 1)
+    for number in range(1, count + 1):
+        statuses = []
+        for me in members:
+            peers = [
+                p
+                for p in members
+                if p != me and (p % WIDTH == me % WIDTH or (p - 1) // WIDTH == (me - 1) // WIDTH)
+            ]
+            slowest = sorted(
+                ((peer, transit_s({peer, me}, slow)) for peer in peers), key=lambda each: each[1]
+            )
+            statuses.append(status(me, transits=tuple(slowest[-3:])))
+        slow.judge(statuses, members, ROUND_S, number * ROUND_S)
+        yield slow
+
+
+def test_a_transit_is_timed_between_clocks_that_disagree():
+    transits = Transits()
+    for sent_at, queued_s in (5000.0, 0.0), (5001.0, 0.3):
+        transits.note_header(7, sent_at, sent_at - 4990 + queued_s)
+        transits.note_slice(7, sent_at, 1, sent_at - 4990 + queued_s + 0.1)
+    assert transits.slowest(1) == ((7, pytest.approx(0.4, abs=1e-3)),)
+    assert transits.slowest(2) == ()
+
+
+def test_two_slow_nodes_do_not_frame_the_peers_that_they_share():
+    *_, slow = rounds(32, lambda ends, _: 0.2 if ends & {1, 6} else 0.002, 10)
+    assert slow.relieved == slow.sidelined == {1, 6}
+
+
+def test_one_long_hiccup_moves_nobody():
+    transit_s = [30.0]
+    for slow in rounds(8, lambda ends, _: transit_s[0] if 1 in ends else 0.002, 10):
+        transit_s[0] = 0.002
+        assert not slow.relieved
+
+
+def test_delays_that_strike_anybody_cost_no_gradient():
+    random, delays_s = Random(0), {}
+    for slow in rounds(8, lambda ends, _: 0.005 + sum(delays_s.get(end, 0.0) for end in ends), 2000):
+        delays_s = {random.randint(1, 8): random.expovariate(1 / 0.03)}
+        assert not slow.sidelined
+
+
+def test_one_that_is_slow_only_as_an_owner_is_tried_ever_more_rarely():
+    def transit_s(ends, slow):
+        return 0.1 if 1 in ends - slow.relieved else 0.002
+
+    relieved = [1 in slow.relieved for slow in rounds(8, transit_s, 1300)]
+    terms = [len(list(stretch)) for is_relieved, stretch in groupby(relieved) if is_relieved]
+    assert terms[:4] == pytest.approx([80, 160, 320, 640], abs=2)
