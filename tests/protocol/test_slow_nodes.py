@@ -55,7 +55,8 @@ def test_one_long_hiccup_moves_nobody():
 def test_delays_that_strike_anybody_cost_no_gradient():
     random, delays_s = Random(0), {}
     for slow in rounds(8, lambda ends, _: 0.005 + sum(delays_s.get(end, 0.0) for end in ends), 2000):
-        delays_s = {random.randint(1, 8): random.expovariate(1 / 0.03)}
+        delays_s.clear()
+        delays_s[random.randint(1, 8)] = random.expovariate(1 / 0.03)
         assert not slow.sidelined
 
 

@@ -1,4 +1,4 @@
-"""Grey faults: a machine is slow, lossy or now and then stopped, but never gone. Each returns what ends it."""
+"""Grey faults: a machine is slow, lossy or often stopped, but never gone. Each returns what ends it."""
 
 from collections.abc import Callable
 

@@ -1,7 +1,8 @@
 """Keeps a node that is slow, but alive, from setting everybody's pace. None of this affects safety.
 
 Each stager runs up a *debt*: the time by which its slices were late (transits.py), or that rounds lost as it
-fell silent, less a small allowance. Each time that the debt reaches its limit, the stager goes down a step.
+fell silent. It is let off a small allowance, and as much as the others are late by, since on a machine that
+is merely overloaded all take turns. Each time that the debt reaches its limit, the stager goes down a step.
 
     relieved    It owns no slices and is no relay, which halves its traffic. Its gradients still count.
     sidelined   No round counts its gradients or waits for them, unless nobody else has any.
@@ -11,6 +12,7 @@ and stays out for as long as it runs up debt. Whether it could own slices again 
 step lasts twice as long as the last time, so those trials grow ever rarer.
 """
 
+import heapq
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -24,6 +26,7 @@ LEAST_LIMIT_S, LIMIT_ROUNDS = 0.2, 0.5
 MOST_AT_ONCE = 0.6  # of the limit, so that one hiccup moves nobody
 RELIEVED_S, RELIEVED_ROUNDS = 8.0, 64  # the first time: whichever is longer
 SIDELINED_S, SIDELINED_ROUNDS = 1.5, 4
+AVERAGED_ROUNDS = 32
 MOST_DOUBLINGS = 6
 FORGIVEN_AFTER = 4  # times the last term
 WAKING_VERSIONS = 2  # after a silence, in which slices that it held up are not held against anybody again
@@ -55,6 +58,7 @@ class _Term:
 @dataclass(slots=True)
 class _Record:
     debt_s: float = 0.0
+    others_s: float = 0.0  # the most that any other owner is late by in a round, on average
     why: str = ""
     relieved: _Term = field(default_factory=_Term)
     sidelined: _Term = field(default_factory=_Term)
@@ -95,9 +99,13 @@ class SlowNodes:
         self._records = {stager: record for stager, record in self._records.items() if stager in members}
 
         limit_s = max(LEAST_LIMIT_S, LIMIT_ROUNDS * round_s)
+        latest = heapq.nlargest(2, late_s.keys() - self.relieved, key=late_s.__getitem__)
         for stager, record in self._records.items():
+            others_s = next((min(late_s[other], limit_s) for other in latest if other != stager), 0.0)
+            record.others_s += (others_s - record.others_s) / AVERAGED_ROUNDS
             allowance = max(ALLOWANCE, 1 / len(members)) if stager in self.relieved else ALLOWANCE
-            cost_s = late_s.get(stager, 0.0) + lost_s.get(stager, 0.0) - allowance * elapsed_s
+            cost_s = late_s.get(stager, 0.0) + lost_s.get(stager, 0.0)
+            cost_s -= allowance * elapsed_s + record.others_s
             if stager in self.sidelined and stager in self._silent:
                 cost_s = elapsed_s
             record.debt_s = max(0.0, record.debt_s + min(cost_s, MOST_AT_ONCE * limit_s))
