@@ -14,7 +14,7 @@ HOLD_UPS, HOLD_UPS_WITHIN_S = 3, 6.0
 # A leader has more to do than the others, so being sent late counts only if that is much of the time.
 STOPPED_S, LONGEST_STOP_S = 0.02, 0.15  # a longer one counts as this, so that one pause accuses nobody
 STOPS_S, STOPS_WITHIN_S = 0.4, 1.2
-MARGIN = 3  # times the steadiest other keeper's
+MARGIN = 6  # times the steadiest other keeper's: on a busy machine, a leader has about half as many
 
 
 class _Tally:
@@ -32,7 +32,7 @@ class _Tally:
             while counted and counted[0][0] < now - self._within_s:
                 counted.popleft()
         totals = {keeper: sum(amount for _, amount in self._counted[keeper]) for keeper in keepers}
-        least = max(self._enough, MARGIN * min(totals.values(), default=0.0))
+        least = self._enough + MARGIN * min(totals.values(), default=0.0)
         return max(
             (keeper for keeper in totals if totals[keeper] >= least), key=totals.__getitem__, default=None
         )
