@@ -40,8 +40,9 @@ also if it slept through a retrain, or one brings an abandoned history back.
 
 Shrunk records used to say "survived", for good. They now name the next version at which a history could fork.
 
-**Left open:** copies, from an earlier job's files or another stager, are let go when their use is undone. Serving them as fresh needs one owner for each.
-So `--from scratch` in a later job loses the earlier jobs' samples for replay.
+Samples from an earlier job's files have no one owner: two stagers read each file, and two files may have one sample. I first let them go, which kept
+"fresh at most once", but `--from scratch` in a later job then lost all of the earlier jobs for good. An owner chosen by hash would seldom be a holder. So
+each holder serves them. The ledger gives each one fate, and the running totals say that they are least values.
 
 ## What the tests found
 

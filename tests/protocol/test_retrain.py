@@ -165,3 +165,30 @@ def test_a_snapshot_that_was_on_its_way_to_an_old_trainer_goes_to_no_new_one():
         run.next(Assignment, lambda assignment: assignment.weights.retraining.version, to="stager-1")
         chunks.release()
         until_training(run, new)
+
+
+def test_the_user_may_go_back_past_a_latest_checkpoint_that_is_damaged_everywhere():
+    with trained() as run:
+        run.kill(*OLD)
+        run.wait(0.5)
+        for disk in run.site.platters:
+            disk.files[run.pointer.commit.file] = b"rot"
+        run.site.truth.damaged, earlier = list(run.site.platters), run.pointer.history[1]
+        run.start("trainer-0")
+        run.until("it is turned away", lambda: run.errors, 30)
+        assert "headrace retrain" in run.errors.pop() and not run.pointer.is_saved
+        until_training(run, begin(run, earlier.version))
+        assert landing(run)[1].state == earlier.commit.state
+        run.close_and_audit()
+
+
+def test_a_new_model_in_a_later_job_is_trained_on_the_samples_that_were_carried_over():
+    with trained() as run:
+        run.close_and_audit()
+        run.until("all have ended", lambda: not run.site.of("keeper", "stager", "trainer"), 30)
+        run.site.resume()
+        until_training(run, OLD)
+        run.site.resuming = False
+        run.wait(2.0)
+        until_training(run, begin(run, "scratch", fingerprint=2, structure=1))
+        assert "rolled_back" not in run.close_and_audit().ledger.totals()["dropped"]

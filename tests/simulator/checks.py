@@ -221,7 +221,9 @@ class Checks:
             for part in (part for gradient in step.gradients for part in gradient.parts):
                 priorities = range(part.span.lo, part.span.hi)
                 used[part.span.put].update(priorities)
-                fresh.update((part.span.put, priority) for priority in priorities if part.fresh)
+                fresh.update(
+                    (part.span.put, priority) for priority in priorities if part.fresh and not part.is_carried
+                )
         for (put_id, priority), times in fresh.items():
             if times > 1:
                 yield f"priority {priority} of {put_id} was trained on as fresh {times} times"

@@ -182,6 +182,8 @@ class Truth:
                 self.replaced[pointer.state] = self.pointer.commit.state
             else:
                 self.counts["retrains"] += 1
+                if not self.pointer.is_saved and len(self.damaged) < len(self.platters):
+                    raise Broken("P4", "a retrain abandoned a version that was not committed")
         self.pointers.append(pointer)
         return version
 

@@ -83,3 +83,21 @@ def test_a_new_schedule_and_a_scripts_own_weights_each_take_effect_once(tmp_path
         headrace.stop(tmp_path, 0)
     ledger = headrace.Ledger.open(tmp_path)
     assert ledger.state_dict()["weight"] == weight and ledger.audit() == []
+
+
+@pytest.mark.parametrize("loop", [plain, lightning, accelerate])
+def test_a_retrain_begins_from_its_source_in_each_kind_of_loop(tmp_path, loop, monkeypatch):
+    def two_steps(retrain, rate, **asked):
+        monkeypatch.setenv("HEADRACE_RETRAIN", retrain)
+        loop(model := Sliding(100.0, rate), {"run": tmp_path, "node": "stager-0", **asked})
+        return model.weight.item()
+
+    torch.save({"weight": torch.tensor(500.0)}, tmp_path / "weights.pt")
+    with launch(tmp_path):
+        assert [two_steps("", 16.0), two_steps("", 16.0)] == [76, 70]
+        assert two_steps("1:2", 2.0, restart_schedule=True) == 76 - 2 - 1
+        assert two_steps("1:2", 2.0, restart_schedule=True) == 73 - 0.5 - 0.25
+        assert two_steps(f"2:{tmp_path / 'weights.pt'}", 8.0) == 500 - 8 - 4
+        assert two_steps("3:scratch", 4.0) == 100 - 4 - 2
+        headrace.stop(tmp_path, 0)
+    assert headrace.Ledger.open(tmp_path).audit() == []

@@ -97,8 +97,6 @@ def _await_takeover(run: Run, request: RetrainRequest, failure: Callable[[], str
         if failed:
             raise HeadraceError(f"The new training failed to start, so the old one goes on. {failed}")
         _require_open(answer.pointer)
-        if error := answer.status.get("error"):
-            raise HeadraceError(error)
         time.sleep(POLL_S)
 
 

@@ -312,6 +312,7 @@ class PartialSum(Struct, array_like=True):
     receipt: bytes  # see pack_spans; empty in a Version if it was filed ahead, in Receipts
     measures: Measures | None = None  # None in a Version, whose decision has them pooled
     redone: int = 0  # those of the fresh samples whose earlier use a retrain has undone
+    carried: int = 0  # of those, the ones from an earlier job, which another stager may redo too
 
 
 class TrainOn(Struct, frozen=True, array_like=True):

@@ -112,6 +112,7 @@ class Summary(Struct):
     unread_at: dict[int, int] = field(default_factory=dict)
     found_on: dict[int, str] = field(default_factory=dict)  # feeders' nodes, by their heirs or their traces
     met_unnamed_starts: set[int] = field(default_factory=set)  # feeders that could not tell a start's rank
+    closed_at: list[int] = field(default_factory=list)  # the latest version at each close
     format: int = FORMAT
 
     def latest_lives(self) -> dict[int, Incarnation]:
@@ -284,6 +285,7 @@ class Fold:
         elif isinstance(entry, PhaseChange):
             known.phase = entry.phase
             if entry.phase is Phase.CLOSED:
+                known.closed_at.append(known.latest)
                 known.left_at_close.update(known.names)
                 known.gone_at = dict.fromkeys(known.feeders, known.segment) | known.gone_at
 

@@ -55,6 +55,7 @@ class Survivors:
     def __init__(self, summary: Summary, version: int) -> None:
         self._ranges: list[range] = []
         self.has_begun_anew = False  # a retrain has left out all that came before it
+        self._closed_at = summary.closed_at
         self.retrains = [run.first for run in summary.versions if run.continues is not None]
         trained_from = next((run.first for run in summary.versions if run.last > run.first), version)
         for run in reversed(summary.versions):
@@ -67,6 +68,11 @@ class Survivors:
 
     def __contains__(self, version: int) -> bool:
         return any(version in versions for versions in self._ranges)
+
+    def carried_into(self, version: int) -> int:
+        """The last version of the job before the latest retrain that precedes this one, or -1."""
+        retrain = max((each for each in self.retrains if each < version), default=-1)
+        return max((each for each in self._closed_at if each < retrain), default=-1)
 
     def latest_up_to(self, version: int) -> int:
         return max((min(each[-1], version) for each in self._ranges if each.start <= version), default=0)

@@ -6,6 +6,7 @@ It keeps a little for each rank and step, and nothing for a put.
 from bisect import bisect, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -189,7 +190,16 @@ def _overlaps(claims: Claims, place: int, surviving: Survivors) -> Iterator[tupl
     used, survivors, dropped, held_out = BitMap(), BitMap(), BitMap(), []
     between_retrains: defaultdict[int, BitMap] = defaultdict(BitMap)
     by_reason: defaultdict[str, BitMap] = defaultdict(BitMap)
-    for lo, hi, what, value in zip(*columns, strict=True):
+    own = list(zip(*columns, strict=True))
+
+    @cache
+    def used_by(version: int) -> BitMap:
+        uses = (
+            range(lo, hi) for lo, hi, what, at in own if what in (says.USED, says.SHRUNK) and at <= version
+        )
+        return BitMap.union(BitMap(), *map(BitMap, uses))
+
+    for lo, hi, what, value in own:
         if what == says.DROPPED:
             by_reason[says.REASONS[value]].add_range(lo, hi)
         elif what == says.HELD_OUT:
@@ -197,7 +207,9 @@ def _overlaps(claims: Claims, place: int, surviving: Survivors) -> Iterator[tupl
         elif what not in (says.HELD, says.DOUBTED):
             rivals = [between_retrains[bisect(surviving.retrains, value)]]
             rivals += [survivors] * use_survives(what, value, surviving)
-            if again := max(each.range_cardinality(lo, hi) for each in rivals):
+            # Each stager that holds a sample from an earlier job may redo it.
+            once = BitMap(range(lo, hi)) - used_by(surviving.carried_into(value))
+            if again := max(each.intersection_cardinality(once) for each in rivals):
                 yield again, f"used fresh a second time in {_name_version(what, value)}"
             for each in used, *rivals:
                 each.add_range(lo, hi)

@@ -336,7 +336,7 @@ class Invariants:
     def _use(self, part: Part, version: int) -> None:
         span, used = part.span, self._ever_used[part.span.put]
         if part.is_redone:
-            is_due = self._unseen_again[span.put].contains_range(span.lo, span.hi)
+            is_due = part.is_carried or self._unseen_again[span.put].contains_range(span.lo, span.hi)
             require("I13", is_due, "a sample is fresh again, though no retrain has undone its use")
             self._unseen_again[span.put].remove_range(span.lo, span.hi)
             self._fresh.setdefault(version, []).append(span)
@@ -353,7 +353,6 @@ class Invariants:
 
     def _on_retrain(self, continues: int, old: CommitPointer, new: CommitPointer) -> None:
         assert old.commit is not None and new.commit is not None
-        require("I20", old.is_saved, "a retrain abandoned a version that was not committed")
         is_kept = any(each.commit == old.commit for each in new.history)
         require("C6", is_kept or continues == old.commit.file.number, "the abandoned checkpoint is not kept")
         self._unseen_again.clear()

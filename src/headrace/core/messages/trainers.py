@@ -51,6 +51,7 @@ class Part(Struct, array_like=True, gc=False):
     extents: list[tuple[int, int]]  # (start, stop) of each column
     chance: float = 1.0  # that each sample had of being kept
     is_redone: bool = False  # it is fresh once more, as a retrain has undone its use
+    is_carried: bool = False  # that use was in an earlier job, so another stager may redo it too
 
 
 class BatchRef(Message):

@@ -274,7 +274,7 @@ class CommitLog:
             self.history.note_score(score)
         if isinstance(entry, Version):
             self.history.note_version(entry.decision)
-            self._fresh.append(sum(partial.fresh for partial in entry.partials))
+            self._fresh.append(sum(partial.fresh - partial.carried for partial in entry.partials))
         if isinstance(entry, Version) and entry.decision.base_state:
             self.states[entry.decision.version - 1] = entry.decision.base_state
             if len(self.states) > MAX_STATES:

@@ -227,6 +227,7 @@ class LogState(Struct):
         lost_processes = self.forgotten_lost + sum(account.is_written_off for account in accounts)
         any_lost = bool(lost_processes or counts.get("lost_earlier"))
         causes = {Reason.LOST: any_lost, Reason.LINK_LOST: counts.get("doubted")}
+        causes[Reason.ROLLED_BACK] = counts.get("carried")  # some of those may have been used twice
         unknown = {reason.value: None for reason, cause in causes.items() if cause}
         if unknown:
             in_flight = sum(account.holding for account in accounts if account.live and not account.has_heir)
@@ -241,7 +242,7 @@ class LogState(Struct):
             **self.past.figures(),
             "samples": samples | {"in_flight": max(0, in_flight), "dropped": dropped | unknown},
             "lost_processes": lost_processes,
-            "at_least": any_lost,
+            "at_least": any_lost or bool(counts.get("carried")),
             "skipped_steps": counts.get("skipped_steps", 0),
         }
 
@@ -454,9 +455,10 @@ class LogState(Struct):
         used: dict[int, list[int]] = {}
         for partial in version.partials:
             used.setdefault(partial.stager, []).append(partial.id)
-            counts["used"] += partial.fresh
+            counts["used"] += partial.fresh - partial.carried
+            counts["carried"] += partial.carried
             counts["used_bytes"] += partial.fresh_bytes
-            counts[f"dropped/{Reason.ROLLED_BACK}"] -= partial.redone
+            counts[f"dropped/{Reason.ROLLED_BACK}"] -= partial.redone - partial.carried
             self.accounts[partial.stager].holding -= partial.fresh - partial.redone
             for contribution in partial.contributions:
                 self.last_applied.pop(contribution.trainer, None)  # so that the oldest come first

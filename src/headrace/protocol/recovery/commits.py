@@ -79,6 +79,7 @@ class Commits:
         self._is_restoring = is_restoring
         self.offers = Offers(commit_log, rounds)
         self.takeover: Takeover | None = None  # that a new trainer is waiting for
+        self.is_state_lost = False  # no trainer has it, and every copy of the latest checkpoint is damaged
         self._retry_at = 0.0  # for a commit or a restore
         self._attempt: _CommitAttempt | None = None
         self._entered = commit_log.pointer.commit  # the latest, which may not be in the commit pointer yet
@@ -108,6 +109,10 @@ class Commits:
         if pointer.commit.file == self._missing and self._can_save_again:
             return False
         return pointer.is_saved
+
+    @property
+    def _may_be_replaced(self) -> bool:
+        return self.saved or (self.is_state_lost and self.takeover is not None)
 
     @property
     def pauses_rounds(self) -> bool:
@@ -203,7 +208,7 @@ class Commits:
         current = self._rounds.layout.model
         if current is None or outlook.frozen or self._commit_log.log_state.layout.model != current:
             return []
-        if offering := self.offers.offering_weights(outlook.statuses, self.saved):
+        if offering := self.offers.offering_weights(outlook.statuses, self._may_be_replaced):
             ((model, _),) = Counter(status.model for status in offering).most_common(1)
             donors = [status for status in offering if status.model == model]
             return self._ask(donors, -1, outlook, now) if self.can_ask(-1, now) else []
@@ -362,7 +367,7 @@ class Commits:
     def _may_start_afresh(self, attempt: _CommitAttempt) -> bool:
         """The new model's trainer is still there, and no update of the old one can be under way (I1)."""
         rounds, log_state = self._rounds, self._commit_log.log_state
-        offering = self.offers.offering_weights(rounds.last_statuses(), self.saved)
+        offering = self.offers.offering_weights(rounds.last_statuses(), self._may_be_replaced)
         is_wanted = any((each.model, each.weights) == (attempt.model, attempt.weights) for each in offering)
         is_idle = not rounds.deciding and rounds.round.planned is None
         is_free = attempt.takeover.is_sound if attempt.takeover else not is_held(rounds.last_statuses())
@@ -375,10 +380,9 @@ class Commits:
         if self._is_restoring():
             return False
         if snapshot.version < 0:  # C4: first weights follow a saved version, and take the next number
-            return (
-                snapshot.file.number
-                == max(self._entered.file.number, self._commit_log.log_state.restore[0]) + 1
-            )
+            lost = self._commit_log.version if self.is_state_lost else -1
+            last = max(self._entered.file.number, self._commit_log.log_state.restore[0], lost)
+            return snapshot.file.number == last + 1
         if snapshot.version <= self.newest_saved:  # C4: commits move forward, and none is of an undone one
             return False
         return snapshot.version <= self._commit_log.version

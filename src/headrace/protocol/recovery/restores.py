@@ -102,11 +102,14 @@ class Restores:
             self._replica_seen_at = now.awake
         gone = not donors and now.awake - self._replica_seen_at > self._wait_for_replicas_s(statuses)
         has_copies = any(ballot.may_go_back for status in statuses for ballot in status.ballots)
-        if gone and ruined and commit and not (best or has_copies):
-            self.error = self.ruin = (
+        self._commits.is_state_lost = gone and ruined and not (best or has_copies)
+        if commit and self._commits.is_state_lost:
+            self.ruin = (
                 f"Checkpoint {commit.file.name} is damaged or missing on every keeper and "
-                "no trainer has its state: put a good copy back in a keeper's checkpoint directory."
+                "no trainer has its state: put a good copy back in a keeper's checkpoint directory, or go "
+                "back to an earlier one with `headrace retrain --from`."
             )
+            self.error = "" if self._commits.pauses_rounds else self.ruin
             return []
         self._is_dismissing &= any(status.active for status in statuses)
         self.error = EVENLY_SPLIT if self._is_dismissing else ""

@@ -4,7 +4,7 @@ The leader has no order to remember. Each new trainer carries the request, and o
 (replica/first_weights.py). For as long as such an offer stands:
 
     1. no round is planned
-    2. the current version is committed, or restored if nobody holds it
+    2. the current version is committed, or restored if nobody holds it, unless neither can be done
     3. one new trainer is told which checkpoint to load, and saves its state
     4. one swap makes that state the next version, with its commit and its model
 
@@ -42,8 +42,9 @@ class Takeover(NamedTuple):
         """What its commit will say, as this version, after that checkpoint."""
         undone = self.source.commit.retraining.undone if self.source else ()
         abandoned = latest.commit.retraining.abandoned
-        if self.continues != latest.version:
+        if self.continues + 1 < version:
             undone = (*undone, (self.continues + 1, version))
+        if self.continues != latest.version:
             abandoned = (*abandoned, latest.version)[-MOST_ABANDONED:]
         return Retraining(self.request, version, undone, abandoned)
 

@@ -434,7 +434,7 @@ class TrainerSession:
         # I12: a trainer of the old script never holds a retrain's version.
         if self._newcomer.is_replaced(run, max(self.replica.furthest, self.replica.sent)):
             return self._dismiss(REPLACED)
-        if not assignment.error and self._is_new:
+        if self._is_new and (not assignment.error or self._newcomer.takes_over(run)):
             if error := self._newcomer.review(run, now):
                 return self._refuse(error)
             if self.is_candidate(run):

@@ -232,6 +232,7 @@ class Submissions:
             fresh_bytes=sum(stop - start for part in fresh for start, stop in part.extents),
             receipt=pack_spans([part.span for part in fresh]),
             redone=sum(len(part.span) for part in fresh if part.is_redone),
+            carried=sum(len(part.span) for part in fresh if part.is_carried),
             measures=pool(each.gradient.measures for each in members),
         )
         self._sealed[partial.id] = partial, members

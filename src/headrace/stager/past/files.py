@@ -95,7 +95,7 @@ class SampleFiles:
         blocks = iter(reader := SampleReader(file))
         while turn := (yield partial(_one_turn, blocks, lambda block: len(block[1].data))):
             for label, columns, _ in turn:
-                heir.take(label, columns)
+                heir.take(label, columns, is_carried=True)
                 self.has_used |= label.use is Use.REPLAY
                 self._room_bytes -= len(columns.data)
         yield file.close

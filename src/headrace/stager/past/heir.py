@@ -38,7 +38,7 @@ class Heir:
                     for lo, hi in block.seen:
                         self._known.add(Span(block.span.put, block.span.lo + lo, block.span.lo + hi))
 
-    def take(self, label: Label, columns: Columns) -> None:
+    def take(self, label: Label, columns: Columns, is_carried: bool = False) -> None:
         view, span, reservoir = self._view, label.span, self._reservoirs[label.use]
         restored_at, checkpoint = view.assignment.restore if view.assignment else (0, 0)
         is_undone = view.assignment is not None and view.assignment.weights.retraining.undoes(label.used_in)
@@ -55,6 +55,9 @@ class Heir:
         )
         block.seen, block.era, block.used_in = new, label.era, label.used_in
         block.used, block.stands_for = 1, 1 / label.chance
+        block.is_carried = is_carried
+        if is_carried:
+            block.uses.extend((label.used_in, 0, len(span)))
         reservoir.add(block)
         reservoir.shrink()
 

@@ -29,6 +29,7 @@ class StoredBlock:
     used_in: int = 0  # the last version that took fresh samples from it
     # A version, a start and an end for each range that was used on this stager: see undone.py.
     uses: "array[int]" = field(default_factory=lambda: array("I"))
+    is_carried: bool = False  # over from an earlier job, in a file that other stagers may have read too
     era: int = 0  # in which its `seen` samples were used or held out
     chance: float = 1.0  # that each of its samples had of getting here
     weight: float = 1.0  # in the drop policy
@@ -84,7 +85,8 @@ def lay_out(
         columns = draw.block.columns
         at = memory.locate(columns.data) if len(columns.data) else 0
         extents = [(at + start, at + stop) for start, stop in columns.extents(draw.lo, draw.hi)]
-        parts.append(Part(draw.span, draw.fresh or draw.is_redone, extents, draw.chance, draw.is_redone))
+        fresh, is_carried = draw.fresh or draw.is_redone, draw.is_redone and draw.block.is_carried
+        parts.append(Part(draw.span, fresh, extents, draw.chance, draw.is_redone, is_carried))
         schemas[draw.block.span.put.kind] = columns.schema
     return parts, schemas
 

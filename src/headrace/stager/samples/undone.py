@@ -3,6 +3,9 @@
 They wait here, and not in the unseen buffer: they may fill the whole reservoir, and that buffer would shed
 them as a backlog. So they keep their room in the reservoir, and take the place of replays in a batch. The
 ledger calls them rolled back until a later use says otherwise, so nothing is written if they are let go.
+
+A copy from another stager is let go, since that one has the original. A sample from an earlier job has no
+original, so each stager that holds it serves it.
 """
 
 from random import Random
@@ -38,7 +41,7 @@ class UndoneSamples:
         # If a block's last use is in the history, so are those before.
         for block in [block for block in reservoir.blocks if retraining.undoes(block.used_in)]:
             reservoir.remove(block)
-            if block.uses:  # any other is a copy, of samples that another stager may serve as fresh
+            if block.uses:  # any other is a copy from another stager
                 block.seen, undone = self._split(block, block.seen)
                 held[block] = held.get(block, []) + undone
                 if block.seen:
