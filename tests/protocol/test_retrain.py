@@ -3,7 +3,9 @@
 The invariants are C6, I12, I13 and I20.
 """
 
+from collections import Counter
 from contextlib import contextmanager
+from itertools import chain
 
 import pytest
 from msgspec.structs import replace
@@ -189,6 +191,16 @@ def test_a_new_model_in_a_later_job_is_trained_on_the_samples_that_were_carried_
         run.site.resume()
         until_training(run, OLD)
         run.site.resuming = False
-        run.wait(2.0)
-        until_training(run, begin(run, "scratch", fingerprint=2, structure=1))
-        assert "rolled_back" not in run.close_and_audit().ledger.totals()["dropped"]
+        begin(run, "scratch", fingerprint=2, structure=1)
+        go_on = reach(run, "asked to load")
+        held = Counter(
+            (block.span.put, block.span.lo + at)
+            for post in run.site.of("stager")
+            for block in post.program._shuffler.buffer.reservoir.blocks
+            for at in chain(*(range(*each) for each in block.seen if block.is_carried))
+        )
+        go_on()
+        run.until("they have taken over", lambda: run.pointer.retrains)
+        run.close_and_audit()
+        spans = (part.span for *_, parts in run.site.truth.applied for part in parts if part.is_carried)
+        assert held and held == Counter((span.put, at) for span in spans for at in range(span.lo, span.hi))
