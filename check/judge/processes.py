@@ -39,9 +39,11 @@ def _exit(ev: Evidence, e: Event) -> None:
     error = next((x for x in own if x["e"] == "raised"), None)
     ending = _is_ending(ev, life, error["t"] if error else e["t"])  # a trainer takes a while to exit
     refusing = any(x["began"] < e["t"] < x["t"] for x in ev.events["may refuse"])
+    is_replaced = any(life in x["lives"] for x in ev.events["retrained"])
     if error:
         excused = error["ours"] and (
             any(deed in did and words in error["what"] for deed, words in RAISED_FOR.items())
+            or (is_replaced and "replaced by `headrace retrain`" in error["what"])
             or (ending and "closed" in error["what"])
             or (refusing and "keeper" in error["what"])
         )

@@ -233,6 +233,6 @@ class Submissions:
             receipt=pack_spans([part.span for part in fresh]),
             redone=sum(len(part.span) for part in fresh if part.is_redone),
             carried=sum(len(part.span) for part in fresh if part.is_carried),
-            measures=pool(each.gradient.measures for each in members),
+            measures=pool(some for each in members for some in (each.gradient.measures, each.batch.measures)),
         )
         self._sealed[partial.id] = partial, members
