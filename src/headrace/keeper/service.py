@@ -108,7 +108,8 @@ def _serve(run: Run, index: int, resume: int | None, hold: Path | None) -> None:
     if is_incomplete := keeper.incomplete or is_outdated(run, keeper.pointer):
         print(
             f"The run has closed, but the copy in {run.keeper_directory(index)} is not whole: "
-            "make room on its disk or put back what this log names, and start all the keepers together.",
+            "start all the keepers together, where they can reach each other. If this log tells of a full "
+            "disk or a missing file, mend that first.",
             file=sys.stderr,
         )
     if keeper.disk_hangs:  # Python's own exit would wait for the threads that the disk holds
