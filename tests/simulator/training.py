@@ -52,6 +52,7 @@ class TrainingLoop(Receiver):
         self._read_up = False  # whether all that has come is read before each try
         self.outcomes: list[Outcome] = []
         self.failures: list[str] = []
+        self._stepping: int | None = None  # the batch of a step that has not returned
         self._version, self._submissions, self._wake_at = -1, 0, 0.0
         self._began_on = -1  # the version that the present gradient is computed on
         self._meddled = False
@@ -257,6 +258,7 @@ class TrainingLoop(Receiver):
         self._submissions += 1
         if self._process.random.random() < self._scenario.rewrite_share:
             self.replica.change_gradient()
+        self._stepping = self.driver.number_of(parts)
         try:
             self.driver.submit(parts, 1.0)
         except HeadraceError as error:
@@ -276,6 +278,7 @@ class TrainingLoop(Receiver):
         else:
             self._truth.missed_on.add(self._began_on)
         self.outcomes.append(outcome)
+        self._stepping = None
         self._stepped(outcome)
         return True
 
@@ -314,7 +317,9 @@ class TrainingLoop(Receiver):
         return ref.parts
 
     def _died_with(self, batch: int) -> bool:
-        """It had taken that batch, and had neither submitted it nor given it back."""
+        """It had taken that batch, and had neither submitted it nor given it back, or its step failed."""
+        if self.failures and batch == self._stepping:
+            return True
         return not self._process.alive and self.driver.machine.has_batch(batch)
 
     def _evaluate(self, parts: list[Part]) -> float:
