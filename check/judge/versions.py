@@ -40,11 +40,13 @@ def judge(ev: Evidence) -> None:
 def _state(ev: Evidence, e: Event) -> None:
     life, v, first, start = e["by"], e["v"], ev.held[e["v"]], ev.trainers[e["by"]]
     ev.check("V1", e["bits"] == first["bits"], f"version {v} is {first['bits']} and on {life} {e['bits']}")
-    ev.check(
-        "V1",
-        len(set(e["steps"] if e["base_rate"] == FIRST_RATE else e["steps"][:-1])) == 1,
-        f"{life}'s scheduler and optimizer have the counts {e['steps']} at {v}",
-    )
+    if e["base_rate"] != start["rate"]:  # this script's schedule begins with the next update
+        due = 0
+    elif e["base_rate"] == FIRST_RATE:
+        due = e["steps"][0]
+    else:
+        due = (first if first["how"] == "update" else e)["steps"][-1]
+    ev.check("V1", e["steps"][1:] == [due], f"{life}'s optimizer and scheduler count {e['steps']} at {v}")
     ev.checked.update(V9=start["style"] == "ahead", T7=ev.mix["progress"])
     if ev.mix["ema"]:
         ev.check("V13", e["ema"] == first["ema"], f"version {v} has another average on {life}")
