@@ -10,9 +10,10 @@ from dataclasses import dataclass
 
 from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec, Routes
+from headrace.core.measures import Measures
 from headrace.core.memory_budget import Budget
 from headrace.core.messages import Assignment, Begin, Gradient, Message, Part, Save, Saved, Snapshot, Written
-from headrace.core.records import Decision, FirstWeights, Reason, TrainerEvent
+from headrace.core.records import Decision, FileRef, FirstWeights, Reason, TrainerEvent
 from headrace.protocol.effects import Buffer
 
 
@@ -41,6 +42,7 @@ class ServedBatch:
     nbytes: int
     served_at: float
     revoked: bool = False  # its samples went back to the buffer, so its gradient must not count
+    measures: Measures | None = None  # of its samples, to go with its gradient's
 
 
 # Events.
@@ -264,6 +266,7 @@ class ShareSaved:
     room_bytes: int
     saved: Saved
     offer: tuple[ModelSpec, FirstWeights] | None = None  # the trainer's
+    source: FileRef | None = None  # see Save
 
 
 @dataclass(slots=True)
