@@ -14,6 +14,7 @@ from check.records import now, until
 
 # A drain may outlast its 100 s only while it trains on so many fresh samples in 5 s, and by so long after.
 BRISK_SAMPLES, AFTER_DRAIN_S = 100, 15
+BIAS_SAMPLES = 8000  # with fewer, chance alone can put the rarest kind off by as much as bias may
 
 
 def recover(c: Cluster, after: str, seconds: float = 60) -> None:
@@ -223,6 +224,8 @@ def play(c: Cluster) -> None:
         end = now() + (60 if mix["members"] else mix["seconds"] / 2)
         _stranger(c)
         until(lambda: mix["members"] and all(rank.job["turn"] == 2 for rank in c.ranks), end - now())
+        if not mix["light"]:
+            until(lambda: c.seen.fresh_between(0, now()) >= BIAS_SAMPLES, 300, 1)
     else:
         _faults(c)
     settle(c)

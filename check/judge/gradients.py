@@ -87,6 +87,11 @@ def _fate(ev: Evidence, g: Event) -> None:
     if status == "refused":
         ev.check("G4", odd, f"gradient {c} of {g['by']} was refused, though nothing was wrong with it")
     elif odd == "nan":  # one that cannot count, as a later version is committed, is not looked at
+        # So is one that is overtaken by the update for which an interrupted step was waiting.
+        cut_off = (x for x in ev.gradients.values() if x["by"] == g["by"] and x["c"] not in ev.outcomes)
+        overtaken = outcome["holds"] > g["base"] and any(x["base"] == g["base"] for x in cut_off)
         ev.check(
-            "G4", g["saved"] > g["base"], f"gradient {c} of {g['by']} was not finite, and was called {status}"
+            "G4",
+            overtaken or g["saved"] > g["base"],
+            f"gradient {c} of {g['by']} was not finite, and was called {status}",
         )

@@ -355,6 +355,19 @@ def test_a_fit_on_the_stream_and_on_longer_saved_data_returns_at_the_streams_end
     assert run.ledger().totals()["used"] == 4 * BATCHES
 
 
+def test_a_fit_returns_at_the_streams_end_though_the_module_keeps_assigning_should_stop(run):
+    class Undecided(Module):
+        def on_train_batch_end(self, *_):
+            self.trainer.should_stop = False
+
+        def on_train_epoch_end(self):
+            assert self.current_epoch == 0, "an empty epoch"
+            self.trainer.should_stop = False
+
+    run.fitter().fit(Undecided(), headrace.Loader(4))
+    assert run.ledger().totals()["used"] == 4 * BATCHES
+
+
 def test_a_module_may_log_where_it_clips_though_an_update_comes_outside_any_hook(run):
     class Clipping(Module):
         def configure_gradient_clipping(self, *_):

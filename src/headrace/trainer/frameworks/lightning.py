@@ -445,6 +445,8 @@ class _Hooks(pl.Callback):
 
     def on_train_epoch_start(self, lightning: pl.Trainer, *_: Any) -> None:
         """Lightning has counted an epoch of this trainer's batches, which may have made fewer versions."""
+        if self._strategy._is_over and not (self._strategy._fetched or lightning.should_stop):
+            raise StopIteration  # which ends the fit. The script has overwritten our `should_stop`.
         loop, counted = lightning.fit_loop, lightning.current_epoch
         self._strategy._count_versions()
         # Lightning begins its loaders again in every epoch but 0, which would now have no batches.
