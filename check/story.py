@@ -1,6 +1,7 @@
 """The story of one seed: a start, faults, perhaps a close and a resume, a calm spell, and the end."""
 
 import contextlib
+import json
 import shutil
 import signal
 import subprocess
@@ -10,7 +11,8 @@ from collections.abc import Sequence
 from check.cluster.cluster import HEADRACE, Cluster
 from check.cluster.roles import Role
 from check.faults import deck, disks, grey, processes, saves, scripts
-from check.records import now, until
+from check.judge.ledger import LOSSES
+from check.records import Event, now, until
 
 # A drain may outlast its 100 s only while it trains on so many fresh samples in 5 s, and by so long after.
 BRISK_SAMPLES, AFTER_DRAIN_S = 100, 15
@@ -217,6 +219,17 @@ def _no_good_copy(c: Cluster) -> None:
         c.expect(promise, failed, f"headrace {verb} exited with 0, with every copy of the checkpoint damaged")
 
 
+def _await_losses(c: Cluster) -> None:
+    """Whoever follows a run is given the losses of an earlier reading for a while."""
+
+    def losses(status: Event) -> list[int | None]:
+        return [status["samples"]["dropped"].get(reason, 0) for reason in LOSSES]
+
+    lines = c.command("status", c.run, "--json", "--exact").stdout
+    exact = losses(json.JSONDecoder().raw_decode(lines, lines.index("{"))[0])
+    until(lambda: None in (shown := losses(c.seen.status)) or shown == exact, 60)
+
+
 def play(c: Cluster) -> None:
     mix = c.mix
     begin(c)
@@ -229,6 +242,7 @@ def play(c: Cluster) -> None:
     else:
         _faults(c)
     settle(c)
+    _await_losses(c)
     c.record("settled")
     time.sleep(8 if mix["light"] else 4 + mix["step_s"])
     close(c, mix["stop"], mix["closing_fault"])

@@ -20,6 +20,7 @@ that a lost machine cut short. All records are now written on one machine, so a 
 the count rise, and works out the stock from the ranks' and trainers' records (D13). There must be a full buffer, or an overload with a few steps in stock and enough left until the next.
 Seeds that end in 5 put in bursts, and change the leader twice at a peak. The first version missed two plants. It took the trainers' intake over a window that began before
 they did, which lowered the limit by a third. And it put drops that `status` never showed into the drain, where a small stock is no evidence.
+With the bug put back, and the feeders' first report held up for 0.5 s, seed 5 now fails at both takeovers: one left 41 samples for 5 s. Without that delay the feeders reported first, and the bug did not act.
 
 **Any error exit passed for 40 s** when directories were away for 20. Now only a refusal that names the keepers does, and only while they are away.
 
@@ -27,6 +28,10 @@ they did, which lowered the limit by a third. And it put drops that `status` nev
 
 **And once too harsh.** A keeper that was cut off through a close exited with 3, as documented: the others had left 2.5 s after the cut was mended, without hearing it.
 That is excused if its own node was struck within 5 s of their exit. C11 still holds each keeper that exits with 0 to a whole copy.
+
+Three more alarms were the check's own. A gradient that was not finite was rightly called missed, as an update overtook it after Ctrl-C. A count of losses was 14 s old, since `status` uses a reading
+again for a while, so the story now waits for the next one. And one kind's share was 0.878 against a limit of 0.88, on a busy machine that had trained on only 322 of its samples, where
+chance alone gives 6%. That limit stays, and such a run now lasts until 8,000 samples have been used.
 
 ## Four checks that had been eased
 
@@ -53,5 +58,5 @@ It also demands that no stretch has steps on both sides, so one misplaced step f
 ## The rules that came after
 
 A wrong step is now made with the other trainers well, busy, paused or dead, and its bits may be in no version or export (V7). A change outside `step` must raise (V15). Keepers keep their
-`--resume N` for ever, and it must open no later close (R13). A start that left no record is excused only on a node in doubt, where any lost feeder used to excuse every rank (D2).
+`--resume N` for ever, and it must open no later close (R13). A start that left no record is excused only on a node in doubt or by a range of its own rank, where any lost feeder used to excuse every rank (D2).
 The running count of losses is true or unknown (L11). The grey faults are judged for safety only.

@@ -53,7 +53,7 @@ def judge(ev: Evidence) -> None:
             export["v"] >= least,
             f"{name}: export gave version {export['v']}, after {least} had been shown as committed",
         )
-        held = ev.held.get(export["v"], export)
+        held = ev.held.get(export["v"]) or export
         restarts = "by" in held and held["base_rate"] != ev.trainers[held["by"]]["rate"]  # its schedule
         same = export["bits"] == held["bits"] and (restarts or export["steps"] == held["steps"])
         ev.check("C7", same, f"{name}: the export of {export['v']} has other bits than the trainers had")

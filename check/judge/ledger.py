@@ -70,7 +70,7 @@ def _complete(ev: Evidence, name: str, claim: Event) -> None:
         ):
             continue
         ranged = any((r, i) == (rank, inc) and step >= s for r, i, s in claim["open"])
-        ranged |= unheard and ev.node_of[put["by"]] in doubted
+        ranged |= unheard and ([rank, 0, 0] in claim["open"] or ev.node_of[put["by"]] in doubted)
         counted = any(u[:2] == [rank, inc] and u[2] <= step <= u[3] for u in claim["unrecorded"])
         own = [fates.get((*key[:4], key[4] + i)) for i in range(put["n"])]
         known = [fate is not None and fate.state != "open" for fate in own]
@@ -230,9 +230,10 @@ def _open_ranges(ev: Evidence) -> None:
         and not ev.mix["closing_fault"]
     ):
         # A rank that ran on past the close may have gone back to an earlier step since.
-        ran_on = {
-            ev.node_of[life] for life, rank in ev.rank_of.items() if any(row[0] == rank for row in ranges)
-        }
+        named = {rank for rank, inc, _ in ranges if inc}
+        vague = ({rank for rank, *_ in ranges} - named) & {key[0] for key in ev.fates}
+        ev.check("D8", not vague, f"no feeder died, yet ranks {vague} may have had starts with no record")
+        ran_on = {ev.node_of[life] for life, rank in ev.rank_of.items() if rank in named}
         doubted = _doubted(ev.final) - ran_on
         ev.check(
             "D8",
