@@ -244,7 +244,8 @@ class Commits:
         saving_s = transfer_time_s(nbytes) - transfer_time_s(0)
         working_s = 3 * max(donor.compute_s for donor in chosen) + 4 * self._membership.patience_s
         answer_by = now.awake + (self._timeout_s + working_s + saving_s)
-        machine = Checkpoint([donor.stager for donor in chosen], self._copies, answer_by, now.awake)
+        stagers = [donor.stager for donor in chosen]
+        machine = Checkpoint(stagers, self._copies, answer_by, now.awake, self._missing)
         first, takeover = chosen[0], takeover_in(chosen[0], self._commit_log) if version < 0 else None
         self._attempt = _CommitAttempt(machine, version, first.model, first.weights, now.monotonic, takeover)
         members = [self._membership.seen[donor.stager].member for donor in chosen]
