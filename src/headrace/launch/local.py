@@ -30,7 +30,9 @@ from headrace.launch.rundir import (
     create_run,
     free_keepers,
 )
+from headrace.launch.starts import claim_simulation
 from headrace.launch.supervisor import Child, FirstFailure
+from headrace.launch.trainers import begin_with_own_command
 from headrace.storage.identity import check_formats
 from headrace.transport.keepers import ask
 
@@ -140,6 +142,7 @@ class LocalRun:
             if not is_new:
                 check_not_live(self.opened)
             forget_stop(self.opened)
+            begin_with_own_command(self.opened, self._spec.training)
             while not self._launch_if_open(exits):
                 pass
             self._exits = exits.pop_all()
@@ -264,6 +267,8 @@ class LocalRun:
         """Claims the directory, and checks that the run can be launched. Returns whether it is new."""
         spec = self._spec
         exits.enter_context(claim_directory(self.directory))
+        if spec.ranks:
+            exits.enter_context(claim_simulation(self.directory))
         if is_new := not (self.directory / "run.toml").exists():
             run = dict(self._settings.get("run", {}))
             if "keepers" not in run:

@@ -1,7 +1,8 @@
 """The process supervisor: it starts a set of processes, restarts those that fail, and leaves none behind.
 
-A user's program that keeps failing is given up. A role is only tried less often, since what stops it, such as
-a full disk, may pass. Neither ends any other process: lifecycle.py says what follows for the run.
+A process that keeps failing is tried less often, since what stops it, such as a full disk, may pass. A role
+is never given up, a trainer only once the stream has ended, and a rank at once. No other process is ended for
+it: lifecycle.py says what follows for the run.
 
 One thread starts them all, because the kernel's parent-death signal follows the thread that forked.
 Each leads a process group, which is killed with it. What it has started outside that group is killed if it
@@ -35,6 +36,7 @@ STRIKES = 4  # this many failures in a row, each soon after its start, are a cra
 SETTLED_S = 60.0
 ROLE_SETTLED_S = 3.0
 LONGEST_PAUSE_S = 10.0  # between two starts
+ASK_AGAIN_S = 1.0
 CANNOT_START = 126  # as a shell says it
 # A process brings these on itself. Any other signal comes from outside, and says nothing of the program.
 CRASHES = (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV, signal.SIGSYS)
@@ -66,6 +68,9 @@ class Child:
     is_role: bool = False  # one of Headrace's own processes, and not the user's code
     restart: bool = True
     env_of_start: Callable[[int], dict[str, str]] = lambda restarts: {}  # added to `env`
+    may_restart: Callable[[], bool] = lambda: True  # now; if not, it is asked again later
+    cwd: str | None = None
+    mark: str = ""  # by which the processes that it starts are found. The default is its first name.
 
     process: subprocess.Popen[bytes] | None = field(default=None, init=False)
     code: int | None = field(default=None, init=False)  # the latest exit; negative for a signal
@@ -77,9 +82,13 @@ class Child:
     started_at: float = field(default=0.0, init=False)
     due_at: float = field(default=0.0, init=False)
     strikes: int = field(default=0, init=False)
+    struck_after_s: float = field(default=0.0, init=False)  # the longest life among those strikes
     log_start: int = field(default=0, init=False)  # the log's size at the latest start
     start_error: str = field(default="", init=False)  # why the latest start did not happen
     first_failure: FirstFailure | None = field(default=None, init=False)
+
+    def __post_init__(self) -> None:
+        self.mark = self.mark or self.name
 
     def tail(self, lines: int = 15) -> str:
         return "\n".join(_last_bytes(self.log, 4096).decode(errors="replace").splitlines()[-lines:])
@@ -89,13 +98,17 @@ class Child:
         """It exited because its work was over. A keeper's is once the run has closed, whatever it lacks."""
         return self.code == 0 or (self.is_role and self.code == INCOMPLETE)
 
+    @property
+    def is_trainer(self) -> bool:
+        return self.name.startswith("trainer")
+
     def failure(self) -> str:
         """How it last exited by itself, if that was a failure.
 
         A trainer that was killed has not failed, unless that kept happening: the run goes on without it.
         """
-        code, is_trainer = self.failed_with, self.name.startswith("trainer")
-        if not code or (is_trainer and was_killed(code) and self.strikes < STRIKES):
+        code = self.failed_with
+        if not code or (self.is_trainer and was_killed(code) and self.strikes < STRIKES):
             return ""
         if code < 0:
             return f"{self.name} was killed by signal {-code} ({signal.strsignal(-code)})"
@@ -103,7 +116,9 @@ class Child:
 
     @property
     def keeps_failing(self) -> bool:
-        is_back = self.process is not None and time.monotonic() > self.started_at + ROLE_SETTLED_S
+        """It is back once a start has lived well beyond the point at which the others failed."""
+        settled_s = max(ROLE_SETTLED_S, 0.0 if self.is_role else 2 * self.struck_after_s)
+        is_back = self.process is not None and time.monotonic() > self.started_at + settled_s
         return self.strikes >= STRIKES and not self.finished and not is_back
 
     def complaint(self) -> str:
@@ -144,6 +159,22 @@ class Supervisor:
                 lambda: self.failure or all(c.starts or c.done or c.keeps_failing for c in children)
             )
 
+    def remove(self, child: Child) -> None:
+        """End it, and forget it once it has gone."""
+        with self._changed:
+            self.end(child)
+            self._changed.wait_for(lambda: self.failure or not child.process)
+            self.children = {name: other for name, other in self.children.items() if other is not child}
+
+    def put_in_place_of(self, name: str, child: Child) -> None:
+        """End the process of that name, and give the name to `child`, which is started if need be."""
+        with self._changed:
+            self.end(old := self.children[name])
+            self._changed.wait_for(lambda: self.failure or not old.process)
+            others = {other.name: other for other in self.children.values() if other is not child}
+            child.name, child.restart, child.done, child.held = name, True, child.finished, old.held
+            self.children = others | {name: child}
+
     def failing(self) -> list[Child]:
         with self._changed:
             return [child for child in self.children.values() if child.keeps_failing]
@@ -152,19 +183,25 @@ class Supervisor:
         with self._changed:
             return child.process.pid if child.process and not _has_exited(child.process) else None
 
+    def signal(self, child: Child, number: int) -> None:
+        """That process alone, if it is running."""
+        with self._changed:
+            if pid := self.pid(child):
+                os.kill(pid, number)
+
     def cpu_s(self, child: Child) -> float:
         """With all that it has started."""
-        return sum(each.cpu_s for each in process_tree.trees_of([self.pid(child)], self._mark, child.name))
+        return sum(each.cpu_s for each in process_tree.trees_of([self.pid(child)], self._mark, child.mark))
 
     def left_behind(self, child: Child) -> list[int]:
         """The ids of the processes that a command has detached, once it has exited itself."""
-        tree = [] if child.process else process_tree.trees_of([], self._mark, child.name)
+        tree = [] if child.process else process_tree.trees_of([], self._mark, child.mark)
         return [each.pid for each in tree]
 
     def at_work(self) -> list[Child]:
         """The commands that have a process left, if only one that has detached itself."""
         marked = process_tree.marked_commands(self._mark)
-        return [child for child in self.children.values() if child.process or child.name in marked]
+        return [child for child in self.children.values() if child.process or child.mark in marked]
 
     def stop_restarting(self) -> None:
         self._restarting = False
@@ -173,7 +210,7 @@ class Supervisor:
         with self._changed:
             child.restart = False
             child.ended |= self.pid(child) is not None
-            process_tree.kill_trees([self.pid(child)], self._mark, child.name)
+            process_tree.kill_trees([self.pid(child)], self._mark, child.mark)
             self._kill(child)
 
     def close(self) -> None:
@@ -207,7 +244,7 @@ class Supervisor:
         if child.process and _has_exited(child.process):
             self._reap(child)
             if child.code and not child.is_role:  # or its next start would run beside what is left
-                process_tree.kill_trees([], self._mark, child.name)
+                process_tree.kill_trees([], self._mark, child.mark)
             self._judge(child)
             _trim(child.log)
         if child.process or child.done:
@@ -218,6 +255,8 @@ class Supervisor:
             # A program that fails after its loop must not do what follows the loop again, with no model.
             if child.starts and not child.is_role and self._phase() in (Phase.CLOSING, Phase.CLOSED):
                 child.done = True
+            elif child.starts and not child.may_restart():
+                child.due_at = time.monotonic() + ASK_AGAIN_S
             else:
                 self._try_to_start(child)
 
@@ -242,7 +281,8 @@ class Supervisor:
             child.log_start = output.tell()
             child.process = subprocess.Popen(
                 [*self._guard_command, *argv],
-                env=child.env | child.env_of_start(child.starts) | {self._mark: child.name},
+                env=child.env | child.env_of_start(child.starts) | {self._mark: child.mark},
+                cwd=child.cwd,
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
@@ -265,7 +305,7 @@ class Supervisor:
         """Its whole group, but for a bridge that is joining a stream."""
         may_be_bridge = child.process and "HEADRACE_RANKS" in child.env
         leader = child.process.pid if child.process else None
-        if not (may_be_bridge and self._spare(process_tree.trees_of([leader], self._mark, child.name))):
+        if not (may_be_bridge and self._spare(process_tree.trees_of([leader], self._mark, child.mark))):
             _signal(child, signal.SIGKILL)
 
     def _spare(self, tree: list[process_tree.ProcessStat]) -> bool:
@@ -298,12 +338,14 @@ class Supervisor:
         # Kills count only in the drain, which would otherwise never end if one sample takes all the memory.
         excused = was_killed(child.code) and (child.is_role or self._phase() is not Phase.DRAINING)
         self._note_strikes(child, 0 if excused or lived_s > settled_s else child.strikes + 1)
+        child.struck_after_s = max(child.struck_after_s, lived_s) if child.strikes else 0.0
         child.done |= child.finished
 
     def _note_strikes(self, child: Child, strikes: int, first_pause_s: float = 0.1) -> None:
         child.strikes = strikes
         child.due_at = time.monotonic() + min(first_pause_s * 2 ** min(strikes, 10), LONGEST_PAUSE_S)
-        child.done = strikes >= STRIKES and not child.is_role
+        if strikes >= STRIKES and not child.is_role:
+            child.done = not (child.is_trainer and self._phase() in (None, Phase.RUNNING))
 
     def _end_all(self) -> None:
         alive = [child for child in self.children.values() if child.process]

@@ -6,9 +6,12 @@ last exit fails the run.
 """
 
 import os
+import signal
 import socket
 import time
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -20,15 +23,19 @@ from headrace.core.run import Run
 from headrace.launch.children import ChildFactory
 from headrace.launch.reaper import reap
 from headrace.launch.record import phase_since
-from headrace.launch.slurm.allocation import Allocation, NodeRoles
+from headrace.launch.slurm.allocation import Allocation
+from headrace.launch.slurm.placement import NodeRoles
 from headrace.launch.supervisor import STRIKES, Child, Supervisor
+from headrace.launch.trainers import Trainers
 
 SILENCE_S = 3.0
 TURN_S = 2.0
 
 SPEC_FILE, FAILED, GONE, EXITED = "brief.json", ".failed", ".gone", ".exited"
+LEAVE, LEAVE_NOW = "leave", "leave-now"
+FEEDER_SIGNALS = {LEAVE: signal.SIGUSR1, LEAVE_NOW: signal.SIGUSR2}  # that each of these files stands for
 TICK_S = 0.2
-LOOKS_PER_S = 100  # at the shared file system, by all nodes together
+LOOKS_PER_S = 100  # at the shared file system, by all of one side's nodes together
 
 
 class JobWatchdog:
@@ -44,7 +51,7 @@ class JobWatchdog:
 
     def __init__(self, pulse: Path, spec: "NodeSpec", turn: int, turns: int) -> None:
         self._pulse, self._spec = pulse, spec
-        # The first nodes have the keepers, and ask most often. All together ask about once a second.
+        # The keepers' nodes come first, and ask most often. All together ask about once a second.
         self._first_s, self._again_s = SILENCE_S + turn * TURN_S, min(turns, (turn + 1) ** 2) * TURN_S
         self._touched_ns, self._ask_at = 0, float("inf")
         self.written_off = False
@@ -61,7 +68,7 @@ class JobWatchdog:
         allocation, spec = Allocation(self._spec.job), self._spec
         if not (living := allocation.nodes):  # the job is back in the queue
             return
-        if _this_node() not in living:
+        if this_node() not in living:
             self.written_off = True
         elif spec.script_node not in living and spec.may_requeue:
             allocation.requeue()
@@ -87,12 +94,51 @@ class NodeSpec(msgspec.Struct, frozen=True):
     ) -> "NodeSpec":
         """Describe a job for its nodes. Call it from the batch script's process."""
         where = str(run.directory), run.config.run.keepers, last_close(run)
-        job = _this_node(), may_requeue, os.environ["SLURM_JOB_ID"]
+        job = this_node(), may_requeue, os.environ["SLURM_JOB_ID"]
         return NodeSpec(*where, placement, training, per_node, suffix, *job)
 
     def has_closed(self, run: Run) -> bool:
         """Whether the run has closed since this was written."""
         return last_close(run) not in (None, self.earlier_close)
+
+
+class NodeNotes:
+    """What a node tells the batch script of its processes."""
+
+    def __init__(self, directory: Path, phase: Callable[[], Phase | None]) -> None:
+        self._directory, self._phase = directory, phase
+        self._noted: dict[str, tuple[bool, bool]] = {}
+        self._starts: dict[str, int] = {}
+        self._starts_before_drain: dict[str, int] = {}
+
+    def update(self, child: Child) -> None:
+        if child.starts != self._starts.get(child.name):
+            self._starts[child.name] = child.starts
+            if child.is_role or self._phase() is not Phase.DRAINING:
+                self._starts_before_drain[child.name] = child.starts
+        # However long each start lives, one that dies again and again will never finish the drain.
+        is_hopeless = self._starts[child.name] - self._starts_before_drain.get(child.name, 0) >= STRIKES
+        failing = child.keeps_failing
+        gone = (failing and child.is_role) or child.done or is_hopeless
+        if (failing, gone) != self._noted.get(child.name):
+            with suppress(OSError):  # the file system may be away for a while
+                self._leave(child.name + FAILED, child.complaint() if failing else "")
+                self._leave(child.name + GONE, "gone" if gone else "")
+                self._noted[child.name] = failing, gone
+
+    def conclude(self, child: Child) -> None:
+        self.update(child)
+        if (child.finished or not child.is_role) and (how := child.failure()):
+            self._leave(child.name + EXITED, f"{how}\n{child.tail()}")
+
+    def _leave(self, name: str, text: str) -> None:
+        """With no text, take it back."""
+        path = self._directory / name
+        if text:
+            (draft := path.with_suffix(".draft")).write_text(text)
+            draft.replace(path)
+        else:
+            path.unlink(missing_ok=True)
 
 
 def run_node(directory: Path) -> None:
@@ -106,58 +152,49 @@ def run_node(directory: Path) -> None:
         time.sleep(1)
     if spec.has_closed(run):
         return
-    children = _children(run, spec, _this_node())
-    supervisor = Supervisor(lambda: phase_since(run, spec.earlier_close))
-    turn, nodes = int(os.environ["SLURM_PROCID"]), int(os.environ["SLURM_NTASKS"])
+    node, keepers, nodes = this_node(), spec.placement.keepers, int(os.environ["SLURM_NTASKS"])
+    turn = keepers.index(node) if node in keepers else len(keepers) + int(os.environ["SLURM_PROCID"])
     watchdog = JobWatchdog(directory / SPEC_FILE, spec, turn, nodes)
-    look_at, noted = time.monotonic(), dict[str, tuple[bool, bool]]()
-    starts, starts_before_drain = dict[str, int](), dict[str, int]()
-    try:
-        supervisor.add(*children)
-        while not any(child.is_role and child.finished for child in children):
+    # Only a job that has nothing but feeders ends before the run does.
+    feeder_signals = {} if keepers or spec.placement.trainers else FEEDER_SIGNALS
+    for number in feeder_signals.values():  # a feeder inherits this, until it has begun to listen
+        signal.signal(number, signal.SIG_IGN)
+    phase = partial(phase_since, run, spec.earlier_close)
+    notes, look_at = NodeNotes(directory, phase), time.monotonic()
+    with closing(Supervisor(phase)) as supervisor:
+        trainers = Trainers(run, supervisor)
+        supervisor.add(*(trainers.enlist(c) if c.is_trainer else c for c in _children(run, spec, node)))
+        while not any(child.is_role and child.finished for child in supervisor.children.values()):
             if supervisor.failure:
                 raise HeadraceError(supervisor.failure)
-            for child in children:
-                if child.starts != starts.get(child.name):
-                    starts[child.name] = child.starts
-                    if child.is_role or phase_since(run, spec.earlier_close) is not Phase.DRAINING:
-                        starts_before_drain[child.name] = child.starts
-                # However long each start lives, one that dies again and again will never finish the drain.
-                is_hopeless = starts[child.name] - starts_before_drain.get(child.name, 0) >= STRIKES
-                failing = child.keeps_failing
-                gone = failing or child.done or is_hopeless
-                if (failing, gone) != noted.get(child.name):
-                    with suppress(OSError):  # the file system may be away for a while
-                        _leave_note(directory / f"{child.name}{FAILED}", child.complaint() if failing else "")
-                        _leave_note(directory / f"{child.name}{GONE}", "gone" if gone else "")
-                        noted[child.name] = failing, gone
+            for child in supervisor.children.values():
+                notes.update(child)
             if time.monotonic() > look_at:
-                look_at = time.monotonic() + max(1.0, nodes / LOOKS_PER_S)
+                # The trainers' nodes are few, and `headrace retrain` waits for them.
+                peers = len(spec.placement.trainers) if node in spec.placement.trainers else nodes
+                look_at = time.monotonic() + look_every_s(peers)
                 watchdog.look()
                 if watchdog.written_off:
                     return
                 if spec.has_closed(run):  # a role that was restarting just then never hears of it
                     break
+                trainers.follow_orders()
+                for name, number in feeder_signals.items():
+                    for feeder in supervisor.children.values() if os.path.exists(directory / name) else ():
+                        supervisor.signal(feeder, number)
             time.sleep(TICK_S)
+        trainers.follow_orders()
         reap(supervisor, run)
-        for child in children:
-            if (child.finished or not child.is_role) and (how := child.failure()):
-                _leave_note(directory / f"{child.name}{EXITED}", f"{how}\n{child.tail()}")
-    finally:
-        supervisor.close()
+        for child in supervisor.children.values():
+            notes.conclude(child)
 
 
-def _this_node() -> str:
+def look_every_s(nodes: int) -> float:
+    return max(1.0, nodes / LOOKS_PER_S)
+
+
+def this_node() -> str:
     return os.environ["SLURMD_NODENAME"]
-
-
-def _leave_note(path: Path, text: str) -> None:
-    """With no text, take it back."""
-    if text:
-        (draft := path.with_suffix(".draft")).write_text(text)
-        draft.replace(path)
-    else:
-        path.unlink(missing_ok=True)
 
 
 def _children(run: Run, spec: NodeSpec, node: str) -> list[Child]:
