@@ -51,6 +51,13 @@ def test_it_ends_with_good_or_new_weights_and_not_with_a_restore_of_bad_ones(res
     assert bool(watch.onset) == lasts
 
 
+def test_a_loss_that_explodes_by_steps_does_not_lift_its_own_ceiling_after_the_fields_have_grown():
+    watch = watching(LEARNING)
+    for version, width in (101, 1.0), (102, 3.0):
+        watch.enter(Decision(version, loss=0.01, ranges=((7, 0.0, width),)))
+    assert watching([*np.geomspace(1, 1e9, 10), *[1e9] * 21], watch, 103).onset
+
+
 def test_on_real_loss_curves_it_is_given_to_most_that_diverge_and_to_no_sound_one():
     from benchmarks.diverging.main import main
 

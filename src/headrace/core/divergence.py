@@ -50,8 +50,12 @@ class LossWatch(Struct):
             return Onset(self.last_good, self.usual)
         return self.onset
 
+    @property
+    def _ceiling(self) -> float:
+        return self.allowance * max(ABOVE_WORST * self.worst, ABOVE_BEST * self.best)
+
     def _is_too_high(self, loss: float) -> bool:
-        return loss > self.allowance * max(ABOVE_WORST * self.worst, ABOVE_BEST * self.best) > 0
+        return loss > self._ceiling > 0
 
     def enter(self, decision: Decision) -> None:
         if decision.restores is None:
@@ -88,7 +92,9 @@ class LossWatch(Struct):
         if self._is_too_high(level):
             self.onset = Onset(self.last_good, self.usual)
             return
-        if level <= self.allowance * self.worst:
-            self.worst = max(self.worst, level)
+        if self.worst < level <= self.allowance * self.worst:
+            # The rise uses the allowance up, or a loss that explodes by steps would lift its own ceiling.
+            ceiling, self.worst = self._ceiling, level
+            self.allowance *= ceiling / self._ceiling
         self.best = min(self.best, abs(level))
         self.usual = min(level, self.usual + (USUAL_RISE - 1) * abs(self.usual))

@@ -109,7 +109,7 @@ class RemoteReplica:
         if version < self.furthest:  # I12: no snapshot takes a trainer back
             return None
         retrained_at = run.assignment.weights.retraining.version if run.assignment else 0
-        if version < retrained_at:  # I12: a snapshot that was fetched for an old trainer goes to no new one
+        if version < retrained_at:  # C6: a snapshot that was fetched for an old trainer goes to no new one
             return None
         if version <= self.sent:
             return None

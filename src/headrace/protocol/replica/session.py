@@ -419,7 +419,7 @@ class TrainerSession:
         assignment = run.assignment
         if assignment is None or self.dismissed:
             return []
-        # I12: a trainer of the old script never holds a retrain's version.
+        # C6: a trainer of the old script never holds a retrain's version.
         if self._newcomer.is_replaced(run, max(self.replica.furthest, self.replica.sent)):
             return self._dismiss(REPLACED)
         if self._is_new and (not assignment.error or self._newcomer.takes_over(run)):
