@@ -23,8 +23,8 @@ REVERSALS = [
     Reversal(
         "I18",
         "a stager is hungry by its fill alone, however small its trainers' batches have become",
-        fixed="statuses[s].fill < HUNGRY_FILL",
-        before="statuses[s].demand_weight > HUNGRY_FILL",
+        fixed="statuses[s].samples.fill < HUNGRY_FILL",
+        before="statuses[s].samples.demand_weight > HUNGRY_FILL",
     ),
     Reversal(
         "I11",

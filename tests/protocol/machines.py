@@ -1,5 +1,7 @@
 """Single machines for stories that are easier to tell without a whole run. rig.py has their statuses."""
 
+from itertools import count
+
 from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
 from headrace.core.messages import BatchRef, Load, Message, Part, Slot, Status, Update
 from headrace.core.records import Decision
@@ -7,7 +9,9 @@ from headrace.core.samples import PutId, Span
 from headrace.protocol.effects import Propose
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine
-from headrace.protocol.round.round import Reported, Round, RoundHistory, Surveyed
+from headrace.protocol.round.round import Reported, Round
+from headrace.protocol.round.survey import Surveyed
+from headrace.protocol.round.waiting import Waiting
 from tests.protocol.rig import STATE, sealed
 
 MODEL = ModelSpec(100, "float32", 0)
@@ -23,7 +27,7 @@ class OneRound:
     """The leader's round on version 0."""
 
     def __init__(self, stagers: int, width: int = 0, term: int = 1) -> None:
-        self.machine = Round(0, RoundHistory(term), least_grace_s=0.01)
+        self.machine = Round(0, term, count(1), Waiting(least_grace_s=0.01))
         self.members, self.rows_are_whole = set(range(1, stagers + 1)), True
         self.proposed: list[Propose] = []
         self._routes, self._statuses = grid(stagers, width), dict[int, Status]()
@@ -41,7 +45,7 @@ class OneRound:
             0.001,
             False,
             self.rows_are_whole,
-            [status.stager for status in self._statuses.values() if status.replicas],
+            [status.stager for status in self._statuses.values() if status.node.replicas],
         )
         self.proposed += [effect for effect in self.machine.step(survey, now) if isinstance(effect, Propose)]
         return self.machine.phase.name, sorted(self.machine.planned.partials) if self.machine.planned else []

@@ -9,7 +9,7 @@ import msgspec
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.messages import Announcement, Status
-from headrace.core.messages.rounds import Ballot
+from headrace.core.messages.status import Ballot
 from headrace.core.records import Contribution, Decision, PartialSum
 from headrace.protocol.effects import Propose, Then
 from headrace.protocol.log.log_state import LogState
@@ -19,12 +19,21 @@ from headrace.protocol.round.round import Reported
 STATE, COMPUTE_S = 7, 0.5
 
 
+def filled(kind: type, **fields: Any) -> Any:
+    """A Status or an Assignment. Each field goes into the part that has it, and the rest are 0 or empty."""
+    values = {}
+    for field in msgspec.structs.fields(kind):
+        if field.name not in fields and (names := getattr(field.type, "__struct_fields__", None)):
+            values[field.name] = field.type(**{name: fields.pop(name) for name in names if name in fields})
+        else:
+            values[field.name] = fields.pop(field.name, 0)
+    return kind(**values, **fields)
+
+
 def status(stager: int, **fields: Any) -> Status:
     """Of a stager whose one trainer holds version 0, and is expected to submit."""
-    required = {field.name: 0 for field in msgspec.structs.fields(Status) if field.required}
-    usual = {"stager": stager, "trainers": 1, "active": 1, "replicas": 1, "working": 1, "ballots": []}
-    empty = {"announced": [], "partials": [], "orphans": {}, "waiting": (0, []), "older": []}
-    return Status(**required | usual | empty | {"compute_s": COMPUTE_S} | fields)
+    usual = {"trainers": 1, "active": 1, "replicas": 1, "working": 1, "compute_s": COMPUTE_S}
+    return filled(Status, **usual | {"stager": stager} | fields)
 
 
 def computing(stager: int, due_in_s: float = COMPUTE_S, **fields: Any) -> Status:
@@ -33,6 +42,11 @@ def computing(stager: int, due_in_s: float = COMPUTE_S, **fields: Any) -> Status
     announced = Announcement(**usual | fields, due_in_s=due_in_s)
     working = announced.trainers
     return status(stager, announced=[announced], working=working, ballots=[Ballot(announced.state)] * working)
+
+
+def owed(status: Status, misses: int, owed_s: float) -> Status:
+    status.gradients.misses, status.gradients.owed_s = misses, owed_s
+    return status
 
 
 def sealed(stager: int, **fields: Any) -> Status:

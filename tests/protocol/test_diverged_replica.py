@@ -1,7 +1,7 @@
 """One replica's optimizer gets other bits than the rest (I3, I12, I18, C1)."""
 
 from headrace.core.messages import Attach, Gradient, Reached, Saved, Verdict
-from headrace.core.messages.rounds import Ballot
+from headrace.core.messages.status import Ballot
 from tests.protocol.machines import OneRound, Trainer
 from tests.protocol.rig import STATE, Leader, sealed, status
 from tests.protocol.script import story
@@ -29,7 +29,7 @@ def test_a_round_in_which_only_that_replica_submits_still_ends():
 
 def test_its_partial_sum_is_in_no_plan():
     leader, stray = OneRound(3), sealed(3)
-    stray.partials[0].state = WRONG
+    stray.gradients.partials[0].state = WRONG
     assert leader.at(0.5, sealed(1), sealed(2), stray) == ("SUMMING", [1, 2])
 
 

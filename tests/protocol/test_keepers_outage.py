@@ -71,7 +71,7 @@ def test_a_stop_just_after_the_keepers_are_back_waits_for_a_feeder_that_none_has
 
         def has_last_samples():
             assignment = run.deliveries[-1].message
-            return isinstance(assignment, Assignment) and assignment.last_samples
+            return isinstance(assignment, Assignment) and assignment.samples.last_samples
 
         run.until("the drain is ending", has_last_samples, 30)
         assert run.site.posts["feeder-0"].program.uplink.rooted

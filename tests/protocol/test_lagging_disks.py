@@ -17,7 +17,7 @@ def commit_that_only_the_leaders_disk_leads_to(run: Run) -> None:
 def test_a_commit_is_not_shown_until_a_second_disk_leads_to_it():
     with story(homes=(0,)) as run:
         commit_that_only_the_leaders_disk_leads_to(run)
-        assert run.assignment.committed == 0
+        assert run.assignment.recovery.committed == 0
         run.standbys_disks[0].full = 0
         assert run.next(Committed).message.version == run.committed
 

@@ -38,7 +38,7 @@ def test_they_are_held_by_a_loop_that_fetches_ahead_and_has_just_missed():
         link = loop.dial(run.site._doors["node-0"][0], Receiver())
         link.send(Attach(1, "by-hand", run.site.truth.spec, version, state, 0, version))
         run.stop()
-        run.next(Assignment, lambda assignment: assignment.last_samples)
+        run.next(Assignment, lambda assignment: assignment.samples.last_samples)
 
         link.send(WantBatch(64))
         link.send(Gradient(run.next(BatchRef).message.batch, 1, version, state, 1.0, 0.1))  # of no draft
@@ -61,7 +61,7 @@ def test_they_run_out_exactly_at_the_end_of_a_batch_on_a_stager_that_was_never_s
         link = loop.dial(run.site._doors["node-0"][0], Receiver())
         link.send(Attach(1, "by-hand", run.site.truth.spec, version, state, 0, version))
         run.stop()
-        run.next(Assignment, lambda assignment: assignment.last_samples)
+        run.next(Assignment, lambda assignment: assignment.samples.last_samples)
 
         left = run.site.posts["stager-0"].program._shuffler.buffer.ready
         link.send(WantBatch(2 * left))

@@ -17,7 +17,7 @@ from headrace.core.messages import (
     Update,
     WantSnapshot,
 )
-from headrace.core.messages.rounds import Leaver
+from headrace.core.messages.status import Leaver
 from headrace.core.records import Decision
 from headrace.protocol.recovery.leavers import Leavers
 from headrace.protocol.replica import replica_events as ev

@@ -6,7 +6,7 @@ Whatever it is told must stay true, though the leader may still hear of that gra
 import pytest
 
 from headrace.core.messages import Attach, Begin, Gradient, Verdict
-from headrace.core.messages.rounds import FORGOTTEN
+from headrace.core.messages.assignment import FORGOTTEN
 from headrace.core.records import Joined
 from headrace.keeper import archiver
 from headrace.protocol.log import log_state

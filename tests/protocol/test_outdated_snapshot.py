@@ -13,11 +13,12 @@ from headrace.core.messages import (
     Unavailable,
     WantSnapshot,
 )
-from headrace.core.messages.rounds import VoteTerms
+from headrace.core.messages.assignment import VoteTerms
 from headrace.protocol.recovery.donor import AnswerReader, ReaderAsked, SnapshotDonor
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import RunFacts
 from tests.protocol.machines import MODEL
+from tests.protocol.rig import filled
 from tests.protocol.script import story
 
 
@@ -65,17 +66,17 @@ def test_a_joiner_is_not_sent_back_to_a_donor_that_has_nothing_left_to_give():
         run.next(WantSnapshot, sender="stager-1", to="stager-0")
         run.wait(0.1)
         donors = {run.stager_id("stager-1"): run.stager_id("stager-0")}
-        run.next(Assignment, lambda assignment: assignment.snapshot_donors == donors)
+        run.next(Assignment, lambda assignment: assignment.recovery.snapshot_donors == donors)
 
         run.kill("trainer-0")
         run.wait(0.1)
-        assert run.assignment.snapshot_donors == {}
+        assert run.assignment.recovery.snapshot_donors == {}
 
 
 def test_nor_does_a_donor_keep_it_waiting_for_an_update_that_a_restore_has_made_impossible():
     """The other half of seed 2188. Its trainer holds version 4, and nobody has an update to version 5."""
     session = TrainerSession(Attach(1, "trainer", MODEL, 4, 7, 0, 4), Random(0), now=0.0)
-    assignment = SimpleNamespace(update_donors={1: 0}, decision=None, vote=VoteTerms(), restore=(0, 0))
+    assignment = filled(Assignment, update_donors={1: 0}, decision=None, vote=VoteTerms(), restore=(0, 0))
     run = RunFacts(1, 5.0, SimpleNamespace(backlog_updates=4), assignment, MODEL, version=5)
     answers = SnapshotDonor().step(ReaderAsked("joiner", WantSnapshot(5)), run, [session], now=0.0)
     assert answers == [AnswerReader("joiner", Unavailable())]

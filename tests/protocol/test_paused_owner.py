@@ -10,16 +10,16 @@ def test_before_the_decision_its_row_stands_in_and_no_gradient_is_computed_again
         owner, version = run.stager_id("stager-1"), run.version
         run.next(Slice, lambda piece: piece.stage == PARTIAL, to="stager-1")
         run.pause("stager-1")
-        first_plan = run.assignment.plan
+        first_plan = run.assignment.round.plan
 
         run.train(1, within_s=0.35)  # the rest of the backward pass, and the time to suspect it
         assert run.contributors(version + 1) == {"trainer-0", "trainer-1"}
-        assert run.pointer.decision.attempt > first_plan.attempt and run.assignment.suspected == [owner]
+        assert run.pointer.decision.attempt > first_plan.attempt and run.assignment.round.suspected == [owner]
 
         run.wait(1.0)
         run.resume("stager-1")
         run.next(Slice, lambda piece: piece.stage == MEAN and piece.base >= run.version, sender="stager-1")
-        assert run.stager_id("stager-1") == owner and run.assignment.suspected == []
+        assert run.stager_id("stager-1") == owner and run.assignment.round.suspected == []
         run.close_and_audit()
 
 

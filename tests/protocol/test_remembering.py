@@ -186,7 +186,7 @@ def test_a_copy_that_a_restore_overtakes_is_not_taken():
         restores = len(run.restores)
         run.restart(*TRAINERS)
         stager = run.site.posts["stager-0"].program
-        run.until("it hears of the restore", lambda: stager.view.assignment.restore[0] > 1, 10)
+        run.until("it hears of the restore", lambda: stager.view.assignment.recovery.restore[0] > 1, 10)
         hold.release()
         run.train(10)  # the invariants see every replay
         assert len(run.restores) == restores + 1

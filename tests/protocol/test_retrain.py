@@ -164,7 +164,7 @@ def test_a_snapshot_that_was_on_its_way_to_an_old_trainer_goes_to_no_new_one():
         run.restart("trainer-1")
         run.until("a snapshot is on its way", lambda: chunks.caught)
         new = begin(run, run.pointer.history[1].version)
-        run.next(Assignment, lambda assignment: assignment.weights.retraining.version, to="stager-1")
+        run.next(Assignment, lambda assignment: assignment.joining.weights.retraining.version, to="stager-1")
         chunks.release()
         until_training(run, new)
 

@@ -3,13 +3,12 @@
 It must have that round's mean before the next version is decided, or else wait rounds more for a donor.
 """
 
-from types import SimpleNamespace
-
 from headrace.core.messages import Assignment, Slice, Update, WantSlices
 from headrace.core.records import Decision
 from headrace.protocol.round.allreduce import AllReduce, Assigned, LinkRestored, Received
 from headrace.protocol.round.attempt import MEAN
 from tests.protocol.machines import MODEL, grid
+from tests.protocol.rig import filled
 from tests.protocol.script import Run, story
 
 
@@ -17,10 +16,14 @@ def come_back_just_before_a_decision(run: Run) -> int:
     """Returns that version, which is on its way to etcd. The stager has the one before."""
     me = run.stager_id("stager-2")
     run.pause("stager-2")
-    run.next(Assignment, lambda assignment: me in assignment.suspected)
+    run.next(Assignment, lambda assignment: me in assignment.round.suspected)
     decision = run.catch_decision()
     run.resume("stager-2")
-    run.next(Assignment, lambda assignment: assignment.plan and me in assignment.suspected, to="stager-2")
+    run.next(
+        Assignment,
+        lambda assignment: assignment.round.plan and me in assignment.round.suspected,
+        to="stager-2",
+    )
     decision.release()
     return run.version + 1
 
@@ -33,7 +36,7 @@ def test_it_is_sent_the_mean_of_that_round_once_it_answers_and_has_nothing_to_as
     with story(compute_s=0.5) as run:
         me = run.stager_id("stager-2")
         run.pause("stager-2")
-        run.next(Assignment, lambda assignment: me in assignment.suspected)
+        run.next(Assignment, lambda assignment: me in assignment.round.suspected)
         decision, version = run.catch_decision(), run.version + 1
         run.resume("stager-2")
         run.wait(0.15)
@@ -58,7 +61,7 @@ def test_it_asks_again_if_its_link_breaks_with_the_request_on_it():
 def test_it_is_answered_again_if_the_donors_link_breaks():
     routes, donor = grid(3, suspected=(3,)), AllReduce(1)
     donor.step(
-        Assigned(SimpleNamespace(decision=Decision(0, restores=0), plan=None, patience_s=0.08), routes, 0),
+        Assigned(filled(Assignment, decision=Decision(0, restores=0), plan=None, patience_s=0.08), routes, 0),
         0.0,
     )
     mean = Slice(0, MEAN, 0, 1, 0, 0, MODEL.elements, 8)

@@ -33,7 +33,7 @@ def test_nor_are_they_replayed_by_a_stager_that_slept_through_one_restore_and_wa
     with story(homes=(0, 1, 2, 0), lost_after_s=20.0) as run, soon:
         run.wait(2.0)
         run.kill("trainer-2", "trainer-3")  # the run would wait for a live one, and nothing would be undone
-        run.next(GroupReport, lambda report: any(not status.trainers for status in report.statuses))
+        run.next(GroupReport, lambda report: any(not status.node.trainers for status in report.statuses))
         run.pause("stager-2")
         run.break_links("stager-2")
         run.train(2)

@@ -1,10 +1,9 @@
 """The leader's round, as short stories (I3, I5, I7, I9, I11)."""
 
 import pytest
-from msgspec.structs import replace
 
 from headrace.protocol.round.pacing import LastChances
-from tests.protocol.rig import STATE, Leader, computing, sealed, status
+from tests.protocol.rig import STATE, Leader, computing, owed, sealed, status
 
 FOUR = [1, 2, 3, 4]
 LARGE = 25_000_000
@@ -83,7 +82,7 @@ def test_a_late_newcomer_is_added_only_if_it_is_worth_the_wasted_sums_or_has_jus
 def test_a_trainer_that_has_missed_twice_is_awaited_whatever_is_known_of_it(news):
     """Its gradient may only be held up on its way, and a third miss would break I11."""
     last_word = {
-        "it has begun": replace(computing(32, 0.7, misses=2), misses=2, owed_s=0.5),
+        "it has begun": owed(computing(32, 0.7, misses=2), misses=2, owed_s=0.5),
         "it is applying updates": status(32, working=0, misses=2, owed_s=0.5),
         "none since before its miss": status(32, version=-1, working=0, misses=1),
     }[news]
@@ -97,7 +96,7 @@ def test_a_trainer_that_has_missed_twice_is_awaited_whatever_is_known_of_it(news
 @pytest.mark.parametrize(("misses", "owed_s", "closed_by"), [(1, 0.0, 1.0), (2, 0.7, 1.0), (2, 0.5, 1.8)])
 def test_one_that_has_missed_once_or_is_slow_is_not_awaited_so_and_none_for_ever(misses, owed_s, closed_by):
     leader, others = Leader(32), [*range(1, 32)]
-    late = replace(computing(32, owed_s or 0.5, misses=misses), misses=misses, owed_s=owed_s)
+    late = owed(computing(32, owed_s or 0.5, misses=misses), misses=misses, owed_s=owed_s)
     leader.at(0.0, *(computing(stager, 0.5) for stager in others), late)
     leader.at(0.5, *map(sealed, others))
     assert leader.at(closed_by) == ("SUMMING", others)

@@ -4,7 +4,6 @@ from dataclasses import replace
 from random import Random
 from typing import Any
 
-import msgspec
 import pytest
 
 from headrace.core.chunks import WHOLE
@@ -40,16 +39,15 @@ from headrace.protocol.round.submissions import (
     Submissions,
     ToSession,
 )
+from tests.protocol.rig import filled
 
 ME, PEER, STATE, MODEL = 1, 2, 7, ModelSpec(100, "float32", 0)
 BUDGET = Budget(0, 0, 0, log_updates=2, backlog_updates=2, error="")
 
 
 def run_at(version: int, **fields: Any) -> ev.RunFacts:
-    required = {field.name: 0 for field in msgspec.structs.fields(Assignment) if field.required}
-    empty = {"suspected": [], "used": [], "verdicts": {}, "update_donors": {}, "snapshot_donors": {}}
     usual = {"phase": Phase.RUNNING, "decision": Decision(version), "state": STATE, "plan": None}
-    assignment = Assignment(**required | empty | usual | fields)
+    assignment = filled(Assignment, **usual | fields)
     return ev.RunFacts(ME, 5.0, BUDGET, assignment, MODEL, version, members={ME, PEER})
 
 

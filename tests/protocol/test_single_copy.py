@@ -14,7 +14,9 @@ from tests.protocol.script import KEEPERS, story
 def test_a_root_that_dies_with_the_only_copy_has_made_no_version():
     with story() as run:
         spread, version = run.hold(Slice, lambda piece: piece.stage == MEAN), run.version
-        run.next(GroupReport, lambda report: any(s.update and s.version == version for s in report.statuses))
+        run.next(
+            GroupReport, lambda report: any(s.sums.update and s.version == version for s in report.statuses)
+        )
         run.wait(0.2)
         assert spread.caught and run.version == version
 

@@ -1,6 +1,5 @@
-from types import SimpleNamespace
-
 from headrace.protocol.round.stalls import REMEMBERED_VERSIONS, Stalls
+from tests.protocol.rig import status
 
 PATIENCE_S, STAGERS = 0.12, range(1, 9)
 
@@ -13,8 +12,8 @@ class Grid:
         """A slice arrives, and then none for so long. Returns whether the attempt was given up."""
         self.pieces += 1
         statuses = [
-            SimpleNamespace(
-                stager=n,
+            status(
+                n,
                 attempt=1,
                 pieces=self.pieces,
                 waiting=(0, [peer for peer, to in (arriving or dict([gap])).items() if to == n]),

@@ -58,7 +58,7 @@ def test_a_restore_that_leaves_nothing_to_train_on_fails_the_run(tmp_path, dies,
         if dies == "while it trains on":
             run.train(20)
             # Fresh samples would fill the reservoir again.
-            run.next(GroupReport, lambda report: not any(status.unseen for status in report.statuses))
+            run.next(GroupReport, lambda report: not any(status.samples.unseen for status in report.statuses))
             restore()
         run.until("it has closed", lambda: run.pointer.attendance, 30)
         run.resume("rank-0")

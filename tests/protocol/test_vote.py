@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.core.messages.rounds import Ballot
+from headrace.core.messages.status import Ballot
 from headrace.protocol.round.vote import Turnout, Vote, Voters
 from tests.protocol.rig import status
 

@@ -1,19 +1,18 @@
 """A stager has all of the decided attempt's mean, but a bit of it is not what the others have (I2)."""
 
-from types import SimpleNamespace
-
-from headrace.core.messages import Plan, Slice
+from headrace.core.messages import Assignment, Plan, Slice
 from headrace.core.records import Decision
 from headrace.protocol.effects import Deliver
 from headrace.protocol.round.allreduce import AllReduce, Assigned, Received
 from headrace.protocol.round.attempt import MEAN
 from tests.protocol.machines import grid
+from tests.protocol.rig import filled
 
 ATTEMPT, ROUTES = 5, grid(3)
 
 
 def assigned(decision: Decision, plan: Plan | None = None) -> Assigned:
-    return Assigned(SimpleNamespace(decision=decision, plan=plan, patience_s=0.08), ROUTES, 0)
+    return Assigned(filled(Assignment, decision=decision, plan=plan, patience_s=0.08), ROUTES, 0)
 
 
 def stager_with_a_mean(me: int, checksum: int) -> AllReduce:

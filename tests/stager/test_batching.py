@@ -8,10 +8,12 @@ import pytest
 
 from headrace.core.columns import LENGTH, Columns, encode_schema
 from headrace.core.config import Config
+from headrace.core.messages import Assignment
 from headrace.core.samples import PutId, Span
 from headrace.protocol.replica.speed import Cost, Speed
 from headrace.stager.samples.batching import Batcher, ReplayAllowance
 from headrace.stager.samples.replay_buffer import Draw, ReplayBuffer
+from tests.protocol.rig import filled
 
 SCHEMA = encode_schema([("x", np.dtype("u1"), (), True)])
 BLOCK, MEAN_BYTES, TARGET_S = 16, 1000, 0.3
@@ -22,7 +24,7 @@ class Node:
 
     def __init__(self, size: int, max_bytes: int = 0, batch_s: float = 0.0) -> None:
         self.buffer = ReplayBuffer(Config(), Random(0), lambda *_: pytest.fail("nothing is dropped"))
-        assignment, host = SimpleNamespace(batch_s=batch_s), SimpleNamespace(random=Random(1))
+        assignment, host = filled(Assignment, batch_s=batch_s), SimpleNamespace(random=Random(1))
         view = SimpleNamespace(assignment=assignment, host=host, config=Config(), clock=lambda: 0.0)
         self.batcher = Batcher(view, self.buffer)
         self.session = SimpleNamespace(supply=SimpleNamespace(size=size, max_bytes=max_bytes), speed=Speed())
@@ -110,7 +112,7 @@ def test_one_pause_does_not_shrink_the_next_batches_and_a_slow_spell_is_forgotte
 def test_asking_whether_a_batch_can_be_filled_changes_nothing():
     node = Node(size=16)
     node.train(4)
-    assignment = SimpleNamespace(batch_s=0.0, last_samples=False, trains_on=False)
+    assignment = filled(Assignment, batch_s=0.0, last_samples=False, trains_on=False)
     view = SimpleNamespace(assignment=assignment, version=5, config=Config())
     allowance = ReplayAllowance(view, node.buffer, node.batcher)
     before = dict(vars(allowance))

@@ -7,8 +7,10 @@ from types import SimpleNamespace
 import pytest
 
 from headrace.core.config import MB
+from headrace.core.messages import Assignment
 from headrace.feeder.sender import PATIENCE_S
 from headrace.stager.samples.gate import Gate
+from tests.protocol.rig import filled
 
 
 class Rig:
@@ -18,7 +20,7 @@ class Rig:
         view = SimpleNamespace(
             clock=lambda: self.now,
             host=SimpleNamespace(after=lambda delay_s, action: self.timers.enter(delay_s, 0, action)),
-            assignment=SimpleNamespace(stocking=SimpleNamespace(step_s=step_s)),
+            assignment=filled(Assignment, stocking=SimpleNamespace(step_s=step_s)),
         )
         self.gate = Gate(
             view, lambda: self.opened_at.append(self.now), lambda: self.reassured_at.append(self.now)

@@ -7,11 +7,12 @@ import numpy as np
 
 from headrace.core.columns import checksum
 from headrace.core.layout import Layout, Member, ModelSpec, Routes
-from headrace.core.messages import Plan, Slice
+from headrace.core.messages import Assignment, Plan, Slice
 from headrace.core.records import Decision
 from headrace.core.trace import Recorder
 from headrace.protocol.round.allreduce import MAX_ATTEMPTS, Assigned
 from headrace.stager.training.reducer import Reducer
+from tests.protocol.rig import filled
 
 MEAN = np.ones(100, np.float32)
 FIRST = Decision(0, restores=0)
@@ -34,7 +35,7 @@ class Node:
     def __init__(self, threads: bool = False) -> None:
         layout = Layout(1, ((Member(1, "", "", ""), Member(2, "", "", "")),), ModelSpec(100, "float32", 0))
         self.jobs, self.delivered, self._routes = [], [], Routes(layout, [1])
-        host = SimpleNamespace(random=Random(0), after=lambda *_: None)
+        host = SimpleNamespace(random=Random(0), now=float, after=lambda *_: None)
         host.in_thread = lambda *job: self.jobs.append(job)
         memory = SimpleNamespace(
             slot=lambda n: np.zeros(n, np.uint8), scratch=lambda n: np.zeros(n, np.uint8)
@@ -50,7 +51,7 @@ class Node:
 
     def assignment(self, decision: Decision, plan: Plan | None = None) -> None:
         self.reducer.step(
-            Assigned(SimpleNamespace(decision=decision, plan=plan, patience_s=9), self._routes, 0)
+            Assigned(filled(Assignment, decision=decision, plan=plan, patience_s=9), self._routes, 0)
         )
 
     def begin_frame(self, attempt: int) -> tuple[Peer, Slice, np.ndarray]:

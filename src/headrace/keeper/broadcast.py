@@ -20,7 +20,13 @@ from headrace.core.messages import (
     Status,
     Trace,
 )
-from headrace.core.messages.rounds import RunWeights
+from headrace.core.messages.assignment import (
+    JoiningTerms,
+    RecoveryOrders,
+    RoundOrders,
+    RunWeights,
+    SampleOrders,
+)
 from headrace.core.metrics import StagerMetrics
 from headrace.keeper.flow.admission import Admission
 from headrace.keeper.flow.balance import Handovers, find_laggards
@@ -113,7 +119,7 @@ class Broadcaster(Receiver):
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
         terms = rounds.vote.terms
-        has_replica = not rounds.vote.is_stuck and any(status.replicas for status in answering.values())
+        has_replica = not rounds.vote.is_stuck and any(status.node.replicas for status in answering.values())
         if not commit_log.is_starting_afresh:  # I13: no stager acts on first weights that may never land
             self._restore = commit_log.log_state.restore
         laggards = find_laggards(statuses) if last_samples else set()
@@ -121,7 +127,7 @@ class Broadcaster(Receiver):
         wanted = admission.demand_weights(statuses)
         undo_at = commit_log.log_state.stop_undo_at
         past = commit_log.log_state.past.for_stagers(
-            sum(status.trainers > 0 for status in statuses.values()),
+            sum(status.node.trainers > 0 for status in statuses.values()),
             carry_over_s,
             carry_over_s if undo_at is None else undo_at - self._host.wall(),
         )
@@ -132,55 +138,67 @@ class Broadcaster(Receiver):
             own = [statuses[member] for member in members if member in statuses]
             # One that is left out of rounds must still catch up, or it could never take part again.
             heard = [answering[member] for member in members if member in answering]
-            leavers = [leaver.trainer for status in heard for leaver in status.leavers]
+            leavers = [leaver.trainer for status in heard for leaver in status.node.leavers]
             assignment = Assignment(
                 term=commit_log.pointer.term,
                 serial=self._serial,
                 heartbeat=membership.heartbeat,
                 heartbeat_s=membership.heartbeat_s,
                 first_relay=chosen[0] if chosen else 0,
-                error=error,
-                model_may_change=model_may_change,
-                weights=weights,
                 patience_s=membership.patience_s,
                 epoch=rounds.layout.epoch,
                 phase=published.pointer.phase,
-                last_samples=last_samples,
-                trains_on=trains_on,
-                is_final=trains_no_more and commit_log.pointer.is_saved,
                 decision=commit_log.pointer.decision if rounds.layout.model else None,
                 state=commit_log.pointer.state if rounds.layout.model else 0,
-                committed=commit.file.number if commit else -1,
-                suspected=suspected,
-                relieved=relieved,
-                plan=rounds.plan_for(g),
-                batch_s=rounds.batch_s,
-                cutoff=rounds.cutoff,
                 vote=terms,
-                has_replica=has_replica,
                 trace=self._tracer.trace,
-                closes_in_s=rounds.round.closes_in_s(now),
-                used=[
-                    partial for member in members for partial in commit_log.log_state.accounts[member].used
-                ],
-                verdicts=self._verdicts(own),
-                leave_answers={each: leave_answers[each] for each in leavers if each in leave_answers},
                 durable={member: published.event_batches.get(member, 0) for member in members},
-                demand_weights={member: wanted[member] for member in members if member in wanted},
-                update_donors={
-                    s.stager: d for s in heard if s.lacks and (d := donors.of_update(s, own)) is not None
-                },
-                snapshot_donors={
-                    s.stager: d for s in heard if s.blank and (d := donors.of_snapshot(s, own)) is not None
-                },
-                checkpoint=latest.file if latest and any(status.blank for status in heard) else None,
-                burst_bytes=admission.burst_bytes,
-                stocking=admission.stocking(members),
-                past=past,
-                restore=self._restore,
-                handovers={member: handovers[member] for member in members if member in handovers},
-                laggards=tuple(member for member in members if member in laggards),
-                returning=tuple(member for member in members if member in returning),
+                round=RoundOrders(
+                    suspected=suspected,
+                    relieved=relieved,
+                    returning=tuple(member for member in members if member in returning),
+                    plan=rounds.plan_for(g),
+                    cutoff=rounds.cutoff,
+                    closes_in_s=rounds.round.closes_in_s(now),
+                    batch_s=rounds.batch_s,
+                    used=[
+                        partial
+                        for member in members
+                        for partial in commit_log.log_state.accounts[member].used
+                    ],
+                    verdicts=self._verdicts(own),
+                ),
+                recovery=RecoveryOrders(
+                    committed=commit.file.number if commit else -1,
+                    checkpoint=latest.file
+                    if latest and any(status.catch_up.blank for status in heard)
+                    else None,
+                    restore=self._restore,
+                    is_final=trains_no_more and commit_log.pointer.is_saved,
+                    has_replica=has_replica,
+                    update_donors={
+                        s.stager: d
+                        for s in heard
+                        if s.catch_up.lacks and (d := donors.of_update(s, own)) is not None
+                    },
+                    snapshot_donors={
+                        s.stager: d
+                        for s in heard
+                        if s.catch_up.blank and (d := donors.of_snapshot(s, own)) is not None
+                    },
+                    leave_answers={each: leave_answers[each] for each in leavers if each in leave_answers},
+                ),
+                joining=JoiningTerms(error=error, model_may_change=model_may_change, weights=weights),
+                samples=SampleOrders(
+                    last_samples=last_samples,
+                    trains_on=trains_on,
+                    demand_weights={member: wanted[member] for member in members if member in wanted},
+                    handovers={member: handovers[member] for member in members if member in handovers},
+                    laggards=tuple(member for member in members if member in laggards),
+                    burst_bytes=admission.burst_bytes,
+                    stocking=admission.stocking(members),
+                    past=past,
+                ),
             )
             for relay in chosen:
                 link = self.links[relay]
@@ -218,6 +236,6 @@ class Broadcaster(Receiver):
         return {
             trainer: (gradient, version)
             for status in own
-            for trainer, (gradient, base) in status.orphans.items()
+            for trainer, (gradient, base) in status.gradients.orphans.items()
             if (version := self._settle_orphan(trainer, gradient, base)) is not None
         }

@@ -26,7 +26,7 @@ from headrace.core.messages import (
     Unavailable,
     WantTrace,
 )
-from headrace.core.messages.rounds import FORGOTTEN
+from headrace.core.messages.assignment import FORGOTTEN
 from headrace.core.records import Phase, Version
 from headrace.core.trace import Recorder
 from headrace.keeper.archiver import Archiver

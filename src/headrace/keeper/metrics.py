@@ -345,8 +345,8 @@ def describe(
             "reducer": member in owners,
             "slow": rounds.slow_nodes.why(member),
             "sidelined": member in rounds.slow_nodes.sidelined,
-            "trainers": seen.status.trainers if seen.status else 0,
-            "fill": seen.status.fill if seen.status else 0.0,
+            "trainers": seen.status.node.trainers if seen.status else 0,
+            "fill": seen.status.samples.fill if seen.status else 0.0,
         }
 
     return {
@@ -359,7 +359,7 @@ def describe(
         "max_block_ms": admission.blocked_ms,
         "keeper": pointer.keeper,
         "keep_rate": admission.keep_rate,
-        "trainers": sum(status.active for status in rounds.statuses()),
+        "trainers": sum(status.node.active for status in rounds.statuses()),
         "feeders": len(admission.reports),
         "open_feeders": len(admission.open_feeders),
         "ranks": admission.open_ranks,
@@ -406,7 +406,7 @@ class Tracer(Receiver):
         if not self.recorder.on:
             return
         if self._rounds.version >= self._last_version or self._host.now() >= self._give_up_at:
-            others = sum(1 + status.trainers for status in self._rounds.statuses())
+            others = sum(1 + status.node.trainers for status in self._rounds.statuses())
             self.pass_on(Trace(self._id, "leader", "leader", 0, self.recorder.finish(), others))
 
     def pass_on(self, trace: Trace) -> None:

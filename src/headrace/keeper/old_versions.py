@@ -17,7 +17,7 @@ from headrace.core import migrations
 from headrace.core.archive import Manifest
 from headrace.core.columns import Bytes
 from headrace.core.host import Host
-from headrace.core.messages.rounds import FORGOTTEN
+from headrace.core.messages.assignment import FORGOTTEN
 from headrace.core.records import CommitPointer, Entry, FileRef, Segment, Version, inflate
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.storage.blobs import BlobStore

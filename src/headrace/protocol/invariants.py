@@ -153,15 +153,19 @@ class Invariants:
         if decision := assignment.decision:
             decided = self._versions.get(decision.version)
             require("I1", decided and decided.decision == decision, "an undecided version was announced")
-        holders = sum(commit >= assignment.committed for commit in self._noted.values())
-        shown_early = assignment.committed >= 0 and holders < self._copies
+        holders = sum(commit >= assignment.recovery.committed for commit in self._noted.values())
+        shown_early = assignment.recovery.committed >= 0 and holders < self._copies
         require("C3", not shown_early, "a commit was shown before enough disks led to it")
-        if plan := assignment.plan:
+        if plan := assignment.round.plan:
             attempt = self._attempts[plan.attempt]
-            left_out = assignment.suspected, assignment.relieved
+            left_out = assignment.round.suspected, assignment.round.relieved
             routes = assignment.term, decision, assignment.epoch, left_out, plan.groups
             if attempt.planned_at is None:
-                attempt.planned_at, attempt.routes, attempt.suspected = now, routes, assignment.suspected
+                attempt.planned_at, attempt.routes, attempt.suspected = (
+                    now,
+                    routes,
+                    assignment.round.suspected,
+                )
             require("I8", attempt.routes == routes, "two plans have one attempt's number")
             attempt.partials.update(partial for _, partial in plan.partials)
 
@@ -171,7 +175,7 @@ class Invariants:
             self._statuses[status.stager] = status
             went_back = status.term < before.term or status.version < before.version
             require("I14", not went_back, "a stager went back to an older assignment")
-        for partial in status.partials:
+        for partial in status.gradients.partials:
             require("I6", self._sealed.setdefault(partial.id, partial) == partial, "a sealed sum changed")
         if receiver == self._leaders[status.term]:
             answers = self._answers[status.term].setdefault(status.stager, _Answers(status.heartbeat, now))

@@ -100,19 +100,26 @@ class GroupRelay(Receiver):
 
     def _is_urgent(self, before: Status, status: Status, assignment: Assignment) -> bool:
         """Whether the round may be waiting for just this: a group's last gradient, or its first results."""
-        unawaited = {*assignment.suspected, *assignment.relieved}
+        unawaited = {*assignment.round.suspected, *assignment.round.relieved}
         statuses = [other for mate, other in self._latest.items() if mate not in unawaited]
-        if status.share and status.share != before.share and (routes := self._view.routes):
-            sharers = {other.stager for other in statuses if other.share and other.attempt == status.attempt}
+        if status.sums.share and status.sums.share != before.sums.share and (routes := self._view.routes):
+            sharers = {
+                other.stager
+                for other in statuses
+                if other.sums.share and other.sums.attempt == status.sums.attempt
+            }
             if sharers >= routes.owners_by_group.get(self._view.group, set()):
                 return True
-        if status.update and status.update != before.update:
-            return sum(other.update == status.update for other in statuses) <= 2
-        finished = len(status.partials) > len(before.partials) or (
-            status.partials and status.version > before.version
+        if status.sums.update and status.sums.update != before.sums.update:
+            return sum(other.sums.update == status.sums.update for other in statuses) <= 2
+        finished = len(status.gradients.partials) > len(before.gradients.partials) or (
+            status.gradients.partials and status.version > before.version
         )
         # Those who were in the last round say nothing until they begin on this one.
-        awaited = (other.working or (other.partials and other.version < status.version) for other in statuses)
+        awaited = (
+            other.gradients.working or (other.gradients.partials and other.version < status.version)
+            for other in statuses
+        )
         return bool(finished) and not any(awaited)
 
     def _flush(self) -> None:
@@ -151,7 +158,7 @@ class GroupRelay(Receiver):
         routes = self._view.routes
         if (
             before
-            and assignment.plan
+            and assignment.round.plan
             and routes
             and len(routes.owners) > 2
             and _urgent_part(before) == _urgent_part(assignment)
@@ -171,13 +178,13 @@ class GroupRelay(Receiver):
 
 def _urgent_part(assignment: Assignment) -> tuple[object, ...]:
     """What cannot wait for the next heartbeat, a plan aside."""
-    place = assignment.epoch, assignment.suspected, assignment.relieved, assignment.first_relay
+    place = assignment.epoch, assignment.round.suspected, assignment.round.relieved, assignment.first_relay
     return (
         assignment.term,
         assignment.heartbeat,
         assignment.phase,
         assignment.decision,
-        assignment.cutoff,
+        assignment.round.cutoff,
         place,
     )
 

@@ -12,7 +12,15 @@ from headrace.core.host import IDLE_AGES, Host, Link, Memory, Receiver, new_id
 from headrace.core.layout import Layout, Member
 from headrace.core.memory_budget import USUAL_NODE_BYTES
 from headrace.core.messages import Assignment, Hello, Message, Status, Trace, Tracing, demand_weight
-from headrace.core.messages.rounds import RunWeights
+from headrace.core.messages.assignment import RunWeights
+from headrace.core.messages.status import (
+    CatchUpStatus,
+    GradientStatus,
+    NodeStatus,
+    OfferStatus,
+    SampleStatus,
+    SumStatus,
+)
 from headrace.core.records import Phase
 from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.recovery.donor import DigestsRecorded, TrainerMoved
@@ -119,22 +127,23 @@ class Stager(Receiver):
         self._trace(before.trace if before else 0, assignment)
         view.adopt(assignment, layout)
         view.event_buffer.confirm(assignment.durable.get(view.me, 0), view.clock())
-        self._carry_over.follow(assignment.past)
+        self._carry_over.follow(assignment.samples.past)
         self.trainers.judge_gradients()
-        if before and assignment.restore != before.restore:
+        if before and assignment.recovery.restore != before.recovery.restore:
             self._updates.clear()
-            restored_at, checkpoint = assignment.restore
+            restored_at, checkpoint = assignment.recovery.restore
             # I13: a checkpoint of a version that we never heard of may follow a restore that we missed as
             # well. That one went back no further than the last commit that we know.
             if min(checkpoint, restored_at - 1) > (before.decision.version if before.decision else -1):
-                checkpoint = before.committed
+                checkpoint = before.recovery.committed
             self._shuffler.buffer.forget_used_after(checkpoint)  # I13: rolled-back samples are not replayed
             self.trainers.revoke_replays()  # I13: nor do those count that are in a batch already
         is_retrained = (
-            assignment.weights.retraining != (before.weights if before else RunWeights()).retraining
+            assignment.joining.weights.retraining
+            != (before.joining.weights if before else RunWeights()).retraining
         )
         if is_retrained:  # I13: what a retrain has undone is not replayed, until it has been fresh again
-            self._shuffler.buffer.undone.follow(assignment.weights.retraining)
+            self._shuffler.buffer.undone.follow(assignment.joining.weights.retraining)
         self._reducer.on_assignment()
         self._shuffler.eval_buffer.on_assignment()
         self.trainers.on_assignment()
@@ -170,7 +179,11 @@ class Stager(Receiver):
             recorder.note_assignment(assignment.serial)
             if assignment.decision and assignment.decision.version != view.version:
                 recorder.mark("decision heard", base=assignment.decision.version - 1)
-            elif assignment.plan and view.assignment and assignment.plan != view.assignment.plan:
+            elif (
+                assignment.round.plan
+                and view.assignment
+                and assignment.round.plan != view.assignment.round.plan
+            ):
                 recorder.mark("plan heard")
 
     def _on_mean(self) -> None:
@@ -219,7 +232,7 @@ class Stager(Receiver):
         """
         view, budget = self.view, self.view.budget
         if view.assignment and self.trainers.sessions:
-            room, burst = budget.unseen_bytes + budget.reservoir_bytes, view.assignment.burst_bytes
+            room, burst = budget.unseen_bytes + budget.reservoir_bytes, view.assignment.samples.burst_bytes
             nbytes = min(SLACK * min(room, self._shuffler.buffer.nbytes + burst), WARM_STEPS * burst)
             if model := view.layout.model:
                 nbytes += (budget.log_updates + 1 + len(self.trainers.sessions)) * model.nbytes
@@ -263,64 +276,76 @@ class Stager(Receiver):
             heartbeat=assignment.heartbeat,
             number=self._statuses,
             version=version,
-            model=model,
-            weights=weights,
-            has_served_model=trainers.has_served_model(),
-            trainers=len(trainers.sessions) - len(candidates),
-            active=len(active),
-            blank=len(wanting_snapshot(active, view.facts)),
-            replicas=sum(session.replica.sent >= max(version, 0) for session in active),
-            leaving=max((replica.leaving for replica in attached), default=-1),
-            leavers=tuple(replica.leaver for replica in attached if replica.leaver),
-            ballots=cast_ballots(trainers.sessions.values(), active, view.facts),
-            working=len(working) + trainers.submissions.waiting,
-            compute_s=max((session.speed.turnaround_s for session in active), default=0.0),
-            extension_s=trainers.extension_s(active),
-            misses=max((s.speed.misses for s in active if s.speed.misses <= MOST_MISSES_IN_A_ROW), default=0),
-            owed_s=min(filter(None, (s.owed_s(view.facts, view.clock()) for s in active)), default=0.0),
-            announced=trainers.submissions.announcements(view.facts, view.clock()),
-            partials=trainers.submissions.partials,
-            orphans={
-                s.trainer: (s.orphaned_gradient, s.orphaned_base) for s in active if s.orphaned_gradient
-            },
-            attempt=attempt,
-            update=update,
-            share=share,
-            pieces=allreduce.received,
-            waiting=waiting,
-            transits=self._reducer.links.transits.slowest(version),
-            arriving=tuple(view.slices_from.recent()) if waiting[1] else (),
-            catching_up=bool(view.catch_up_from.recent()),
-            log=self._log.newest_run,
-            older=self._log.older,
-            lacks=self._lacks(),
-            snapshot_source=self._joiner.machine.source,
-            passes_on=self._donor.machine.passes_on,
-            main=main if any(s.trainer == main and s.replica.leaving < 0 for s in active) else 0,
-            unseen=self._shuffler.held_samples + undone
-            if assignment.phase is Phase.DRAINING
-            else buffer.ready,
-            fill=self._peak_fill + self._overflow,
-            demand_weight=demand_weight(sum(session.supply.scale for session in active), max(0.0, 1 - fill)),
-            payload=buffer.payload,
-            seen=buffer.seen or int(self._carry_over.is_loading),
-            grain=buffer.grain,
-            batch_s=min(filter(None, map(trainers.server.batcher.full_s, active)), default=0.0),
-            lateness=trainers.submissions.lateness,
-            stock=buffer.ready_bytes,
-            intake=self._intake.rate,
-            capacity=buffer.capacity,
-            absent=trainers.absent(),
-            behind=tuple(
-                (s.replica.sent, 0 if s.replica.owed else s.replica.state)
-                for s in active
-                if 0 <= s.replica.sent < version
+            node=NodeStatus(
+                trainers=len(trainers.sessions) - len(candidates),
+                active=len(active),
+                absent=trainers.absent(),
+                replicas=sum(session.replica.sent >= max(version, 0) for session in active),
+                holds=max((session.replica.version for session in active), default=-1),
+                main=main if any(s.trainer == main and s.replica.leaving < 0 for s in active) else 0,
+                leaving=max((replica.leaving for replica in attached), default=-1),
+                leavers=tuple(replica.leaver for replica in attached if replica.leaver),
+                ballots=cast_ballots(trainers.sessions.values(), active, view.facts),
+                yet_to_vote=count_yet_to_vote(active, view.facts),
             ),
-            holds=max((session.replica.version for session in active), default=-1),
-            yet_to_vote=count_yet_to_vote(active, view.facts),
+            offer=OfferStatus(model=model, weights=weights, has_served_model=trainers.has_served_model()),
+            gradients=GradientStatus(
+                working=len(working) + trainers.submissions.waiting,
+                announced=trainers.submissions.announcements(view.facts, view.clock()),
+                partials=trainers.submissions.partials,
+                orphans={
+                    s.trainer: (s.orphaned_gradient, s.orphaned_base) for s in active if s.orphaned_gradient
+                },
+                compute_s=max((session.speed.turnaround_s for session in active), default=0.0),
+                batch_s=min(filter(None, map(trainers.server.batcher.full_s, active)), default=0.0),
+                lateness=trainers.submissions.lateness,
+                misses=max(
+                    (s.speed.misses for s in active if s.speed.misses <= MOST_MISSES_IN_A_ROW), default=0
+                ),
+                owed_s=min(filter(None, (s.owed_s(view.facts, view.clock()) for s in active)), default=0.0),
+                extension_s=trainers.extension_s(active),
+            ),
+            sums=SumStatus(
+                attempt=attempt,
+                update=update,
+                share=share,
+                pieces=allreduce.received,
+                waiting=waiting,
+                arriving=tuple(view.slices_from.recent()) if waiting[1] else (),
+                transits=self._reducer.links.transits.slowest(version),
+            ),
+            catch_up=CatchUpStatus(
+                log=self._log.newest_run,
+                older=self._log.older,
+                lacks=self._lacks(),
+                behind=tuple(
+                    (s.replica.sent, 0 if s.replica.owed else s.replica.state)
+                    for s in active
+                    if 0 <= s.replica.sent < version
+                ),
+                blank=len(wanting_snapshot(active, view.facts)),
+                snapshot_source=self._joiner.machine.source,
+                passes_on=self._donor.machine.passes_on,
+                catching_up=bool(view.catch_up_from.recent()),
+            ),
+            samples=SampleStatus(
+                unseen=self._shuffler.held_samples + undone
+                if assignment.phase is Phase.DRAINING
+                else buffer.ready,
+                seen=buffer.seen or int(self._carry_over.is_loading),
+                fill=self._peak_fill + self._overflow,
+                payload=buffer.payload,
+                capacity=buffer.capacity,
+                stock=buffer.ready_bytes,
+                grain=buffer.grain,
+                intake=self._intake.rate,
+                demand_weight=demand_weight(
+                    sum(session.supply.scale for session in active), max(0.0, 1 - fill)
+                ),
+            ),
         )
         self._uplink.send_status(status)
-        self._updates.fetch(status.lacks)
+        self._updates.fetch(status.catch_up.lacks)
 
     def _end(self, expelled: bool) -> None:
         if self._carry_over.is_tidying:

@@ -107,8 +107,10 @@ class View:
         if layout.model and layout.model.nbytes != self._models.vector_bytes:
             # A stager sums and keeps a log even if it has no trainer.
             self._divide_memory(self._models._replace(vector_bytes=layout.model.nbytes))
-        left_out, before = (assignment.suspected, assignment.relieved), self.assignment
-        if layout.model and (moved or before is None or left_out != (before.suspected, before.relieved)):
+        left_out, before = (assignment.round.suspected, assignment.round.relieved), self.assignment
+        if layout.model and (
+            moved or before is None or left_out != (before.round.suspected, before.round.relieved)
+        ):
             self.routes = Routes(layout, *left_out)
         if assignment.decision and assignment.decision.version != self.version:
             self.version, self.opened_at = assignment.decision.version, self.clock()
@@ -121,7 +123,7 @@ class View:
             self.layout.model,
             self.version,
             self.opened_at,
-            max(self.facts.committed, assignment.committed),
+            max(self.facts.committed, assignment.recovery.committed),
             self.closing,
             self.members,
             self.routes,

@@ -25,23 +25,18 @@ from headrace.core.messages.relay import (
     FeederReports,
     Redirect,
 )
+from headrace.core.messages.assignment import ATTEMPT_BITS, Assignment, Plan
 from headrace.core.messages.rounds import (
-    ATTEMPT_BITS,
-    Absent,
-    Announcement,
     Bye,
     Expelled,
-    GroupReport,
     StagerJoin,
     NewLayout,
-    Assignment,
     EventBatches,
-    Plan,
     Slice,
-    Status,
     WantSlices,
     Withdrawn,
 )
+from headrace.core.messages.status import Absent, Announcement, GroupReport, Status
 from headrace.core.messages.catch_up import (
     LoggedUpdate,
     Snapshot,

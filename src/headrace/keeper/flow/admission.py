@@ -161,7 +161,7 @@ class Admission:
         if self._resumes != self._commit_log.log_state.resumes:
             self._resumes, self._open_since = self._commit_log.log_state.resumes, self._now()
         event_batches = published.event_batches
-        trainers = max(len(statuses), sum(status.active for status in statuses.values()))
+        trainers = max(len(statuses), sum(status.node.active for status in statuses.values()))
         self.children.broadcast(
             FeederAssignment(
                 term=self._commit_log.pointer.term,
@@ -244,9 +244,9 @@ class Admission:
     def _steer(self) -> None:
         statuses, log_state = self._rounds.statuses(), self._commit_log.log_state
         self.stocks = balance.Stocks({status.stager: status for status in statuses})
-        if not (fed := [status for status in statuses if status.active] or statuses):
+        if not (fed := [status for status in statuses if status.node.active] or statuses):
             return
-        self._capacity = statistics.fmean(status.capacity for status in statuses)
+        self._capacity = statistics.fmean(status.samples.capacity for status in statuses)
         reports = self._current_reports()
         offered = sum(report.burst_bytes for report in reports)
         self.burst_bytes = min(offered / len(statuses), MAX_AMOUNT)  # or no stager could decode it
@@ -258,16 +258,16 @@ class Admission:
             flows = [(report.cycle_s, report.demand) for report in reports]
             held_out = self._config.training.held_out_share  # fills no buffer
             demand = (1 - held_out) * sum(rate for _, rate in flows)
-            capacity = sum(status.payload * status.capacity for status in fed)
+            capacity = sum(status.samples.payload * status.samples.capacity for status in fed)
             step_s = max(statistics.median(steps_s or [0.0]), cycle_s(flows))
             self.throttle.update(
                 self._clock(),
                 used_bytes=log_state.counts.get("used_bytes", 0),
-                fill=statistics.fmean(status.fill for status in fed),
+                fill=statistics.fmean(status.samples.fill for status in fed),
                 capacity=capacity,
                 demand=demand,
                 step_s=step_s,
-                grain=statistics.fmean(status.grain for status in fed) / len(fed),
+                grain=statistics.fmean(status.samples.grain for status in fed) / len(fed),
                 queued=self._queued(reports, capacity / (1 - held_out)),
             )
             if self._config.staging.stock == "steps":
@@ -275,13 +275,13 @@ class Admission:
                     self._clock(),
                     Flows(
                         intake=sum(self.stocks.intakes.values()),
-                        stock=sum(status.stock for status in fed),
+                        stock=sum(status.samples.stock for status in fed),
                         demand=demand,
                         latest_demand=(1 - held_out) * sum(r.latest_demand for r in reports),
                         step_s=step_s,
                         batch_s=self.stocks.batch_s,
                         cycle_s=self._rounds.cycle_s,
-                        trainers=sum(status.active for status in fed),
+                        trainers=sum(status.node.active for status in fed),
                         staffed=len(fed) / len(statuses),
                         is_full=self.throttle.rate < 1,
                     ),
@@ -290,7 +290,9 @@ class Admission:
             self._supply = self.keep_rate * demand
             # An empty buffer cannot say how much of it would be overhead, so go by those that hold something,
             # or that did last. Otherwise a step that finds them all empty overflows the trainers' stagers.
-            self._payload = statistics.fmean([s.payload for s in statuses if s.stock] or [self._payload])
+            self._payload = statistics.fmean(
+                [s.samples.payload for s in statuses if s.samples.stock] or [self._payload]
+            )
             buffer_bytes = max(1.0, self._payload * self._capacity)
             self._step_fill = self.keep_rate * (1 - held_out) * offered / buffer_bytes
 

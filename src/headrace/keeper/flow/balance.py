@@ -36,9 +36,13 @@ class Stocks:
     """The consumers' intakes and waits. Both are empty until half of them have measured their intake."""
 
     def __init__(self, statuses: dict[int, Status]) -> None:
-        consumers = {stager: status for stager, status in statuses.items() if status.active}
-        measured = [status.intake / status.active for status in consumers.values() if status.intake]
-        self.batch_s = median_low([status.batch_s for status in consumers.values()] or [0.0])
+        consumers = {stager: status for stager, status in statuses.items() if status.node.active}
+        measured = [
+            status.samples.intake / status.node.active
+            for status in consumers.values()
+            if status.samples.intake
+        ]
+        self.batch_s = median_low([status.gradients.batch_s for status in consumers.values()] or [0.0])
         self.intakes: dict[int, float] = {}
         self.waits_s: dict[int, float] = {}
         self.mean_wait_s = self.level_s = 0.0
@@ -46,9 +50,14 @@ class Stocks:
             return
         usual = max(fmean(measured), 1e-9)
         for stager, status in consumers.items():
-            intake = max(status.intake or usual * status.active, LEAST_INTAKE * usual)
-            self.intakes[stager], self.waits_s[stager] = min(intake, MAX_AMOUNT), status.stock / intake
-        self.mean_wait_s = sum(status.stock for status in statuses.values()) / sum(self.intakes.values())
+            intake = max(status.samples.intake or usual * status.node.active, LEAST_INTAKE * usual)
+            self.intakes[stager], self.waits_s[stager] = (
+                min(intake, MAX_AMOUNT),
+                status.samples.stock / intake,
+            )
+        self.mean_wait_s = sum(status.samples.stock for status in statuses.values()) / sum(
+            self.intakes.values()
+        )
         self.level_s = min(
             max(self.mean_wait_s, LEAST_LEVEL_S, LEAST_LEVEL_BATCHES * self.batch_s), MAX_AMOUNT
         )
@@ -62,15 +71,15 @@ def demand_weights(
     Nearly everything goes to the consumers, unless a step would overflow them. Then the others take the
     excess, but never more than in proportion to their free space. An uneven wait is evened in `even_in_s`.
     """
-    wanted = {stager: status.demand_weight for stager, status in statuses.items()}
-    free = {stager: max(0.0, 1 - status.fill) for stager, status in statuses.items()}
+    wanted = {stager: status.samples.demand_weight for stager, status in statuses.items()}
+    free = {stager: max(0.0, 1 - status.samples.fill) for stager, status in statuses.items()}
     usual = fmean(stocks.intakes.values() or [1.0])
     for stager, intake in stocks.intakes.items():
         if stager in statuses:
             lead = min(MOST_LEAD, max(LEAST_LEAD, (stocks.waits_s[stager] - stocks.mean_wait_s) / even_in_s))
             wanted[stager] = demand_weight(intake / usual * exp(-lead), free[stager])
-    consumers = [stager for stager, status in statuses.items() if status.active]
-    spare = [stager for stager, status in statuses.items() if not status.active]
+    consumers = [stager for stager, status in statuses.items() if status.node.active]
+    spare = [stager for stager, status in statuses.items() if not status.node.active]
     consumers_free, spare_free = sum(free[s] for s in consumers), sum(free[s] for s in spare)
     fits = ROOM_FOR_A_STEP * consumers_free
     if 0 < fits < step_fill:
@@ -84,7 +93,11 @@ def demand_weights(
 
 def find_laggards(statuses: dict[int, Status]) -> set[int]:
     """Stagers whose trainers are so slow that the run's end should not wait for them to use their samples."""
-    times_s = {stager: status.batch_s for stager, status in statuses.items() if status.batch_s > 0}
+    times_s = {
+        stager: status.gradients.batch_s
+        for stager, status in statuses.items()
+        if status.gradients.batch_s > 0
+    }
     most_s = max(LAGGARD_S, LAGGARD_TIMES * median_low(times_s.values() or [0.0]))
     return {stager for stager, batch_s in times_s.items() if batch_s > most_s}
 
@@ -108,9 +121,9 @@ class Handovers:
         self, statuses: dict[int, Status], stocks: Stocks, laggards: set[int], now: float
     ) -> dict[int, list[int]]:
         """For each giver, the consumers to which it should now hand samples."""
-        consumers = {s for s, status in statuses.items() if status.active and s not in laggards}
-        givers = {s for s, status in statuses.items() if status.unseen and s not in consumers}
-        hungry = {s for s in consumers if statuses[s].fill < HUNGRY_FILL}
+        consumers = {s for s, status in statuses.items() if status.node.active and s not in laggards}
+        givers = {s for s, status in statuses.items() if status.samples.unseen and s not in consumers}
+        hungry = {s for s in consumers if statuses[s].samples.fill < HUNGRY_FILL}
         waits_s = {s: wait_s for s, wait_s in stocks.waits_s.items() if s in consumers}
         ahead = {s for s, wait_s in waits_s.items() if wait_s > stocks.level_s}
         low = (s for s, wait_s in waits_s.items() if wait_s < LOW * stocks.level_s)
@@ -127,7 +140,7 @@ class Handovers:
             p for p in self._pairs if p.giver in givers and p.consumer in receivers and now < p.until
         ]
         if givers and hungry:
-            self._add_pairs(givers, sorted(hungry, key=lambda s: (statuses[s].fill, s)), now)
+            self._add_pairs(givers, sorted(hungry, key=lambda s: (statuses[s].samples.fill, s)), now)
         handovers: dict[int, list[int]] = {}
         for pair in self._pairs:
             handovers.setdefault(pair.giver, []).append(pair.consumer)

@@ -20,7 +20,7 @@ from headrace.core.ensemble import RankStates
 from headrace.core.eras import Recollection
 from headrace.core.layout import Layout
 from headrace.core.measures import keep_latest
-from headrace.core.messages.rounds import FORGOTTEN
+from headrace.core.messages.assignment import FORGOTTEN
 from headrace.core.records import (
     Commit,
     Decision,

@@ -53,7 +53,7 @@ class Absences:
             self._needed_at = now
         left_s = self._needed_at + self._settings.wait_for_trainer_s - now
         self.is_patient = left_s > 0 and not past_deadline
-        all_absent = any(s.absent for s in statuses) and not any(s.active for s in statuses)
+        all_absent = any(s.node.absent for s in statuses) and not any(s.node.active for s in statuses)
         self.has_given_up = left_s <= 0 and all_absent
         nodes = self._nodes = self._unreached(statuses)
         for node in self._membership.joining & self._silent_from.keys() if nodes else ():
@@ -66,7 +66,7 @@ class Absences:
             return
         may_finish_saving = left_s > 0 and self._commit_log.log_state.stop_patience_s != 0
         for status in statuses:
-            for absent in status.absent:
+            for absent in status.node.absent:
                 if self.is_patient or (absent.is_saving and may_finish_saving):
                     name = self._name(status, absent.name)
                     self.awaited.append(Awaited(name, absent.version, left_s, False))
@@ -105,13 +105,13 @@ class Absences:
         """
         nodes = self.unreached(now)
         held = [nodes[node] for node in nodes if now - self._silent_from[node] < TAKEOVER_S]
-        held += [a.version for s in statuses for a in s.absent if not a.name and a.for_s < ATTACH_S]
+        held += [a.version for s in statuses for a in s.node.absent if not a.name and a.for_s < ATTACH_S]
         return max(held, default=-1) > version
 
     def describe_vote(self) -> str:
         """For `status`, while only one computation of the current version is known."""
         seen = self._membership.seen.values()
-        nodes = [each.member.name for each in seen if each.status and each.status.active]
+        nodes = [each.member.name for each in seen if each.status and each.status.node.active]
         return (
             f"a trainer on {_few(nodes)} to confirm version {self._commit_log.version}, on which no two "
             "computations agree yet: leave them running, and let their nodes connect to each other"

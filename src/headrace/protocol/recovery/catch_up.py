@@ -179,9 +179,9 @@ class UpdateLog:
     def _on_polled(self, polled: LogPolled, run: RunFacts, now: float) -> LogEffects:
         if run.assignment is None or run.model is None:
             return []
-        donor, lacks = run.assignment.update_donors.get(run.me, 0), polled.lacks
+        donor, lacks = run.assignment.recovery.update_donors.get(run.me, 0), polled.lacks
         # A donor that is only quarantined is suspected too, but the leader goes on naming it.
-        is_gone = self._source in run.assignment.suspected and donor != self._source
+        is_gone = self._source in run.assignment.round.suspected and donor != self._source
         effects = self._end_transfer() if is_gone or polled.stalled else []
         if self._source is not None or not lacks or donor not in run.members or now < self._retry_at:
             return effects
@@ -243,7 +243,10 @@ class Joiner:
     def _give_up_if_stuck(self, polled: JoinPolled, assignment: Assignment, me: int) -> JoinEffects:
         # A donor whose link is full of our chunks may be late to answer the leader, and is still of use.
         is_moving = isinstance(self.phase, FetchingSnapshot) and polled.still_s < SILENT_DONOR_S
-        is_gone = self.source in assignment.suspected and assignment.snapshot_donors.get(me) != self.source
+        is_gone = (
+            self.source in assignment.round.suspected
+            and assignment.recovery.snapshot_donors.get(me) != self.source
+        )
         if not polled.timed_out and (is_moving or not is_gone):
             return []
         self._timeout_s = min(2 * self._timeout_s, LONGEST_TIMEOUT_S)  # its steps may really be that long
@@ -252,7 +255,7 @@ class Joiner:
     def _start(self, polled: JoinPolled, run: RunFacts, now: float) -> JoinEffects:
         assignment, wanting = run.assignment, polled.wanting
         assert assignment is not None
-        self.is_needed, donor = bool(wanting), assignment.snapshot_donors.get(run.me)
+        self.is_needed, donor = bool(wanting), assignment.recovery.snapshot_donors.get(run.me)
         if not wanting or donor is None or self.phase or now < self._retry_at:
             return []
         self._retry_at = now + 2 * assignment.heartbeat_s
@@ -260,14 +263,14 @@ class Joiner:
             first, last = polled.log
             oldest = max(first - 1, run.version - FRESH_VERSIONS) if last == run.version else run.version
             request = WantSnapshot(
-                max(oldest, 0, assignment.committed, *(each.replica.furthest for each in wanting))
+                max(oldest, 0, assignment.recovery.committed, *(each.replica.furthest for each in wanting))
             )
             saving_s = transfer_time_s(wanting[0].model.nbytes) - transfer_time_s(0)
             self.phase = AskingDonor(donor)
             return [AskDonor(donor, request, self._timeout_s + saving_s)]
-        if donor == KEEPER and assignment.checkpoint:
+        if donor == KEEPER and assignment.recovery.checkpoint:
             self.phase = FetchingSnapshot(
-                KEEPER, Snapshot(assignment.checkpoint, run.version, assignment.state)
+                KEEPER, Snapshot(assignment.recovery.checkpoint, run.version, assignment.state)
             )
             return [FetchFromKeeper(self.phase.snapshot), StatusChanged()]
         return []
@@ -292,7 +295,7 @@ class Donors:
         self._statuses, self._pointer = statuses, pointer
         self._updates: Counter[int] = Counter()
         self._snapshots = Counter(
-            s.snapshot_source for s in statuses.values() if s.snapshot_source is not None
+            s.catch_up.snapshot_source for s in statuses.values() if s.catch_up.snapshot_source is not None
         )
         # Those who can give an update or a snapshot, and have room; None if nobody can.
         self._free: dict[int, deque[int] | None] = {}
@@ -300,35 +303,46 @@ class Donors:
 
     def of_update(self, asker: Status, mates: list[Status]) -> int | None:
         """0 if nobody has it; None if those that do are busy."""
-        lacks = asker.lacks
-        return self._pick(lacks, lambda s: _has(s, lacks) and s.lacks != lacks, mates, self._too_old(asker))
+        lacks = asker.catch_up.lacks
+        return self._pick(
+            lacks, lambda s: _has(s, lacks) and s.catch_up.lacks != lacks, mates, self._too_old(asker)
+        )
 
     def of_snapshot(self, asker: Status, mates: list[Status]) -> int | None:
         """0 for the checkpoint, if that is the current state and no trainer has it yet."""
         decision, commit = self._pointer.decision, self._pointer.commit
         saved = decision and commit and commit.file.number in (decision.version, decision.restores)
         version = decision.version if decision else -1
-        if (source := self._statuses.get(asker.snapshot_source or 0)) or asker.snapshot_source == 0:
+        if (
+            source := self._statuses.get(asker.catch_up.snapshot_source or 0)
+        ) or asker.catch_up.snapshot_source == 0:
             # It is being served. If that fails, it may try there again only while there is something to get.
             if source is None:  # I12: the checkpoint that it is fetching may no longer be the current version
                 return None
             # I18: a joiner is not kept with a donor that a restore has left behind.
-            if source and not (source.passes_on or (source.replicas > 0 and source.version == version)):
+            if source and not (
+                source.catch_up.passes_on or (source.node.replicas > 0 and source.version == version)
+            ):
                 return None
-            return asker.snapshot_source
+            return asker.catch_up.snapshot_source
         donor = self._pick(
-            SAVED, lambda s: s.replicas > 0 and s.version == version, [asker, *mates], 0 if saved else None
+            SAVED,
+            lambda s: s.node.replicas > 0 and s.version == version,
+            [asker, *mates],
+            0 if saved else None,
         )
         if donor == 0 and self._snapshots[0] < MOST_SERVED_SNAPSHOTS:
             self._snapshots[0] += 1
             return 0
-        return donor or self._pick(PASSED_ON, lambda s: s.passes_on, mates, None)
+        return donor or self._pick(PASSED_ON, lambda s: s.catch_up.passes_on, mates, None)
 
     def _too_old(self, asker: Status) -> int | None:
         """The newest update may be held by stagers that have not had time to say so."""
         decision = self._pointer.decision
-        newest = decision is not None and decision.restores is None and asker.lacks == decision.version
-        return None if newest and self._oldest < asker.lacks else 0
+        newest = (
+            decision is not None and decision.restores is None and asker.catch_up.lacks == decision.version
+        )
+        return None if newest and self._oldest < asker.catch_up.lacks else 0
 
     def _pick(
         self, what: int, able: Callable[[Status], bool], near: list[Status], otherwise: int | None
@@ -349,5 +363,5 @@ class Donors:
 
 
 def _has(status: Status, version: int) -> bool:
-    first, last = status.log
-    return first <= version <= last or version in status.older
+    first, last = status.catch_up.log
+    return first <= version <= last or version in status.catch_up.older

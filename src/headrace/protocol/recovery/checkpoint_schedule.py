@@ -76,10 +76,10 @@ class CheckpointSchedule:
     def _survey(self, outlook: Outlook, now: Instant) -> None:
         statuses, absences = outlook.statuses, self.absences
         has_donors = bool(self.commits.donors(statuses))
-        is_needed = outlook.final or any(status.active or status.weights for status in statuses)
+        is_needed = outlook.final or any(status.node.active or status.offer.weights for status in statuses)
         # A trainer that is about to be refused is no reason to restore.
         is_needed = is_needed or (
-            any(each.model for each in statuses) and self.commits.offers.model_may_change
+            any(each.offer.model for each in statuses) and self.commits.offers.model_may_change
         )
         is_ending = self._commit_log.log_state.phase is Phase.DRAINING
         absences.survey(statuses, has_donors, is_needed or is_ending, outlook.past_deadline, now.awake)
@@ -105,9 +105,9 @@ class CheckpointSchedule:
             unknown := self.restores.unknown_digest(outlook.statuses)
         ):
             self.waiting_for = f"the ledger's record of version {unknown + 1}: start any keeper that is down"
-        elif is_ending or any(status.active or status.model for status in outlook.statuses):
+        elif is_ending or any(status.node.active or status.offer.model for status in outlook.statuses):
             later = self.absences.holding_more_than(self.commits.newest_saved)
-            if any(status.weights for status in outlook.statuses):
+            if any(status.offer.weights for status in outlook.statuses):
                 later = later or self.absences.holding_more_than(-1)
             awaited = later or [each for each in self.absences.awaited if is_ending and not each.is_node]
             self.waiting_for = describe(awaited) if awaited else self._describe_catching_up(outlook, now)
@@ -121,7 +121,7 @@ class CheckpointSchedule:
 
     def _describe_catching_up(self, outlook: Outlook, now: Instant) -> str:
         """Empty unless the run stands still because even the foremost trainer has updates to apply."""
-        version, stager = max(((s.holds, s.stager) for s in outlook.statuses), default=(-1, 0))
+        version, stager = max(((s.node.holds, s.stager) for s in outlook.statuses), default=(-1, 0))
         restored_at, _ = self._commit_log.log_state.restore
         is_still = now.awake - self._rounds.decided_at > WORTH_TELLING_S
         if not (is_still and restored_at <= version < self._commit_log.version - 1):

@@ -154,7 +154,11 @@ class Commits:
         """The stagers that have a trainer with the current version's state or, before version 0, any."""
         if self._rounds.vote.is_stuck:
             return []
-        return [s for s in statuses if s.replicas or (self._commit_log.pointer.decision is None and s.model)]
+        return [
+            s
+            for s in statuses
+            if s.node.replicas or (self._commit_log.pointer.decision is None and s.offer.model)
+        ]
 
     def is_ruined(self, outlook: Outlook) -> bool:
         commit = self._commit_log.pointer.commit
@@ -189,17 +193,17 @@ class Commits:
         if self.takeover and self.takeover.source:
             effects.append(KeepCheckpoint(self.takeover.source.version))
         committed = pointer.commit.file.number if pointer.commit else -1
-        is_left = any(status.leaving > committed for status in statuses)
+        is_left = any(status.node.leaving > committed for status in statuses)
         due = final or is_left or self.is_ruined(outlook) or now.monotonic >= self._due_at
         due = (
             due
             or self.takeover is not None
-            or (self.is_missing and any(status.leavers for status in statuses))
+            or (self.is_missing and any(status.node.leavers for status in statuses))
         )
         wanted = (due and not self.saved) or (pointer.decision is None and not outlook.frozen)
         if donors and wanted and self.can_ask(self._commit_log.version, now):
             effects += self._ask(donors, self._commit_log.version, outlook, now)
-        if self._phase is CheckpointPhase.ASKING or any(status.blank for status in statuses):
+        if self._phase is CheckpointPhase.ASKING or any(status.catch_up.blank for status in statuses):
             effects.append(RecordState())  # a stager gives out only a snapshot whose digest is on record
         return effects
 
@@ -209,8 +213,8 @@ class Commits:
         if current is None or outlook.frozen or self._commit_log.log_state.layout.model != current:
             return []
         if offering := self.offers.offering_weights(outlook.statuses, self._may_be_replaced):
-            ((model, _),) = Counter(status.model for status in offering).most_common(1)
-            donors = [status for status in offering if status.model == model]
+            ((model, _),) = Counter(status.offer.model for status in offering).most_common(1)
+            donors = [status for status in offering if status.offer.model == model]
             return self._ask(donors, -1, outlook, now) if self.can_ask(-1, now) else []
         model = self.offers.other_model(outlook.statuses, current)
         if model is None or len(outlook.statuses) != len(self._membership.awaited):
@@ -236,7 +240,7 @@ class Commits:
     ) -> list[ScheduleEffect]:
         """Begins an attempt with some of these donors."""
         effects = self.close()
-        model = donors[0].model if version < 0 else self._rounds.layout.model
+        model = donors[0].offer.model if version < 0 else self._rounds.layout.model
         nbytes = 3 * model.nbytes if model else 0  # with Adam's two moments
         donors = [donor for donor in donors if donor.stager not in self._suspects] or donors
         shares = max(1, min(nbytes // LEAST_SHARE_BYTES, self._most_shares, len(donors)))
@@ -247,12 +251,14 @@ class Commits:
         if len(chosen) == 1 and self.newest_saved < self._overdue < version:
             version = self._overdue
         saving_s = transfer_time_s(nbytes) - transfer_time_s(0)
-        working_s = 3 * max(donor.compute_s for donor in chosen) + 4 * self._membership.patience_s
+        working_s = 3 * max(donor.gradients.compute_s for donor in chosen) + 4 * self._membership.patience_s
         answer_by = now.awake + (self._timeout_s + working_s + saving_s)
         stagers = [donor.stager for donor in chosen]
         machine = Checkpoint(stagers, self._copies, answer_by, now.awake, self._missing)
         first, takeover = chosen[0], takeover_in(chosen[0], self._commit_log) if version < 0 else None
-        self._attempt = _CommitAttempt(machine, version, first.model, first.weights, now.monotonic, takeover)
+        self._attempt = _CommitAttempt(
+            machine, version, first.offer.model, first.offer.weights, now.monotonic, takeover
+        )
         members = [self._membership.seen[donor.stager].member for donor in chosen]
         ask = AskDonors(machine, members, version, state or self._commit_log.states.get(version, 0))
         ask.source = self._source_for(self._attempt)
@@ -269,9 +275,14 @@ class Commits:
 
     def _is_moving(self, donors: list[Status], outlook: Outlook, now: Instant) -> bool:
         """Whether another version is likely to be decided soon."""
-        if donors and all(donor.leaving >= 0 for donor in donors):  # I18: those who leave make no version
+        if donors and all(
+            donor.node.leaving >= 0 for donor in donors
+        ):  # I18: those who leave make no version
             return False
-        round_s = 4 * max((donor.compute_s for donor in donors), default=0.0) + self._membership.patience_s
+        round_s = (
+            4 * max((donor.gradients.compute_s for donor in donors), default=0.0)
+            + self._membership.patience_s
+        )
         return not (outlook.frozen or self.takeover) and now.awake - self._rounds.decided_at < round_s
 
     def _watch(self, donors: list[Status], outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
@@ -369,7 +380,9 @@ class Commits:
         """The new model's trainer is still there, and no update of the old one can be under way (I1)."""
         rounds, log_state = self._rounds, self._commit_log.log_state
         offering = self.offers.offering_weights(rounds.last_statuses(), self._may_be_replaced)
-        is_wanted = any((each.model, each.weights) == (attempt.model, attempt.weights) for each in offering)
+        is_wanted = any(
+            (each.offer.model, each.offer.weights) == (attempt.model, attempt.weights) for each in offering
+        )
         is_idle = not rounds.deciding and rounds.round.planned is None
         is_free = attempt.takeover.is_sound if attempt.takeover else not is_held(rounds.last_statuses())
         return is_wanted and is_idle and is_free and log_state.phase is not Phase.CLOSING

@@ -8,7 +8,7 @@ made while it waited, it is let go only once the latest checkpoint has been read
 from collections.abc import Callable
 
 from headrace.core.messages import LeaveAnswer, Status
-from headrace.core.messages.rounds import Leaver
+from headrace.core.messages.status import Leaver
 from headrace.core.messages.trainers import VersionFate
 from headrace.protocol.log.commit_log import CommitLog
 
@@ -22,7 +22,7 @@ class Leavers:
 
     def survey(self, statuses: list[Status], is_checkpoint_missing: bool, now: float) -> None:
         before, self._look_since, self.answers = self._look_since, {}, {}
-        for leaver in (leaver for status in statuses for leaver in status.leavers):
+        for leaver in (leaver for status in statuses for leaver in status.node.leavers):
             fate = self._fate(leaver.version, leaver.state)
             since = self._look_since[leaver] = before.get(leaver, now if fate else None)
             if since is not None and fate in ("saved", "unknown"):

@@ -9,7 +9,7 @@ from collections import Counter
 
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Status
-from headrace.core.messages.rounds import RunWeights
+from headrace.core.messages.assignment import RunWeights
 from headrace.core.records import FirstWeights, Retraining
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.recovery.takeovers import takeover_in
@@ -35,7 +35,7 @@ class Offers:
         if model != self._commit_log.log_state.layout.model:  # a change is on its way to the stagers
             return True
         statuses = self._rounds.last_statuses()
-        has_served = not self.is_untrained and any(status.has_served_model for status in statuses)
+        has_served = not self.is_untrained and any(status.offer.has_served_model for status in statuses)
         return model is not None and not (has_served or is_held(statuses))
 
     @property
@@ -66,12 +66,14 @@ class Offers:
         return [
             each
             for each in statuses
-            if each.model and each.weights
-            if choose(each.weights, each.model, model, decision, weights) is Choice.OFFER
+            if each.offer.model and each.offer.weights
+            if choose(each.offer.weights, each.offer.model, model, decision, weights) is Choice.OFFER
         ]
 
     def other_model(self, statuses: list[Status], current: ModelSpec) -> ModelSpec | None:
         """That of most trainers which would load the run's weights, but have other hyperparameters."""
-        offered = (status.model for status in statuses if status.model and not status.weights)
+        offered = (
+            status.offer.model for status in statuses if status.offer.model and not status.offer.weights
+        )
         wanted = Counter(each for each in offered if each != current and fits(each, current, self.weights))
         return wanted.most_common(1)[0][0] if wanted and self.model_may_change else None

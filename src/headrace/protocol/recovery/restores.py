@@ -91,17 +91,17 @@ class Restores:
         best = None if donors else self._worth_salvaging(statuses)
         vote, is_patient = self._rounds.vote, self._absences.is_patient
         at_hand = best[0] if best else self._commits.newest_saved
-        is_lacking = not any(s.replicas for s in statuses) and self._absences.is_out_of_reach(
+        is_lacking = not any(s.node.replicas for s in statuses) and self._absences.is_out_of_reach(
             at_hand, now.awake
         )
         self.lacks_after = at_hand if is_lacking else None
         if (
             self._absences.holding_more_than(at_hand)  # I20: it is only busy
-            or (is_patient and any(s.lacks and s.catching_up for s in statuses))
+            or (is_patient and any(s.catch_up.lacks and s.catch_up.catching_up for s in statuses))
         ):
             self._replica_seen_at = now.awake
         gone = not donors and now.awake - self._replica_seen_at > self._wait_for_replicas_s(statuses)
-        has_copies = any(ballot.may_go_back for status in statuses for ballot in status.ballots)
+        has_copies = any(ballot.may_go_back for status in statuses for ballot in status.node.ballots)
         self._commits.is_state_lost = gone and ruined and not (best or has_copies)
         if commit and self._commits.is_state_lost:
             self.ruin = (
@@ -111,7 +111,7 @@ class Restores:
             )
             self.error = "" if self._commits.pauses_rounds else self.ruin
             return []
-        self._is_dismissing &= any(status.active for status in statuses)
+        self._is_dismissing &= any(status.node.active for status in statuses)
         self.error = EVENLY_SPLIT if self._is_dismissing else ""
         is_still_so = self.ruin == EVENLY_SPLIT or ruined
         self.ruin = self.ruin if is_still_so and (self._is_dismissing or not donors) else ""
@@ -148,9 +148,11 @@ class Restores:
 
     def _may_revive(self, status: Status) -> bool:
         """Whether a trainer on this node may yet reach the current version."""
-        if 0 < len(status.leavers) == status.trainers:  # they go no further than they leave with
-            return bool(status.lacks) or status.leaving >= self._commit_log.version
-        return status.blank != status.trainers or bool(status.lacks or status.behind)
+        if 0 < len(status.node.leavers) == status.node.trainers:  # they go no further than they leave with
+            return bool(status.catch_up.lacks) or status.node.leaving >= self._commit_log.version
+        return status.catch_up.blank != status.node.trainers or bool(
+            status.catch_up.lacks or status.catch_up.behind
+        )
 
     def _worth_salvaging(self, statuses: list[Status]) -> tuple[int, Status] | None:
         """The latest version that an active trainer or a stager still holds, if it is not saved, and where.
@@ -160,7 +162,7 @@ class Restores:
         held = [
             (version, status)
             for status in statuses
-            for version, state in status.behind
+            for version, state in status.catch_up.behind
             if self._commits.newest_saved < version < self._commit_log.version
             if state in (0, self._digest_of(version) or state)
             if version not in self._salvaged or (self._digest_of(version) and self._absences.is_patient)
@@ -174,7 +176,7 @@ class Restores:
     def unknown_digest(self, statuses: list[Status]) -> int:
         """The latest unsaved version that a trainer holds, whose digest has yet to be looked up; or 0."""
         unsaved = range(self._commits.newest_saved + 1, self._commit_log.version)
-        held = {version for status in statuses for version, _ in status.behind if version in unsaved}
+        held = {version for status in statuses for version, _ in status.catch_up.behind if version in unsaved}
         unknown = (each for each in held - self._looked_up.keys() if each not in self._commit_log.states)
         return max(unknown, default=0)
 

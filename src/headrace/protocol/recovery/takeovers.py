@@ -51,7 +51,7 @@ class Takeover(NamedTuple):
 
 def takeover_in(status: Status, commit_log: CommitLog) -> Takeover | None:
     """That which this stager's foremost new trainer asks for, if the run has yet to make it."""
-    request, kept = status.weights and status.weights.request, commit_log.pointer.history
+    request, kept = status.offer.weights and status.offer.weights.request, commit_log.pointer.history
     if not request or request.number <= commit_log.pointer.retrains or not kept:
         return None
     wanted = kept[-1].version if request.source == "latest" else request.source

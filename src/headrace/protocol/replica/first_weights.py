@@ -20,7 +20,7 @@ from enum import Enum, auto
 
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Attach, Status
-from headrace.core.messages.rounds import RunWeights
+from headrace.core.messages.assignment import RunWeights
 from headrace.core.records import Decision, FirstWeights
 from headrace.protocol.replica.session_events import RunFacts
 
@@ -86,7 +86,7 @@ def choose(
 
 def is_held(statuses: list[Status]) -> bool:
     """Whether a live trainer has the run's state, or is loading it."""
-    return any(s.active or any(a.name and a.version >= 0 for a in s.absent) for s in statuses)
+    return any(s.node.active or any(a.name and a.version >= 0 for a in s.node.absent) for s in statuses)
 
 
 class Newcomer:
@@ -101,27 +101,31 @@ class Newcomer:
     def choice(self, run: RunFacts) -> Choice:
         if not (run.model and run.assignment and run.assignment.decision):
             return Choice.LOAD
-        is_rewritten = needs_rewriting(self._weights, self._model, run.model, run.assignment.weights)
+        is_rewritten = needs_rewriting(self._weights, self._model, run.model, run.assignment.joining.weights)
         if (
             self._joins
             and self.fits(run)
             and not (self._replaces(run) or self.takes_over(run) or is_rewritten)
         ):
             return Choice.LOAD
-        return choose(self._weights, self._model, run.model, run.assignment.decision, run.assignment.weights)
+        return choose(
+            self._weights, self._model, run.model, run.assignment.decision, run.assignment.joining.weights
+        )
 
     def takes_over(self, run: RunFacts) -> bool:
-        return run.assignment is not None and takes_over(self._weights, run.assignment.weights)
+        return run.assignment is not None and takes_over(self._weights, run.assignment.joining.weights)
 
     def is_replaced(self, run: RunFacts, held: int) -> bool:
         """Whether a retrain has come since the trainer had this version, or since the one that started it."""
         if run.assignment is None:
             return False
-        own, latest = self._weights.request, run.assignment.weights.retraining
+        own, latest = self._weights.request, run.assignment.joining.weights.retraining
         return 0 <= held < latest.version or (own is not None and own.number < latest.request.number)
 
     def fits(self, run: RunFacts) -> bool:
-        return not (run.model and run.assignment) or fits(self._model, run.model, run.assignment.weights)
+        return not (run.model and run.assignment) or fits(
+            self._model, run.model, run.assignment.joining.weights
+        )
 
     def waits(self, run: RunFacts) -> bool:
         """Whether the leader has yet to take its weights or its hyperparameters, and may."""
@@ -136,8 +140,8 @@ class Newcomer:
         assert run.assignment is not None
         self._came_at = run.version if self._came_at is None else self._came_at
         self._joins |= run.version > self._came_at  # the run was begun, or went on, in its presence
-        if run.assignment.weights.is_held != self._is_held:
-            self._is_held, self._news_at = run.assignment.weights.is_held, now
+        if run.assignment.joining.weights.is_held != self._is_held:
+            self._is_held, self._news_at = run.assignment.joining.weights.is_held, now
         is_old_news = now - self._news_at < OLD_NEWS_S
         is_sure = self._is_held is not None and not is_old_news
         self._joins |= is_sure and bool(self._is_held)
@@ -147,9 +151,12 @@ class Newcomer:
         if choice is Choice.OFFER and is_sure and self._is_held and not self.takes_over(run):
             return STILL_HELD if self._replaces(run) else WRONG_MODEL
         if choice is Choice.LOAD and self.waits(run):
-            has_hope = run.assignment.model_may_change if self.fits(run) else self._is_held is None
+            has_hope = run.assignment.joining.model_may_change if self.fits(run) else self._is_held is None
             return "" if has_hope or is_old_news else WRONG_MODEL
         return ""
 
     def _replaces(self, run: RunFacts) -> bool:
-        return run.assignment is not None and self._weights.replacement > run.assignment.weights.replacement
+        return (
+            run.assignment is not None
+            and self._weights.replacement > run.assignment.joining.weights.replacement
+        )

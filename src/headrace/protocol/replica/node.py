@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from typing import Protocol, TypeVar
 
-from headrace.core.messages.rounds import Ballot
+from headrace.core.messages.status import Ballot
 from headrace.protocol.replica.remote_replica import RemoteReplica
 from headrace.protocol.replica.session_events import RunFacts
 
@@ -28,7 +28,7 @@ def lacking_update(active: Iterable[SessionT], run: RunFacts) -> int:
 
 def _lost_update(active: list[SessionT], run: RunFacts) -> int:
     """The same, if no stager has that update any longer; otherwise 0."""
-    is_lost = run.assignment is not None and run.assignment.update_donors.get(run.me) == 0
+    is_lost = run.assignment is not None and run.assignment.recovery.update_donors.get(run.me) == 0
     return lacking_update(active, run) if is_lost else 0
 
 

@@ -15,7 +15,8 @@ from headrace.core.messages import (
     Repeat,
     Update,
 )
-from headrace.core.messages.rounds import Leaver, VoteTerms
+from headrace.core.messages.assignment import VoteTerms
+from headrace.core.messages.status import Leaver
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica import session_events as ev
 from headrace.protocol.replica.session_events import Effects, RunFacts
@@ -52,7 +53,7 @@ class RemoteReplica:
 
     def stays_put(self, run: RunFacts) -> bool:
         """It is leaving, and has been sent the version that it leaves with, or else that is undone."""
-        restored_at, checkpoint = run.assignment.restore if run.assignment else (0, 0)
+        restored_at, checkpoint = run.assignment.recovery.restore if run.assignment else (0, 0)
         is_there = not 0 <= self.sent < self.leaving or checkpoint < self.leaving < restored_at
         return self.leaver is not None and is_there
 
@@ -62,11 +63,11 @@ class RemoteReplica:
         So it is left as it is until the close, at which its loop raises: see trainer/loop/ending.py.
         """
         is_undone = self.version >= 0 and self.sent < self._find_undoing(run)
-        return is_undone and run.assignment is not None and run.assignment.is_final
+        return is_undone and run.assignment is not None and run.assignment.recovery.is_final
 
     def _find_undoing(self, run: RunFacts) -> int:
         """An assignment names only the latest restore, whose checkpoint may be past what an earlier undid."""
-        restored_at, checkpoint = run.assignment.restore if run.assignment else (0, 0)
+        restored_at, checkpoint = run.assignment.recovery.restore if run.assignment else (0, 0)
         return restored_at if checkpoint < self.sent < restored_at else self._undone_by
 
     def next_update(self, run: RunFacts) -> int:
@@ -85,7 +86,7 @@ class RemoteReplica:
 
     def _should_skip(self, run: RunFacts) -> bool:
         """Only while another replica is current. Otherwise this one may be the run's best (I20)."""
-        has_donor = run.assignment is not None and run.assignment.has_replica
+        has_donor = run.assignment is not None and run.assignment.recovery.has_replica
         is_free = self.follows_updates and not run.closing
         return has_donor and is_free and self._speed.backlog.is_hopeless(run.version - self.version)
 
@@ -108,7 +109,7 @@ class RemoteReplica:
         version, state = at_hand.snapshot.version, at_hand.snapshot.state
         if version < self.furthest:  # I12: no snapshot takes a trainer back
             return None
-        retrained_at = run.assignment.weights.retraining.version if run.assignment else 0
+        retrained_at = run.assignment.joining.weights.retraining.version if run.assignment else 0
         if version < retrained_at:  # I12: a snapshot that was fetched for an old trainer goes to no new one
             return None
         if version <= self.sent:
@@ -162,17 +163,17 @@ class RemoteReplica:
     def awaits_commit(self, run: RunFacts) -> bool:
         """It may leave as soon as it wakes, and the keepers or this stager may be gone by then."""
         told = self._told_committed
-        is_restored = run.assignment is not None and run.assignment.restore != told.restore
+        is_restored = run.assignment is not None and run.assignment.recovery.restore != told.restore
         return run.closing or max(self.leaving, self.sent) > told.version or is_restored
 
     def tell_committed(self, run: RunFacts) -> Effects:
         told = self._told_committed
-        restore = run.assignment.restore if run.assignment else told.restore
+        restore = run.assignment.recovery.restore if run.assignment else told.restore
         version = max(told.version, run.committed)
         state = told.state if version == told.version else 0
         if run.assignment and run.version == version > 0:
             state = run.assignment.state
-        replacement = run.assignment.weights.replacement if run.assignment else 0
+        replacement = run.assignment.joining.weights.replacement if run.assignment else 0
         self._told_committed = Committed(version, restore, state, replacement=replacement)
         return [] if self._told_committed == told else [self._told_committed]
 

@@ -39,7 +39,8 @@ from headrace.core.messages import (
     WantEvalBatch,
     Written,
 )
-from headrace.core.messages.rounds import FORGOTTEN, Leaver
+from headrace.core.messages.assignment import FORGOTTEN
+from headrace.core.messages.status import Leaver
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Phase, TrainerEvent, TrainerNews
 from headrace.protocol.effects import Buffer
@@ -389,7 +390,7 @@ class TrainerSession:
         return effects if batch.revoked else [*effects, ev.ReturnSamples(batch.draws)]
 
     def _answer_orphan(self, run: RunFacts) -> Effects:
-        verdict = run.assignment.verdicts.get(self.trainer) if run.assignment else None
+        verdict = run.assignment.round.verdicts.get(self.trainer) if run.assignment else None
         if not self.orphaned_gradient or verdict is None or verdict[0] != self.orphaned_gradient:
             return []
         self.orphaned_gradient = 0
@@ -422,13 +423,13 @@ class TrainerSession:
         # I12: a trainer of the old script never holds a retrain's version.
         if self._newcomer.is_replaced(run, max(self.replica.furthest, self.replica.sent)):
             return self._dismiss(REPLACED)
-        if self._is_new and (not assignment.error or self._newcomer.takes_over(run)):
+        if self._is_new and (not assignment.joining.error or self._newcomer.takes_over(run)):
             if error := self._newcomer.review(run, now):
                 return self._refuse(error)
             if self.is_candidate(run):
                 return []
-        if assignment.error or (run.model and self.model != run.model):
-            return self._refuse(assignment.error or WRONG_MODEL)
+        if assignment.joining.error or (run.model and self.model != run.model):
+            return self._refuse(assignment.joining.error or WRONG_MODEL)
         move = self.replica.reconcile(run)
         if isinstance(move, Keep) and move.state == self.replica.state:
             return [move, self._record_load(move)]
@@ -437,7 +438,7 @@ class TrainerSession:
     # The end.
 
     def _answer_leave(self, run: RunFacts) -> Effects:
-        answer = run.assignment.leave_answers.get(self.trainer) if run.assignment else None
+        answer = run.assignment.recovery.leave_answers.get(self.trainer) if run.assignment else None
         if answer is None or answer == self._told_fate or self.dismissed:
             return self._dismiss_if_blank()
         self._told_fate = answer

@@ -17,12 +17,12 @@ class StartDeadline:
         """`usual_s` is what the gradient should take."""
         assignment, version = run.assignment, run.version
         assert assignment is not None
-        if assignment.closes_in_s is None:
+        if assignment.round.closes_in_s is None:
             time = math.inf
-        elif run.me in assignment.suspected:
+        elif run.me in assignment.round.suspected:
             time = -math.inf
         else:
-            time = node_time + assignment.closes_in_s - usual_s
+            time = node_time + assignment.round.closes_in_s - usual_s
         before = self._told[1] if self._told[0] == version else math.inf
         # A trainer that is paused reads nothing, so it is sent only what would change its mind.
         if max(time, before) <= node_time or time == before or abs(time - before) < assignment.heartbeat_s:

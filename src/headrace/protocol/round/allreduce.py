@@ -156,12 +156,12 @@ class AllReduce:
             self._end_round(assignment.decision, now, effects)
         if event.routes is not self._routes:
             self._reroute(event.routes, event.group, effects)
-        if assignment.plan and assignment.plan.attempt > self.planned and self._routes:
-            self.planned = assignment.plan.attempt
+        if assignment.round.plan and assignment.round.plan.attempt > self.planned and self._routes:
+            self.planned = assignment.round.plan.attempt
             self._prune(effects)
             if attempt := self._attempt(self.planned, self.base, now, effects):
                 inputs, attempt.progress_at = self._inputs.setdefault(self.base, {}), now
-                attempt.follow(assignment.plan, self._routes, self._group, inputs, effects)
+                attempt.follow(assignment.round.plan, self._routes, self._group, inputs, effects)
                 self._tell_news(attempt, 0, 0, effects)
         if attempt := self._attempts.get(self.planned):
             attempt.spread_to(event.returning, effects)  # I11: a returning stager gets the mean in time

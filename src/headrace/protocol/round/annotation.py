@@ -52,6 +52,6 @@ def annotate(
 def _choose_main(main: int, partials: list[PartialSum], statuses: Iterable[Status]) -> int:
     """It stays for as long as it is there. Logging is what makes it miss rounds, so a miss is no reason."""
     contributors = [contribution.trainer for partial in partials for contribution in partial.contributions]
-    if main in contributors or (main and any(status.main == main for status in statuses)):
+    if main in contributors or (main and any(status.node.main == main for status in statuses)):
         return main
     return min(contributors)

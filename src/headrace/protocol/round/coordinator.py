@@ -15,6 +15,7 @@ from collections import deque
 from collections.abc import Container
 from dataclasses import dataclass
 from enum import Enum, auto
+from itertools import count
 from random import Random
 from statistics import median_low
 
@@ -26,21 +27,20 @@ from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, 
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import RecordDigest
 from headrace.protocol.round.annotation import annotate
-from headrace.protocol.round.pacing import Majority, choose_batch_s
+from headrace.protocol.round.pacing import choose_batch_s
 from headrace.protocol.round.round import (
     Event,
     GradientVoided,
     PlanFailed,
-    Planned,
     Reported,
     Round,
-    RoundHistory,
     RoundPhase,
-    Surveyed,
 )
 from headrace.protocol.round.slow_nodes import SlowNodes
-from headrace.protocol.round.stalls import Stalls, earliest_stage, gaps_in
+from headrace.protocol.round.stalls import earliest_stage, gaps_in
+from headrace.protocol.round.survey import Planned, Surveyed
 from headrace.protocol.round.vote import Turnout, Vote, Voters
+from headrace.protocol.round.waiting import Waiting
 from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine
 
 LONGEST_BATCH_S = 1e6
@@ -167,10 +167,7 @@ class Coordinator:
         self._cycles_s: deque[float] = deque(maxlen=9)
         self._overheads_s: deque[float] = deque(maxlen=9)  # what recent rounds took beyond that
         self._quarantine = Quarantine(random)
-        self._history = RoundHistory(commit_log.pointer.term)
-        self._stalls = Stalls()
-        self._summings_s = deque([0.0], maxlen=2)  # the lesser counts, so that one pause does not
-        self._summing_since = 0.0
+        self._attempts, self._waiting = count(1), Waiting(config.training.grace_ms / 1000)
         self._wake_at = float("inf")
         self._turnout: Turnout | None = None  # of the version that was last proposed
         self._open()
@@ -253,8 +250,7 @@ class Coordinator:
     def _open(self) -> None:
         self.phase, self.vote = CoordinatorPhase.OPEN, Vote(self.version, self._turnout)
         self.vote.state = self._commit_log.pointer.state  # I3: a digest on record is never voted on again
-        self.round = Round(self.version, self._history, self._config.training.grace_ms / 1000)
-        self._majority = Majority(min(self._summings_s))
+        self.round = Round(self.version, self._commit_log.pointer.term, self._attempts, self._waiting)
         self._digest_sent = False  # to the commit log, for the version that this round builds on
 
     def _step_round(
@@ -262,8 +258,6 @@ class Coordinator:
     ) -> list[CoordinatorEffect]:
         """`why` is for the trace, if the plan is dropped."""
         phase, planned = self.round.phase, self.round.planned
-        if phase is not RoundPhase.SUMMING:
-            self._summing_since = now
         asked = self.round.step(event, now)
         effects = self._trace(phase, planned, why)
         for effect in asked:
@@ -280,7 +274,6 @@ class Coordinator:
                     assert self.round.planned is not None
                     effects.append(Soon(ReceiptsDue(self.round.planned.attempt, partials)))
                 case Propose(decision, partials):
-                    self._summings_s.append(now - self._summing_since)
                     self.phase = CoordinatorPhase.UPDATING
                     self._turnout = self._count_turnout(partials)
                     effects.append(Propose(*self._annotated(decision, partials)))
@@ -323,7 +316,7 @@ class Coordinator:
             return []
         if commit_log.congested and self.round.phase is not RoundPhase.SUMMING:
             return []
-        if self.round.planned is None and self._majority.is_behind(membership.answering(now), now):
+        if self.round.planned is None and self._waiting.holds_back(membership.answering(now), now):
             return []
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
         silent = membership.silent(now)
@@ -337,7 +330,7 @@ class Coordinator:
             membership.answer_s,
             alone=len(membership.seen) - len(self.suspected | silent) <= 1,
             rows_are_whole=not self._quarantine.lately(now),
-            with_replicas=[status.stager for status in statuses if status.replicas],
+            with_replicas=[status.stager for status in statuses if status.node.replicas],
         )
         return self._step_round(survey, now)
 
@@ -346,8 +339,12 @@ class Coordinator:
         if not (sidelined := self.slow_nodes.sidelined):
             return statuses
         is_running = self._commit_log.log_state.phase is Phase.RUNNING
-        rest = [s for s in statuses if s.stager not in sidelined or (s.unseen and not is_running)]
-        return rest if any(s.working or s.announced or s.partials for s in rest) else statuses
+        rest = [s for s in statuses if s.stager not in sidelined or (s.samples.unseen and not is_running)]
+        return (
+            rest
+            if any(s.gradients.working or s.gradients.announced or s.gradients.partials for s in rest)
+            else statuses
+        )
 
     def _count_vote(self, now: float, is_awaited: bool = False) -> None:
         if self.vote.state or self.vote.version != self.version:
@@ -355,7 +352,7 @@ class Coordinator:
         membership = self._membership
         answering, members = membership.answering(now), membership.members
         is_awaited = is_awaited or any(
-            status.partials or any(each.submitted for each in status.announced)
+            status.gradients.partials or any(each.submitted for each in status.gradients.announced)
             for status in answering
             if status.version == self.version
         )
@@ -417,7 +414,7 @@ class Coordinator:
         ):  # until then, it may only be waiting for backward passes
             return []
         statuses, patience_s = self.statuses(), membership.patience_s + membership.heartbeat_s
-        if not self._stalls.is_stuck(planned.attempt, statuses, patience_s, now):
+        if not self._waiting.is_stuck(planned, statuses, patience_s, now):
             return []
         # Everybody answers, yet nothing moves: some link is cut.
         assert self.routes is not None
@@ -429,7 +426,7 @@ class Coordinator:
         return [Notice(logging.WARNING, text), *self._fail_plan(why, now)]
 
     def _fail_plan(self, why: str, now: float) -> list[CoordinatorEffect]:
-        self._stalls.note_failure()
+        self._waiting.note_failure()
         return self._step_round(PlanFailed(), now, why)
 
     def _newer_layout(self) -> Layout | None:
@@ -460,12 +457,11 @@ class Coordinator:
 
     def _on_decided(self, now: float) -> list[CoordinatorEffect]:
         restored = [Restored()] if self.phase is CoordinatorPhase.RESTORING else []
-        full_s = [status.batch_s for status in self.statuses() if status.batch_s > 0]
+        full_s = [status.gradients.batch_s for status in self.statuses() if status.gradients.batch_s > 0]
         self._cycles_s.append(now - self.decided_at)
         self._overheads_s.append(max(0.0, now - self.decided_at - (self.batch_s or max(full_s, default=0.0))))
         self.batch_s = min(choose_batch_s(full_s, median_low(self._overheads_s)), LONGEST_BATCH_S)
         self.decided_at = now
-        self._stalls.note_decision()
         self._open()
         effects: list[CoordinatorEffect] = [TraceMark("swapped", base=self.version - 1)]
         effects += [TracePhase(self.round.phase.name), *self._judge_speeds(now)]

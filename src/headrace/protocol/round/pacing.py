@@ -164,15 +164,15 @@ class LastChances:
         """Ask once the round could close. A gradient that takes over `longest_s` is slow."""
         before, self._waited_in, is_awaited = self._waited_in, {}, False
         for status in statuses:
-            if not status.misses:
+            if not status.gradients.misses:
                 continue
             rounds = self._waited_in[status.stager] = before.get(status.stager, set())
-            is_owed = 0 < status.owed_s <= longest_s
+            is_owed = 0 < status.gradients.owed_s <= longest_s
             if is_owed and len(rounds) <= MOST_VAIN_WAITS:
                 rounds.add(base)
-            is_unheard = status.version < base and not status.owed_s
+            is_unheard = status.version < base and not status.gradients.owed_s
             is_awaited |= is_unheard or (
-                is_owed and (len(rounds) <= MOST_VAIN_WAITS or bool(status.announced))
+                is_owed and (len(rounds) <= MOST_VAIN_WAITS or bool(status.gradients.announced))
             )
         return is_awaited
 
@@ -208,18 +208,24 @@ class Majority:
     def _is_receiving_the_mean(self, answering: list[Status], now: float) -> bool:
         if self._summing_s < SLOW_SUM_S or not answering:
             return False
-        if self._summing_s < SLOW_SUM_GRADIENTS * min(s.compute_s or self._summing_s for s in answering):
+        if self._summing_s < SLOW_SUM_GRADIENTS * min(
+            s.gradients.compute_s or self._summing_s for s in answering
+        ):
             return False
         version = max(status.version for status in answering)
-        if any(status.partials and status.version == version for status in answering):
+        if any(status.gradients.partials and status.version == version for status in answering):
             self._submitted_at = min(self._submitted_at, now)
-        awaited = (s.working or (s.active and not s.replicas and s.lacks in (0, version)) for s in answering)
+        awaited = (
+            s.gradients.working
+            or (s.node.active and not s.node.replicas and s.catch_up.lacks in (0, version))
+            for s in answering
+        )
         return now < self._submitted_at + min(self._summing_s / 2, LONGEST_WAIT_S) and any(awaited)
 
     def _is_catching_up(self, answering: list[Status], now: float) -> bool:
         """Once most have caught up, the last few get as long again."""
-        behind = sum(status.catching_up and not status.replicas for status in answering)
-        if behind > sum(status.replicas > 0 for status in answering) > 0 and behind > 1:
+        behind = sum(status.catch_up.catching_up and not status.node.replicas for status in answering)
+        if behind > sum(status.node.replicas > 0 for status in answering) > 0 and behind > 1:
             self._began_at = began_at = now if self._began_at is None else self._began_at
             self._until = min(2 * now - began_at, began_at + LONGEST_WAIT_S)
         return behind > 0 and now <= self._until

@@ -89,7 +89,7 @@ class SlowNodes:
         """Call as each version is decided. `round_s` is what a round takes when nothing holds it up."""
         elapsed_s, self._judged_at = now - self._judged_at, now
         reports = {
-            status.stager: status.transits for status in statuses if status.stager not in self._silent_in
+            status.stager: status.sums.transits for status in statuses if status.stager not in self._silent_in
         }
         debts_s = {stager: record.debt_s for stager, record in self._records.items()}
         late_s = delays_by_stager(reports, self.sidelined, debts_s)

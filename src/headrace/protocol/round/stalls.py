@@ -46,7 +46,7 @@ class Stalls:
 
     def is_stuck(self, attempt: int, statuses: list[Status], patience_s: float, now: float) -> bool:
         """Ask often, while the attempt waits for nothing but the network."""
-        if (progress := (attempt, sum(status.pieces for status in statuses))) != self._progress:
+        if (progress := (attempt, sum(status.sums.pieces for status in statuses))) != self._progress:
             if (
                 attempt == self._progress[0]
                 and self._gaps
@@ -74,14 +74,21 @@ class Stalls:
 def gaps_in(attempt: int, statuses: list[Status]) -> list[tuple[int, int]]:
     """Who owes slices to whom, at the earliest stage that lacks any. Later stages only wait for that one."""
     stage = earliest_stage(attempt, statuses)
-    waiting = [status for status in statuses if status.attempt == attempt and status.waiting[0] == stage]
+    waiting = [
+        status for status in statuses if status.sums.attempt == attempt and status.sums.waiting[0] == stage
+    ]
     return [
-        (peer, status.stager) for status in waiting for peer in status.waiting[1] if peer != status.stager
+        (peer, status.stager)
+        for status in waiting
+        for peer in status.sums.waiting[1]
+        if peer != status.stager
     ]
 
 
 def earliest_stage(attempt: int, statuses: list[Status]) -> int:
-    return min((s.waiting[0] for s in statuses if s.attempt == attempt and s.waiting[1]), default=0)
+    return min(
+        (s.sums.waiting[0] for s in statuses if s.sums.attempt == attempt and s.sums.waiting[1]), default=0
+    )
 
 
 def _longest_unexplained_s(ended: deque[_Standstill]) -> float:
@@ -94,7 +101,7 @@ def _longest_unexplained_s(ended: deque[_Standstill]) -> float:
 
 def _trickling(gaps: list[tuple[int, int]], statuses: list[Status]) -> list[tuple[int, int]]:
     """The gaps across which bytes are arriving."""
-    arriving = {(peer, status.stager) for status in statuses for peer in status.arriving}
+    arriving = {(peer, status.stager) for status in statuses for peer in status.sums.arriving}
     return [gap for gap in gaps if gap in arriving]
 
 

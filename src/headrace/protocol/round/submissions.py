@@ -177,7 +177,7 @@ class Submissions:
             effects += self._turn_down_diverged(run.assignment.state, run, now)
             return effects
         effects = [
-            each.judge(applied=partial.id in run.assignment.used)
+            each.judge(applied=partial.id in run.assignment.round.used)
             for partial, members in self._sealed.values()
             for each in members
         ]
@@ -186,7 +186,9 @@ class Submissions:
         return effects + self._step_sums(sums.RoundEnded(), run, now)
 
     def _obey_cutoff(self, run: RunFacts, now: float) -> Effects:
-        return self._step_sums(sums.Cutoff(), run, now) if run.assignment and run.assignment.cutoff else []
+        return (
+            self._step_sums(sums.Cutoff(), run, now) if run.assignment and run.assignment.round.cutoff else []
+        )
 
     def _turn_down_diverged(self, state: int, run: RunFacts, now: float) -> Effects:
         """`state` is the digest on record for this round's version, or 0 if there is none yet."""
@@ -213,7 +215,7 @@ class Submissions:
             effects.append(effect)
             if isinstance(effect, Stream) and effect.partial != self._streaming:
                 self._streaming = effect.partial
-                plan = run.assignment.plan if run.assignment else None
+                plan = run.assignment.round.plan if run.assignment else None
                 if plan is None or (run.me, effect.partial) not in plan.partials:
                     effects.append(StatusChanged())  # the leader may be putting the plan off until now
             elif isinstance(effect, Withdraw):

@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from headrace.core.messages import Status
-from headrace.core.messages.rounds import VoteTerms
+from headrace.core.messages.assignment import VoteTerms
 
 # Replicas keep no copy only where a second computation is all but certain: when a version has gradients from
 # this many nodes, whose trainers are waiting for its update, and the run has more than so many.
@@ -104,7 +104,7 @@ class Vote:
     def _tally(self, voters: Voters) -> dict[int, _Tally]:
         tallies: defaultdict[int, _Tally] = defaultdict(_Tally)
         for node, status in voters.by_node.items():
-            for ballot in status.ballots if status.version == self.version else ():
+            for ballot in status.node.ballots if status.version == self.version else ():
                 tally = tallies[ballot.state]
                 tally.nodes.add(node)
                 tally.replicas += 1
@@ -114,12 +114,14 @@ class Vote:
 
     def _is_a_peer_near(self, voters: Voters) -> bool:
         """Its digest is worth having while nothing waits, as a machine may give the same wrong bits twice."""
-        return any(status.yet_to_vote and status.holds >= self.version - 1 for status in voters.answering)
+        return any(
+            status.node.yet_to_vote and status.node.holds >= self.version - 1 for status in voters.answering
+        )
 
     def _may_add_a_computation(self, status: Status) -> bool:
         if status.version != self.version:
-            return status.active > status.blank
-        return status.yet_to_vote > 0 or any(ballot.may_repeat for ballot in status.ballots)
+            return status.node.active > status.catch_up.blank
+        return status.node.yet_to_vote > 0 or any(ballot.may_repeat for ballot in status.node.ballots)
 
 
 def _are_two(replicas: int, nodes: int, of_nodes: int) -> bool:

@@ -126,7 +126,7 @@ class Seen:
 
     @property
     def may_have_trainers(self) -> bool:
-        return self.status is None or bool(self.status.trainers or self.status.absent)
+        return self.status is None or bool(self.status.node.trainers or self.status.node.absent)
 
 
 class Membership:
@@ -191,7 +191,7 @@ class Membership:
     def lacks(self, stager: int) -> int:
         """The update that this stager needs before any of its trainers can go on, or 0."""
         status = self.seen[stager].status
-        return status.lacks if status and not status.replicas else 0
+        return status.catch_up.lacks if status and not status.node.replicas else 0
 
     def is_deaf(self, now: float) -> bool:
         """No stager with a trainer has answered for a while, so another keeper might do better."""
@@ -236,7 +236,7 @@ class Membership:
         )
         self.patience_s += model.nbytes / BUSY_BYTES_PER_S if model else 0.0
         self._due_at = now + self.heartbeat_s
-        if any(status.active for status in self.answering(now)):
+        if any(status.node.active for status in self.answering(now)):
             self._heard_trainer_at = now
         effects = [] if log_state.closed else self._expel_the_dead(tick.needed, now)
         return [*effects, HeartbeatBegan()]
@@ -373,7 +373,10 @@ class HeartbeatSkipping:
         if skipped >= FEWEST_SKIPPED and 0.3 < since_s / self._gap_s < 0.5:
             return False
         statuses = (seen.status for seen in membership.seen.values())
-        return not any(status and (status.blank or status.lacks or status.orphans) for status in statuses)
+        return not any(
+            status and (status.catch_up.blank or status.catch_up.lacks or status.gradients.orphans)
+            for status in statuses
+        )
 
 
 class Quarantine:

@@ -262,7 +262,9 @@ class Shutdown:
         self.last_samples = everybody_heard and progress.feeders_drained
         awaited = self._membership.awaited
         all_answer = self.last_samples and self._membership.silent(now.awake).isdisjoint(awaited)
-        empty = all_answer and all(seen.status and not seen.status.unseen for seen in awaited.values())
+        empty = all_answer and all(
+            seen.status and not seen.status.samples.unseen for seen in awaited.values()
+        )
         self._empty_heartbeats = self._empty_heartbeats + 1 if empty else 0
         return self._empty_heartbeats >= EMPTY_HEARTBEATS
 
@@ -277,7 +279,7 @@ class Shutdown:
 
     def _has_nothing_left(self) -> bool:
         statuses = [seen.status for seen in self._membership.seen.values()]
-        return self._empty_heartbeats >= EMPTY_HEARTBEATS and not any(s and s.seen for s in statuses)
+        return self._empty_heartbeats >= EMPTY_HEARTBEATS and not any(s and s.samples.seen for s in statuses)
 
     def _give_up_training_on(self) -> list[ShutdownEffect]:
         """Samples that a restore has undone may not be replayed (I13), so all it can do is to say so."""
@@ -291,7 +293,7 @@ class Shutdown:
         return now.awake - max(self._rounds.decided_at, self._asked_at, self._awaited_at)
 
     def _batch_s(self) -> float:
-        return max((status.compute_s for status in self._rounds.statuses()), default=0.0)
+        return max((status.gradients.compute_s for status in self._rounds.statuses()), default=0.0)
 
     def _has_stalled(self, now: Instant) -> bool:
         patience_s = max(TRAIN_ON_PATIENCE_S + 3 * self._batch_s(), self._log_state.stop_patience_s or 0)

@@ -40,8 +40,10 @@ class Heir:
 
     def take(self, label: Label, columns: Columns, is_carried: bool = False) -> None:
         view, span, reservoir = self._view, label.span, self._reservoirs[label.use]
-        restored_at, checkpoint = view.assignment.restore if view.assignment else (0, 0)
-        is_undone = view.assignment is not None and view.assignment.weights.retraining.undoes(label.used_in)
+        restored_at, checkpoint = view.assignment.recovery.restore if view.assignment else (0, 0)
+        is_undone = view.assignment is not None and view.assignment.joining.weights.retraining.undoes(
+            label.used_in
+        )
         if label.use == Use.REPLAY and is_undone:
             return
         if checkpoint < label.used_in < restored_at or not self._wants(label.use, label.era):

@@ -26,7 +26,7 @@ PAUSES_S = (1.0, 2.0, 4.0, 8.0, 16.0, 32.0, 600.0)  # after each time that all h
 
 
 def _restore(view: View) -> tuple[int, int]:
-    return view.assignment.restore if view.assignment else (0, 0)
+    return view.assignment.recovery.restore if view.assignment else (0, 0)
 
 
 class Asker(Receiver):

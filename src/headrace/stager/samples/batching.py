@@ -59,7 +59,9 @@ class BatchServer:
             waited_s = now - max(session.supply.wanted_at, self._empty_at)
             if not self._batches and self._awaits_a_mix(waited_s):
                 return
-            is_due = waited_s > SHORT_BATCH_AFTER_S or view.assignment.last_samples or buffer.fill > 0.5
+            is_due = (
+                waited_s > SHORT_BATCH_AFTER_S or view.assignment.samples.last_samples or buffer.fill > 0.5
+            )
             is_enough = buffer.ready >= buffer.fresh_in(self.batcher.usual_size(session))
             takes_few, is_idle = buffer.ready > 0 and is_due, self._would_stand_idle(session)
             if is_enough or (takes_few and not is_idle):
@@ -76,7 +78,7 @@ class BatchServer:
 
     def exhausted(self, sessions: Iterable[TrainerSession]) -> list[TrainerSession]:
         """Those that hold batches and wait for another, which will never come."""
-        if not (self._view.assignment and self._view.assignment.last_samples) or self._buffer.ready:
+        if not (self._view.assignment and self._view.assignment.samples.last_samples) or self._buffer.ready:
             return []
         waiting = [
             each for each in sessions if each.supply.wants and each.supply.batches and not each.is_computing
@@ -91,7 +93,7 @@ class BatchServer:
         So it waits for more, and if the others have a stock, for its part of that.
         """
         assert self._view.assignment is not None
-        stocking, buffer = self._view.assignment.stocking, self._buffer
+        stocking, buffer = self._view.assignment.samples.stocking, self._buffer
         intake = stocking.intakes.get(self._view.me, math.inf)  # the leader may not know of our trainer yet
         if stocking.level_s and buffer.ready_bytes < STOCKED * stocking.level_s * intake:
             return waited_s < STOCKED_AFTER_S
@@ -150,7 +152,7 @@ class Batcher:
 
     def draw(self, session: TrainerSession, fill: bool = False) -> tuple[list[Draw], int]:
         """A batch and its bytes. With `fill`, replays take the place of fresh samples that are lacking."""
-        buffer, target_s = self._buffer, self._view.assignment.batch_s if self._view.assignment else 0.0
+        buffer, target_s = self._buffer, self._view.assignment.round.batch_s if self._view.assignment else 0.0
         usual = self.usual_size(session)
         draws = [draw for draw in self._carried if buffer.take_again(draw)]
         wanted = (
@@ -229,17 +231,19 @@ class Batcher:
 
     def _is_too_long(self, session: TrainerSession, predicted_s: float) -> bool:
         view = self._view
-        if view.assignment is None or not view.assignment.batch_s or not session.speed.cost.can_shrink:
+        if view.assignment is None or not view.assignment.round.batch_s or not session.speed.cost.can_shrink:
             return False
-        slack_s = max(TOLERANCE * view.assignment.batch_s, view.config.training.grace_ms / 1000)
-        return predicted_s > view.assignment.batch_s + slack_s
+        slack_s = max(TOLERANCE * view.assignment.round.batch_s, view.config.training.grace_ms / 1000)
+        return predicted_s > view.assignment.round.batch_s + slack_s
 
     def scale(self, session: TrainerSession) -> float:
         """The share of a full batch that this trainer can compute in time."""
         assignment, full_s = self._view.assignment, self.full_s(session)
         if assignment is None or not self._is_too_long(session, full_s):
             return 1.0
-        return max(MIN_SCALE, float((assignment.batch_s / full_s) ** (1 / session.speed.cost.elasticity)))
+        return max(
+            MIN_SCALE, float((assignment.round.batch_s / full_s) ** (1 / session.speed.cost.elasticity))
+        )
 
 
 class ReplayAllowance:
@@ -265,7 +269,7 @@ class ReplayAllowance:
         assignment = self._view.assignment
         if assignment is None or not self._has_replays(session) or self._is_unlimited():
             return
-        if self._buffer.ready or not assignment.last_samples:
+        if self._buffer.ready or not assignment.samples.last_samples:
             self._had_fresh_at = self._view.version
         self._settle()
 
@@ -287,7 +291,7 @@ class ReplayAllowance:
 
     def _is_unlimited(self) -> bool:
         assignment = self._view.assignment
-        return assignment is not None and assignment.last_samples and assignment.trains_on
+        return assignment is not None and assignment.samples.last_samples and assignment.samples.trains_on
 
     def charge(self, draws: list[Draw]) -> None:
         """Call for each batch that is served."""

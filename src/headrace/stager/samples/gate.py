@@ -88,7 +88,7 @@ class Gate:
         self._view.host.after(min(left_s, REASSURE_EVERY_S), woken)
 
     def _share_of_step_s(self, share: float, bounds_s: tuple[float, float]) -> float:
-        step_s = self._view.assignment.stocking.step_s if self._view.assignment else 0.0
+        step_s = self._view.assignment.samples.stocking.step_s if self._view.assignment else 0.0
         return min(max(bounds_s[0], share * step_s), bounds_s[1])
 
     def _set(self, shut: bool) -> None:

@@ -217,7 +217,7 @@ class Shuffler:
 
     @property
     def _stocking(self) -> Stocking:
-        return self._view.assignment.stocking if self._view.assignment else Stocking()
+        return self._view.assignment.samples.stocking if self._view.assignment else Stocking()
 
     def _bytes_for(self, seconds: float) -> float:
         """What our trainers use in this time; 0 if that is not known."""
@@ -250,8 +250,8 @@ class Shuffler:
     def tick(self, idle: bool) -> None:
         """`idle` says that no trainer here is taking samples."""
         view = self._view
-        demand_weights = view.assignment.demand_weights if view.assignment else {}
-        consumers = view.assignment.handovers.get(view.me, []) if view.assignment else []
+        demand_weights = view.assignment.samples.demand_weights if view.assignment else {}
+        consumers = view.assignment.samples.handovers.get(view.me, []) if view.assignment else []
         for inlet in list(self._inlets.values()):
             inlet.reopen_window()
         for peer, outlet in list(self._outlets.items()):
@@ -270,7 +270,7 @@ class Shuffler:
             self.buffer.hurry(view.host.now() - overdue_s)
         if view.assignment is None or view.event_buffer.full:
             return
-        if idle or view.me in view.assignment.laggards:
+        if idle or view.me in view.assignment.samples.laggards:
             self._hand_over(consumers, keep_bytes=-1)
         else:
             self._thin()
@@ -316,7 +316,7 @@ class Shuffler:
         view = self._view
         if view.assignment is None:
             return False
-        demand_weights = view.assignment.demand_weights
+        demand_weights = view.assignment.samples.demand_weights
         bar = ENOUGH_DEMAND * sum(demand_weights.values()) * view.host.random.random()
         return demand_weights.get(view.me, 0.0) * len(demand_weights) > bar
 
@@ -340,9 +340,9 @@ class Shuffler:
         What it is owed of this rank counts too. Otherwise chance could give it most of one rank's blocks.
         """
         view, of_all, of_rank = self._view, self._balances, self._rank_balances[rank % RANK_BALANCES]
-        if view.assignment is None or not view.assignment.demand_weights:
+        if view.assignment is None or not view.assignment.samples.demand_weights:
             return view.me
-        demand_weights, random = view.assignment.demand_weights, view.host.random.random
+        demand_weights, random = view.assignment.samples.demand_weights, view.host.random.random
         stalled_before = view.clock() - view.patience_s / 2
         chosen, most = view.me, float("-inf")
         for peer in demand_weights:

@@ -82,7 +82,9 @@ class GradientLinks(Receiver):
         limit = MAX_BACKLOG_MODELS * (view.layout.model.nbytes if view.layout.model else 0) + (1 << 20)
         # After a cut, TCP may back off for seconds more. A new link does not.
         suspected = (
-            set(view.assignment.suspected).difference(view.assignment.returning) if view.assignment else set()
+            set(view.assignment.round.suspected).difference(view.assignment.round.returning)
+            if view.assignment
+            else set()
         )
         self._suspected_since = {
             stager: self._suspected_since.get(stager, view.clock()) for stager in suspected

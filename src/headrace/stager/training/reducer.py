@@ -91,7 +91,7 @@ class Reducer:
     def on_assignment(self) -> None:
         view = self._view
         assert view.assignment is not None
-        self.step(Assigned(view.assignment, view.routes, view.group, view.assignment.returning))
+        self.step(Assigned(view.assignment, view.routes, view.group, view.assignment.round.returning))
 
     def step(self, event: Event) -> None:
         """An event that arises while effects are being carried out waits until they all are."""
@@ -200,7 +200,7 @@ class Reducer:
 
     def _resend(self, peer: int) -> None:
         assignment = self._view.assignment
-        is_away = assignment and peer in assignment.suspected and peer not in assignment.returning
+        is_away = assignment and peer in assignment.round.suspected and peer not in assignment.round.returning
         if is_away and peer in self._view.members:
             return self._view.host.after(RESEND_S, partial(self._resend, peer))
         self._broken.remove(peer)

@@ -1,0 +1,192 @@
+"""For one round: whose gradients are worth planning for, and when to stop waiting. See waiting.py."""
+
+import statistics
+from collections.abc import Container
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from headrace.core.messages import Announcement
+from headrace.protocol.round.pacing import Extensions, LastChances, Lateness, Straggler
+from headrace.protocol.round.survey import Candidates, Planned, Surveyed
+
+GRACE_SHARE = 0.25  # of a gradient's usual time: how late a trainer may start and still be planned for
+LAST_CHANCE = 2  # times the longest that a round otherwise waits
+STEP_SHARE = 0.03  # of that time: a delay shorter than this is not worth telling from none
+GUESSED_BYTES_PER_S = 2e9  # for the cost of a second attempt, until one has been timed
+
+
+class Choice(NamedTuple):
+    wanted: set[int]  # the partial sums that are worth having
+    is_worth_a_plan: bool  # now, though some of them are still being computed
+    close_at: float  # when to close the round or, if that is still to come, to choose again
+
+
+@dataclass
+class History:
+    """What one round of a term learns for the next."""
+
+    extensions: Extensions = field(default_factory=Extensions)
+    last_chances: LastChances = field(default_factory=LastChances)
+    lateness: Lateness = field(default_factory=Lateness)
+    timed_redo_s: float = 0.0
+
+    def redo_s(self, survey: Surveyed) -> float:
+        """What summing again costs, once every slice is with its owner."""
+        return self.timed_redo_s or survey.routes.model.nbytes / GUESSED_BYTES_PER_S
+
+
+class Deadline:
+    def __init__(self, base: int, history: History, least_grace_s: float) -> None:
+        self._base, self._history, self._least_grace_s = base, history, least_grace_s
+        self.compute_s = 0.0  # a gradient's usual time
+        self.submitted = 0  # gradients
+        self._due_at: dict[int, float] = {}  # by partial sum
+        self._owed: set[int] = set()  # partial sums with a trainer whose last gradient missed
+        self._usual_due_at: float | None = None
+        self._grace_s = least_grace_s
+        self._first_at = self._latest_at = 0.0  # of the gradients
+        self._extended_s: dict[int, float] = {}  # by the stagers that have been granted an extension
+        self._is_extending = False  # one of those has yet to submit
+
+    def choose(self, survey: Surveyed, candidates: Candidates, planned: Planned | None, now: float) -> Choice:
+        self._estimate(survey, candidates, now)
+        extension_s = self._extension_s(survey, now)
+        wanted = self._wanted(survey, candidates, planned, extension_s, now)
+        awaited = [candidates.open[partial] for partial in wanted if partial in candidates.open]
+        in_plan = planned.partials if planned else ()
+        close_at = self._closing_time(survey, awaited, candidates.unannounced, in_plan, extension_s, now)
+        return Choice(
+            wanted, bool(awaited) and self._is_time_to_plan(candidates, planned, wanted, now), close_at
+        )
+
+    def left_s(self, now: float) -> float | None:
+        if self._usual_due_at is None or self._is_extending:
+            return None
+        left_s = self._usual_due_at + self._grace_s - now
+        return max(0.0, left_s) if left_s > 0 or self.submitted else None
+
+    def extended_for(self, at_least_s: float, now: float) -> list[int]:
+        is_held = self._is_extending and self.submitted and now - self._first_at > at_least_s
+        return list(self._extended_s) if is_held else []
+
+    def is_stale(self, planned: Planned, now: float) -> bool:
+        return now - planned.at > 2 * (self.compute_s + self._grace_s)
+
+    def end(self, survey: Surveyed, planned: Planned, now: float) -> None:
+        history = self._history
+        if planned.is_redo:  # one that met a pause must not make every later round wait
+            history.timed_redo_s = min(now - planned.at, 2 * history.redo_s(survey))
+        history.extensions.note_used(self._base, self._extended_s.keys(), now)
+
+    def _estimate(self, survey: Surveyed, candidates: Candidates, now: float) -> None:
+        self.compute_s = statistics.median(
+            [s.gradients.compute_s for s in survey.statuses if s.gradients.compute_s] or [0.0]
+        )
+        # Leaving a straggler out means summing again, so waiting is cheaper for at least that long.
+        least_s = max(self._least_grace_s, survey.answer_s, min(self._history.redo_s(survey), self.compute_s))
+        self._grace_s = max(least_s, GRACE_SHARE * self.compute_s)
+        missed = {status.stager for status in survey.statuses if status.gradients.misses}
+        self._owed.update(partial for partial, stager in candidates.stagers.items() if stager in missed)
+        for partial, announced in candidates.open.items():
+            if announced.misses:
+                self._owed.add(partial)
+            if announced.due_in_s is not None:
+                self._due_at.setdefault(partial, now + announced.due_in_s)
+        due_at = [self._due_at[partial] for partial in candidates.stagers if partial in self._due_at]
+        self._usual_due_at = statistics.median_high(due_at) if due_at else None
+        submitted = candidates.trainers_in(candidates.sealed) + sum(
+            a.submitted for a in candidates.open.values()
+        )
+        if submitted > self.submitted:
+            self._first_at, self._latest_at = self._first_at if self.submitted else now, now
+        self.submitted = submitted
+
+    def _extension_s(self, survey: Surveyed, now: float) -> float:
+        """Now and then, the round waits for a trainer that smaller batches do not help."""
+        needs_s = {
+            s.stager: s.gradients.extension_s
+            for s in survey.statuses
+            if s.version == self._base and s.gradients.extension_s
+        }
+        granted = self._history.extensions.grant(self._base, needs_s, self.compute_s, now)
+        # What is left to do shrinks, while the extension counts from the round's first gradient.
+        for stager in granted:
+            self._extended_s[stager] = max(needs_s[stager], self._extended_s.get(stager, 0.0))
+        awaited_s = [seconds for stager, seconds in self._extended_s.items() if stager in needs_s]
+        self._is_extending = bool(awaited_s)
+        return max(awaited_s, default=0.0)
+
+    def _wanted(
+        self,
+        survey: Surveyed,
+        candidates: Candidates,
+        planned: Planned | None,
+        extension_s: float,
+        now: float,
+    ) -> set[int]:
+        """The partial sums that the plan should name, if the round does not close now."""
+        latest_at = max(now, self._usual_due_at or now) + extension_s + 2 * self._grace_s
+        timely = {
+            p for p in candidates.stagers if p in candidates.sealed or self._due_at.get(p, now) <= latest_at
+        }
+        if planned is None:
+            return timely
+        newcomers = timely - planned.partials.keys()
+        gain_s = self.compute_s * candidates.trainers_in(newcomers) / candidates.trainers_in(planned.partials)
+        # Adding one wastes the sums made so far.
+        worth = planned.progress * self._history.redo_s(survey) <= max(gain_s, self._least_grace_s)
+        worth |= not self._owed.isdisjoint(newcomers)  # I11: one that has just missed is added at any cost
+        return planned.partials.keys() | (newcomers if worth else ())
+
+    def _closing_time(
+        self,
+        survey: Surveyed,
+        awaited: list[Announcement],
+        unannounced: int,
+        planned: Container[int],
+        extension_s: float,
+        now: float,
+    ) -> float:
+        """When to close the round or, if that is still to come, to think again."""
+        if not self.submitted:
+            return float("inf")
+        # I11: a deadline extension counts from the first gradient, as the round may have opened long before.
+        if extension_s and now < (until := self._first_at + extension_s + self._grace_s):
+            return until
+        longest_s = self.compute_s + self._grace_s
+        is_owed = self._history.last_chances.awaited(self._base, survey.statuses, longest_s)
+        # I11: after two misses it is awaited, though news of its gradient is slow to come.
+        if is_owed and now < (until := self._first_at + LAST_CHANCE * longest_s):
+            return until
+        if not awaited and not unannounced:
+            return float("-inf")
+        least_s = max(self._least_grace_s, survey.answer_s)
+        if any(announced.misses for announced in awaited):  # I11: it is not left out again for a small gain
+            least_s = self._grace_s
+        earliest_at, latest_at = self._latest_at + least_s, self._first_at + self.compute_s + self._grace_s
+        if now < earliest_at or now >= latest_at:
+            return min(earliest_at, latest_at)
+        usual_at = self._usual_due_at or self._first_at
+        stragglers = [
+            Straggler(now - self._due_at.get(a.id, usual_at), a.trainers - a.submitted, a.id in planned)
+            for a in awaited
+        ]
+        stragglers += [Straggler(-self.compute_s, 1, False)] * unannounced
+        step_s, round_s = (
+            max(least_s, STEP_SHARE * self.compute_s, 1e-3),
+            self.compute_s + now - self._first_at,
+        )
+        redo_s = self._history.redo_s(survey)
+        if self._history.lateness.is_worth_waiting(stragglers, self.submitted, round_s, redo_s, step_s):
+            return min(now + step_s / 2, latest_at)
+        return now
+
+    def _is_time_to_plan(
+        self, candidates: Candidates, planned: Planned | None, wanted: set[int], now: float
+    ) -> bool:
+        """Trainers start at nearly the same time, and a plan for each would flood a large grid."""
+        if planned is None:
+            streaming = candidates.sealed or any(a.progress for a in candidates.open.values())
+            return bool(streaming) or not candidates.unannounced
+        changed = wanted != planned.partials.keys()
+        return changed and (not candidates.unannounced or now - planned.at >= self._grace_s)

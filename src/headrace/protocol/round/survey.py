@@ -1,0 +1,50 @@
+"""What the leader knows of the open round. Both the round and its policy of waiting read this."""
+
+from collections.abc import Container, Iterable
+from dataclasses import dataclass, field
+
+from headrace.core.layout import Routes
+from headrace.core.messages import Announcement, Plan, Status
+from headrace.core.records import PartialSum
+from headrace.protocol.round.copies import Copies
+
+
+@dataclass(slots=True)
+class Surveyed:
+    """All that the leader knows of the stagers that are taking part."""
+
+    statuses: list[Status]
+    routes: Routes
+    members: Container[int]
+    state: int  # the current version's digest, or 0 while the vote on it is open
+    patience_s: float
+    answer_s: float  # how long a healthy stager takes to answer
+    alone: bool  # only one stager answers, so there can be no second copy
+    rows_are_whole: bool  # no link between stagers is known to have been cut lately
+    with_replicas: list[int]  # the stagers that have any, whether or not their gradients are wanted
+
+
+@dataclass
+class Candidates:
+    """The partial sums that could be part of the next version."""
+
+    sealed: dict[int, PartialSum] = field(default_factory=dict)
+    open: dict[int, Announcement] = field(default_factory=dict)
+    stagers: dict[int, int] = field(default_factory=dict)  # of both kinds
+    unannounced: int = 0  # trainers that are expected, but have not started
+
+    def trainers_in(self, partials: Iterable[int]) -> int:
+        sealed = self.sealed
+        return sum(len(sealed[p].contributions) if p in sealed else self.open[p].trainers for p in partials)
+
+
+@dataclass
+class Planned:
+    attempt: int
+    at: float
+    partials: dict[int, int]  # the stager of each
+    plans: list[Plan]  # one for each group
+    needs: set[int]  # contributors and owners
+    copies: Copies
+    is_redo: bool  # everything was sealed when it was planned
+    progress: float = 0.0  # the share of the vector that all of its partial sums have streamed

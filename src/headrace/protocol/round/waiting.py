@@ -1,0 +1,81 @@
+"""The leader's policy of waiting: every choice between going on and waiting longer, behind one interface.
+
+The round (round.py) and the coordinator ask, and stay safe whatever the answers are. Those only set goodput.
+
+    before a plan    for most stagers to catch up       `holds_back`    pacing.py
+    while it stands  for stragglers' gradients          `choose`        deadline.py, pacing.py
+                     for a trainer to begin one         `closes_in_s`   which stagers turn into a StartBy
+    once it closes   for slices that do not arrive      `is_stuck`      stalls.py
+"""
+
+import math
+from collections import deque
+
+from headrace.core.messages import Status
+from headrace.protocol.round.deadline import Choice, Deadline, History
+from headrace.protocol.round.pacing import Majority
+from headrace.protocol.round.stalls import Stalls
+from headrace.protocol.round.survey import Candidates, Planned, Surveyed
+
+
+class Waiting:
+    """There is one for each term. Call `open` as each round begins."""
+
+    def __init__(self, least_grace_s: float) -> None:
+        self._least_grace_s, self._history, self._stalls = least_grace_s, History(), Stalls()
+        self._gradients_seen: dict[int, int] = {}  # by stager, so that each is counted once
+        self._summings_s = deque([0.0], maxlen=2)  # the lesser counts, so that one pause does not
+        self._closed_at = 0.0
+
+    # What happens.
+
+    def open(self, base: int) -> None:
+        self._deadline = Deadline(base, self._history, self._least_grace_s)
+        self._majority = Majority(min(self._summings_s))
+        self._stalls.note_decision()
+
+    def hear(self, statuses: list[Status], planned: Planned | None) -> bool:
+        """Whether this news may change what `choose` says."""
+        for status in statuses:
+            count, late_s = status.gradients.lateness
+            if self._gradients_seen.get(status.stager, 0) != count and math.isfinite(late_s):
+                self._gradients_seen[status.stager] = count
+                self._history.lateness.add(late_s)
+        announced = (announced for status in statuses for announced in status.gradients.announced)
+        submissions = self._deadline.submitted or any(status.gradients.partials for status in statuses)
+        return bool(submissions) or any(planned is None or each.submitted for each in announced)
+
+    def note_close(self, now: float) -> None:
+        self._closed_at = now
+
+    def note_failure(self) -> None:
+        self._stalls.note_failure()
+
+    def note_proposal(self, survey: Surveyed, planned: Planned, now: float) -> None:
+        self._gradients_seen = {s: count for s, count in self._gradients_seen.items() if s in survey.members}
+        self._summings_s.append(now - self._closed_at)
+        self._deadline.end(survey, planned, now)
+
+    # What to do.
+
+    def holds_back(self, answering: list[Status], now: float) -> bool:
+        """Whether to make no plan yet."""
+        return self._majority.is_behind(answering, now)
+
+    def choose(self, survey: Surveyed, candidates: Candidates, planned: Planned | None, now: float) -> Choice:
+        """Its `close_at` is infinite until a gradient has been submitted."""
+        return self._deadline.choose(survey, candidates, planned, now)
+
+    def closes_in_s(self, now: float) -> float | None:
+        return self._deadline.left_s(now)
+
+    def extended_for(self, at_least_s: float, now: float) -> list[int]:
+        return self._deadline.extended_for(at_least_s, now)
+
+    def may_give_up(self, planned: Planned, now: float) -> bool:
+        """Whether new routes would waste nothing, or this plan has kept newcomers out for long enough."""
+        return not planned.progress or self._deadline.is_stale(planned, now)
+
+    def is_stuck(self, planned: Planned, statuses: list[Status], patience_s: float, now: float) -> bool:
+        """Ask often, while the plan waits for nothing but the network."""
+        return self._stalls.is_stuck(planned.attempt, statuses, patience_s, now)
