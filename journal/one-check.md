@@ -31,7 +31,7 @@ That is excused if its own node was struck within 5 s of their exit. C11 still h
 
 Three more alarms were the check's own. A gradient that was not finite was rightly called missed, as an update overtook it after Ctrl-C. A count of losses was 14 s old, since `status` uses a reading
 again for a while, so the story now waits for the next one. And one kind's share was 0.878 against a limit of 0.88, on a busy machine that had trained on only 322 of its samples, where
-chance alone gives 6%. That limit stays, and such a run now lasts until 8,000 samples have been used.
+chance alone gives 6%. That limit stays, and such a run now lasts until 8,000 samples have been used. The same seed then gave 0.991.
 
 ## Four checks that had been eased
 
