@@ -26,6 +26,7 @@ class Role:
         self.name, self.kind, self.node = name, name.split("-")[0], node
         self.job = job  # what a rank or trainer is told as it starts
         self.flags: list[str] = []  # a keeper's further options
+        self.env: dict[str, str] = {}  # further variables
         self.prefix: list[str] = []  # a command that the process is run under
         self.process: subprocess.Popen[bytes] | Adopted | None = None
         self.life, self.lives = "", 0

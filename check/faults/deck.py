@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from check.cluster.cluster import Cluster
-from check.faults import cards, disks, grey, network, processes, scripts
+from check.faults import cards, disks, grey, network, processes, retrains, scripts
 from check.records import now
 
 Fault = Callable[[Cluster], None]
@@ -98,6 +98,7 @@ DECKS: dict[str, dict[Fault, float]] = {
     },
     "grey": dict.fromkeys(grey.GREY, 0.7)
     | {grey.grey_and_blow: 3, grey.rack_switched_off: 1, grey.half_preempted: 1, grey.new_leader_at_peak: 1},
+    "retrains": {retrains.retrain: 2},
     "aimed": {cards.aimed: 20},
     "storm": {storm: 3},
 }
