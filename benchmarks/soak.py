@@ -20,6 +20,7 @@ from check.records import now
 
 MORTAL = ("keeper-0", "feeder-1", "rank-3", "stager-3", "trainer-3")
 HARMLESS = ("pause", "cut", "mute", "deafen", "split", "send NaN", "go back", "a step larger")
+KEPT_CHECKPOINTS = 16
 GLANCE_EVERY_S = 0.02
 GLANCES_A_SAMPLE = 100
 
@@ -56,6 +57,7 @@ def play(c: Cluster) -> None:
 
     story.begin(c)
     story.settle(c)
+    c.commits(KEPT_CHECKPOINTS)  # until then, the history of checkpoints is still filling up
     start = now()
     (reader := threading.Thread(target=read, daemon=True)).start()
     try:

@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from check.judge.evidence import Evidence
+from check.judge.evidence import Evidence, process_of
 
 
 def judge(ev: Evidence) -> None:
@@ -15,7 +15,8 @@ def judge(ev: Evidence) -> None:
 
     order = [v for v, *_ in ev.final.get("commits", [])]
     for v in shown if ev.tally else []:
-        kept = v <= ev.final["export"]["v"] and ev.survives.get(v, True) and (v in order or not order)
+        survives = ev.survives.get(v, True) or ev.was_abandoned(v)
+        kept = v <= ev.final["export"]["v"] and survives and (v in order or not order)
         ev.check(
             "C1", kept, f"version {v} was shown as committed, and the final model or the ledger lacks it"
         )
@@ -41,6 +42,7 @@ def judge(ev: Evidence) -> None:
                 f"version {v} restores {saved}, with {least} committed",
             )
             ev.check("C5", same, f"version {v} restores {saved}, and has other bits")
+    _retrains(ev)
     for name, claim in ev.claims.items():
         export, least = claim["export"], latest(claim["t"])
         if "error" in export:  # a reader may refuse while all keepers are frozen
@@ -53,10 +55,24 @@ def judge(ev: Evidence) -> None:
             export["v"] >= least,
             f"{name}: export gave version {export['v']}, after {least} had been shown as committed",
         )
-        same = all(export[key] == (ev.held.get(export["v"]) or export)[key] for key in ("bits", "steps"))
+        held = ev.held.get(export["v"]) or export
+        restarts = "by" in held and held["base_rate"] != ev.trainers[held["by"]]["rate"]  # its schedule
+        same = export["bits"] == held["bits"] and (restarts or export["steps"] == held["steps"])
         ev.check("C7", same, f"{name}: the export of {export['v']} has other bits than the trainers had")
     if ev.fates:
         _the_end(ev)
+
+
+def _retrains(ev: Evidence) -> None:
+    for e in ev.events["retrained"]:
+        bits = {ev.held[v]["bits"] for v in (e["v"], e["source"]) if v in ev.held}
+        ev.check("C18", len(bits) == 1, f"version {e['v']} has other bits than its source, {e['source']}")
+        left = [v for v in ev.made if e["source"] < v < e["v"] and ev.survives[v]]
+        ev.check("C18", not left, f"the final model has the versions {left}, which a retrain undid")
+        late = {
+            x["by"] for x in ev.events["version"] if x["v"] >= e["v"] and process_of(x["by"]) in e["lives"]
+        }
+        ev.check("C18", not late, f"the old trainers {late} went on after the retrain")
 
 
 def _the_end(ev: Evidence) -> None:

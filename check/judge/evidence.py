@@ -145,6 +145,10 @@ class Evidence:
     def survives(self) -> dict[int, bool]:
         return {v: all(c in self.tally for c, _ in e["mean"]) for v, e in self.held.items()}
 
+    def was_abandoned(self, v: int) -> bool:
+        """Whether the user's own retrain undid this version."""
+        return any(e["source"] < v < e["v"] for e in self.events["retrained"])
+
     @cached_property
     def applied(self) -> list[Event]:
         """The gradients that were ever in a version, in order."""

@@ -14,7 +14,7 @@ def judge(ev: Evidence) -> None:
     for batch in (*ev.gradients.values(), *ev.events["score"]):
         for *key, _, salt, member, chance in batch["samples"]:
             _delivered(ev, tuple(key), salt, member, chance)
-    times = Counter(key for g in ev.applied for key in fresh_of(g))
+    times = Counter(key for g in ev.applied if not ev.was_abandoned(g["base"] + 1) for key in fresh_of(g))
     for key, count in times.items():
         ev.check("F5", count == 1, "{} was fresh in {} applied gradients", key, count)
     for g in ev.applied:

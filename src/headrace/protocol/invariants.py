@@ -153,14 +153,19 @@ class Invariants:
         if decision := assignment.decision:
             decided = self._versions.get(decision.version)
             require("I1", decided and decided.decision == decision, "an undecided version was announced")
-        holders = sum(commit >= assignment.committed for commit in self._noted.values())
-        shown_early = assignment.committed >= 0 and holders < self._copies
+        holders = sum(commit >= assignment.recovery.committed for commit in self._noted.values())
+        shown_early = assignment.recovery.committed >= 0 and holders < self._copies
         require("C3", not shown_early, "a commit was shown before enough disks led to it")
-        if plan := assignment.plan:
+        if plan := assignment.round.plan:
             attempt = self._attempts[plan.attempt]
-            routes = assignment.term, decision, assignment.epoch, assignment.suspected, plan.groups
+            left_out = assignment.round.suspected, assignment.round.relieved
+            routes = assignment.term, decision, assignment.epoch, left_out, plan.groups
             if attempt.planned_at is None:
-                attempt.planned_at, attempt.routes, attempt.suspected = now, routes, assignment.suspected
+                attempt.planned_at, attempt.routes, attempt.suspected = (
+                    now,
+                    routes,
+                    assignment.round.suspected,
+                )
             require("I8", attempt.routes == routes, "two plans have one attempt's number")
             attempt.partials.update(partial for _, partial in plan.partials)
 
@@ -170,7 +175,7 @@ class Invariants:
             self._statuses[status.stager] = status
             went_back = status.term < before.term or status.version < before.version
             require("I14", not went_back, "a stager went back to an older assignment")
-        for partial in status.partials:
+        for partial in status.gradients.partials:
             require("I6", self._sealed.setdefault(partial.id, partial) == partial, "a sealed sum changed")
         if receiver == self._leaders[status.term]:
             answers = self._answers[status.term].setdefault(status.stager, _Answers(status.heartbeat, now))
@@ -336,7 +341,7 @@ class Invariants:
     def _use(self, part: Part, version: int) -> None:
         span, used = part.span, self._ever_used[part.span.put]
         if part.is_redone:
-            is_due = self._unseen_again[span.put].contains_range(span.lo, span.hi)
+            is_due = part.is_carried or self._unseen_again[span.put].contains_range(span.lo, span.hi)
             require("I13", is_due, "a sample is fresh again, though no retrain has undone its use")
             self._unseen_again[span.put].remove_range(span.lo, span.hi)
             self._fresh.setdefault(version, []).append(span)
@@ -353,7 +358,6 @@ class Invariants:
 
     def _on_retrain(self, continues: int, old: CommitPointer, new: CommitPointer) -> None:
         assert old.commit is not None and new.commit is not None
-        require("I20", old.is_saved, "a retrain abandoned a version that was not committed")
         is_kept = any(each.commit == old.commit for each in new.history)
         require("C6", is_kept or continues == old.commit.file.number, "the abandoned checkpoint is not kept")
         self._unseen_again.clear()

@@ -4,7 +4,7 @@ The leader has no order to remember. Each new trainer carries the request, and o
 (replica/first_weights.py). For as long as such an offer stands:
 
     1. no round is planned
-    2. the current version is committed, or restored if nobody holds it
+    2. the current version is committed, or restored if nobody holds it, unless neither can be done
     3. one new trainer is told which checkpoint to load, and saves its state
     4. one swap makes that state the next version, with its commit and its model
 
@@ -42,15 +42,16 @@ class Takeover(NamedTuple):
         """What its commit will say, as this version, after that checkpoint."""
         undone = self.source.commit.retraining.undone if self.source else ()
         abandoned = latest.commit.retraining.abandoned
-        if self.continues != latest.version:
+        if self.continues + 1 < version:
             undone = (*undone, (self.continues + 1, version))
+        if self.continues != latest.version:
             abandoned = (*abandoned, latest.version)[-MOST_ABANDONED:]
         return Retraining(self.request, version, undone, abandoned)
 
 
 def takeover_in(status: Status, commit_log: CommitLog) -> Takeover | None:
     """That which this stager's foremost new trainer asks for, if the run has yet to make it."""
-    request, kept = status.weights and status.weights.request, commit_log.pointer.history
+    request, kept = status.offer.weights and status.offer.weights.request, commit_log.pointer.history
     if not request or request.number <= commit_log.pointer.retrains or not kept:
         return None
     wanted = kept[-1].version if request.source == "latest" else request.source
