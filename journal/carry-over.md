@@ -29,7 +29,12 @@ Ratios are of the held-out loss in the worst third of the run, over the one job'
 
 | Seed | 0 | 1 | 2 | Target |
 |---|---|---|---|---|
-@JOBS@
+| Five jobs (`requeue_loss_ratio`) | 1.004 | 1.029 | 1.001 | 1.1 |
+| Six kills (`churn_loss_ratio`) | 1.002 | 1.051 | 0.996 | 1.1 |
+| Five jobs that save nothing (`unsaved_loss_ratio`) | 1.997 | 1.979 | 1.913 |  |
+| Error of the reported held-out loss (`reported_loss_error`) | 0.078 | 0.049 | 0.030 | 0.1 |
+| The same, of the last evaluation alone (`last_reported_loss_error`) | 0.283 | 0.134 | 0.172 |  |
+| The same if nothing is saved (`unsaved_reported_loss_error`) | 0.773 | 0.736 | 0.771 |  |
 
 A single evaluation is of 384 samples whose losses differ widely, so it misses the target by chance alone. `reported_loss_error` is therefore of the mean of the last ten. `status` shows the single one.
 The ramp above now ends with an error of 0.060 on its first half, against 0.039 in one job. Copying between stagers was not measured by itself: there is no run of the kills without it.

@@ -33,7 +33,24 @@ The loss on old samples alone would be the best, but a loop gives one loss for a
 
 ## On curves that it was not tuned to
 
-@DIV@
+`python -m benchmarks diverging` makes 400 runs.
+
+| | From seed 1000 | The same, mended as below | From seed 5000, mended |
+|---|---|---|---|
+| False alarms | 0 of 179 | 0 | 0 of 189 |
+| If begun trained | 1 | 1 | 1 |
+| Found in 50 versions | 59 of 98 | 64 | 58 of 101 |
+| Of those with a squared error | 51 of 55 | | 49 of 52 |
+| With an absolute or relative error | 7 of 22 | | 9 of 27 |
+| With a likelihood | 1 of 21 | | 0 of 22 |
+| Median delay, in versions | 12 | 13 | 11 |
+| The last good version was not good | 0 | | 0 |
+
+**The first rule missed the turbulence example** at 300 times its rate, though its loss went from 0.016 to 2e9. The fields had just grown, each step of the explosion was within the allowance, and so each became the new worst.
+A rise of the worst now uses the allowance up.
+
+**Losses that are not squares are mostly missed,** which is bug 860. They grow too little to pass 300 times the best, and a likelihood hides its error in its variance. Without that floor, runs that begin trained get false alarms.
+A second trigger, for a level that goes on climbing once it is above the worst, found at most 2 more of 77, and gave 1 to 10 false alarms in 141 such runs.
 
 These runs give the watch each batch's true range, where stagers only sample it. `tests/watch/test_diverging.py` has both cases on real processes.
 

@@ -5,7 +5,8 @@ On a ramp, the error on the first half was 0.79 with batches of 1, where it shou
 
 **The choice.** The replays are rounded up or down at the right odds. Carrying the remainder from batch to batch would be exact, but two trainers on one node take turns, so one could get all the replays.
 
-@SMALL@
+On that ramp, batches of 1, 2 and 3 now replay 50 to 52% at a share of a half, and batches of 2 replay 24% at a quarter.
+With batches of 1 the early error is 0.09, against 0.71 with no replay. On crowded cores, with under half as many versions, it was 0.24.
 
 **Samples of several shapes.** A batch has one shape for each kind, so its replays may not fit. What is missing is owed to the next batch.
 
