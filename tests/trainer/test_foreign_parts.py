@@ -13,6 +13,7 @@ from headrace.core.records import Commit
 from headrace.ledger.ledger import parts_of
 from headrace.storage import snapshot
 from headrace.trainer.state.replica import TorchReplica
+from headrace.trainer.state.step_hooks import StepHooks
 from tests.trainer.test_habits import update
 from tests.trainer.test_like_pytorch import Decay, Named, Script, Several, exported, scheduled
 
@@ -158,3 +159,20 @@ def test_a_buffer_of_any_sparse_layout_is_saved_as_it_is(sparse):
     expected = stiffness.clone()
     script.train(range(2), replica := script.replica())
     torch.testing.assert_close(exported(replica)["model"]["stiffness"], expected)
+
+
+@pytest.mark.parametrize("kind", [nn.Buffer, lambda value: nn.Parameter(value, requires_grad=False)])
+@pytest.mark.parametrize("layout", [torch.sparse_coo, torch.sparse_csr])
+def test_a_sparse_tensor_is_loaded_over_other_entries_and_a_hook_changes_it_once(kind, layout):
+    def build(matrix):
+        model = (script := Script()).model
+        model.graph = kind(matrix.to_sparse(layout=layout))
+        return model, script.replica(hooks=StepHooks(after=lambda _: model.graph.mul_(2)))
+
+    (_, first), (model, replica) = build(torch.ones(3, 3)), build(torch.eye(3))
+    replica.load(first.save())
+    assert replica.digest() == first.digest()
+    replica.keep_copy()
+    for compute in replica.apply, replica.repeat:
+        compute(np.ones(replica.spec.elements, "f4"), 1.0)
+    assert torch.equal(model.graph.to_dense(), torch.full((3, 3), 2.0))

@@ -12,6 +12,8 @@ from headrace import HeadraceError
 from headrace.core import retraining
 from headrace.trainer.state import sources
 from headrace.trainer.state.replica import TorchReplica
+from tests.trainer.test_foreign_parts import SCRIPTS
+from tests.trainer.test_like_pytorch import Script, exported
 
 
 def build(seed, kind=torch.optim.Adam, rate=0.1, width=3):
@@ -44,7 +46,7 @@ def test_it_trains_on_at_the_scripts_rate_with_the_moments_that_the_source_has(s
     if path.suffix:
         save = torch.save if path.suffix == ".pt" else safetensors.torch.save_file
         save({"model": weights, "optimizer": moments} if source == "whole.pt" else weights, path)
-        sources.load_file(replica, path)
+        sources.load_file(replica, optimizer, path)
     else:
         sources.load_checkpoint(replica, TorchReplica(*trained).save(), 7)
     plain[0].load_state_dict(weights)
@@ -72,12 +74,53 @@ def test_it_trains_on_at_the_scripts_rate_with_the_moments_that_the_source_has(s
     ],
 )
 def test_a_file_that_does_not_fit_is_refused_and_changes_nothing(content, words, tmp_path):
-    replica, path = TorchReplica(*build(1)), tmp_path / "weights.pt"
+    model, optimizer = build(1)
+    replica, path = TorchReplica(model, optimizer), tmp_path / "weights.pt"
     before = replica.digest()
     path.write_bytes(content) if isinstance(content, bytes) else torch.save(content, path)
     with pytest.raises(HeadraceError, match=words):
-        sources.load_file(replica, path)
+        sources.load_file(replica, optimizer, path)
     assert replica.digest() == before
+
+
+@pytest.mark.parametrize("source", ["checkpoint", "file"])
+def test_weights_alone_are_refused_if_the_optimizer_has_a_copy_of_the_scripts(source, tmp_path):
+    (first := Script()).train(range(3), earlier := first.replica())
+    torch.save(first.model.state_dict(), tmp_path / "weights.pt")
+    replica = (script := SCRIPTS["lookahead"]()).replica()
+    with pytest.raises(HeadraceError, match="keeps a copy"):
+        if source == "file":
+            sources.load_file(replica, script.optimizer, tmp_path / "weights.pt")
+        else:
+            sources.load_checkpoint(replica, earlier.save(), 3)
+
+
+@pytest.mark.parametrize("name", ["lookahead", "lazy lookahead", "one scheduler for all"])
+def test_a_file_gives_the_moments_wherever_the_optimizer_keeps_them(name, tmp_path):
+    first, later, plain = scripts = [SCRIPTS[name]() for _ in range(3)]
+    for each in scripts:
+        each.scheduler = None
+    first.train(range(7), replica := first.replica())
+    torch.save(exported(replica), tmp_path / "whole.pt")
+    sources.load_file(replica := later.replica(), later.optimizer, tmp_path / "whole.pt")
+    later.train(range(7, 12), replica)
+    plain.train(range(12))
+    torch.testing.assert_close(later.model.state_dict(), plain.model.state_dict())
+
+
+def test_moments_are_not_parted_from_a_count_that_is_kept_in_the_groups(tmp_path):
+    class Counting(torch.optim.SGD):
+        def step(self):
+            self.param_groups[0]["k"] += 1
+            super().step()
+
+    first, later = scripts = Script(), Script()
+    for each in scripts:
+        each.optimizer = Counting([{"params": each.model.parameters(), "k": 0}], momentum=0.9)
+    first.train(range(3), replica := first.replica())
+    torch.save(exported(replica), tmp_path / "whole.pt")
+    with pytest.raises(HeadraceError, match="running values"):
+        sources.load_file(later.replica(), later.optimizer, tmp_path / "whole.pt")
 
 
 @pytest.mark.parametrize("text", ["1", "0:latest", "x:3", "1:best", "1:model.pt", "1:-3"])

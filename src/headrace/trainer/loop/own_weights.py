@@ -51,7 +51,7 @@ class OwnWeights:
         """Loads what a retrain begins from. Only the one trainer that is asked for first weights reads it."""
         request = self._offer.request
         if self._file:
-            sources.load_file(self._replica, self._file)
+            sources.load_file(self._replica, self._optimizer, self._file)
             self._file = None
         elif source and source != self._loaded:
             data = Source.with_records(self._run, at_hand=True).file(source)

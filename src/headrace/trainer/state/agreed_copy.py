@@ -19,6 +19,7 @@ from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.state.average import WeightAverage
 from headrace.trainer.state.extra_state import ExtraStates
 from headrace.trainer.state.model_buffers import ModelBuffers
+from headrace.trainer.state.structure import copy_sparse
 
 SHARE_OF_FREE = 0.25  # of a GPU's unreserved memory: a later batch may need more than any so far
 
@@ -94,6 +95,7 @@ class AgreedCopy:
         self._averaged = 0
         self._copies = TensorCopies()
         self._in_place: list[Tensor] = []
+        self._sparse: list[tuple[Tensor, Tensor]] = []  # each with its copy
         self._moments: dict[Tensor, dict[str, Any]] | None = None  # None if they are a part of the rest
         self._rest = b""
 
@@ -107,7 +109,8 @@ class AgreedCopy:
             tensors += self._average.means
         self._moments = self._plain_moments()
         moments = [moment for entries in (self._moments or {}).values() for moment in entries.values()]
-        self._in_place = [*tensors, *moments]
+        self._in_place = [*(each for each in tensors if each.layout is torch.strided), *moments]
+        self._sparse = [(each, each.detach().clone()) for each in tensors if each.layout is not torch.strided]
         with self._moments_aside():
             self._rest, others = snapshot.flatten(self._stepping.state(), canonical=False)
         self._copies.keep([*self._in_place, *others], knows_peak)
@@ -115,6 +118,9 @@ class AgreedCopy:
     def put_back(self) -> None:
         """The model has the statistics and the extra state once they are reverted."""
         others = self._copies.put_back(self._in_place)
+        for tensor, kept in self._sparse:
+            with torch.autograd.grad_mode._unsafe_preserve_version_counter(tensor):  # as in `_copy`
+                copy_sparse(tensor, kept)
         for buffer, tensor in zip(self._buffers.fixed, self._fixed, strict=True):
             buffer.replace(tensor)
         self._extras.settled = self._settled_extras

@@ -50,9 +50,9 @@ class ModelBuffers:
                 self.end += statistic.elements
             else:
                 self._all.append(Buffer(name, module, key, tensor))
-        self.fixed = [buffer for buffer in self._all if not isinstance(buffer, Statistic)]
         self.which_are_averaged = [isinstance(buffer, Statistic) for buffer in self._all]
         saved = {id(entry[3]): Buffer(*entry) for entry in entries if entry[3].layout is not torch.strided}
+        self.fixed = [*(each for each in self._all if not isinstance(each, Statistic)), *saved.values()]
         self._sparse = [saved.get(id(b), b) for b in model.buffers() if b.layout is not torch.strided]
 
     def _statistic(self, name: str, module: nn.Module, key: str, tensor: Tensor, narrow: bool) -> Statistic:

@@ -7,13 +7,18 @@ from typing import Any
 import safetensors.torch
 import torch
 from torch import Tensor
+from torch.optim import Optimizer
 
 from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
-from headrace.trainer.optimizer import migration
+from headrace.trainer.optimizer import migration, optimizing
+from headrace.trainer.optimizer.hyperparameters import SCHEDULED
 from headrace.trainer.state.replica import TorchReplica
 
 log = logging.getLogger(__name__)
+
+# Entries that schedulers, or `named_parameters`, add to an optimizer's groups.
+INCIDENTAL = {"initial_lr", "max_lr", "min_lr", "base_momentum", "max_momentum", "swa_lr", "param_names"}
 
 
 def load_checkpoint(replica: TorchReplica, data: bytes, version: int) -> None:
@@ -25,13 +30,14 @@ def load_checkpoint(replica: TorchReplica, data: bytes, version: int) -> None:
     saved = snapshot.loads(data, like={"scheduler": snapshot.Lenient(own["scheduler"])})
     parts = _weights(own, saved, f"Checkpoint {version}")
     if "hyperparameters" in saved:
+        _refuse_stale_copies(own, parts, f"Checkpoint {version}, being of another optimizer,")
         log.warning("Checkpoint %d is of another optimizer or average: only its weights are taken.", version)
     else:
         parts |= migration.from_unnumbered(saved, own)
     replica.load(snapshot.dumps(own | parts))
 
 
-def load_file(replica: TorchReplica, path: Path) -> None:
+def load_file(replica: TorchReplica, optimizer: Optimizer, path: Path) -> None:
     """A `state_dict`, or what `headrace export --optimizer` writes. The settings stay the script's."""
     try:
         if path.suffix == ".safetensors":
@@ -47,16 +53,65 @@ def load_file(replica: TorchReplica, path: Path) -> None:
     own, saved = replica.state.tree(), saved if isinstance(saved.get("model"), dict) else {"model": saved}
     parts = _weights(own, saved, str(path))
     if "optimizer" in saved:
-        if _grouping(saved["optimizer"]) != _grouping(own["optimizer"]):
-            raise HeadraceError(f"{path} has the moments of another optimizer: give the weights alone.")
-        parts["optimizer"] = own["optimizer"] | {"state": saved["optimizer"]["state"]}
+        kinds = optimizing.optimizers_in(optimizer)
+        innermost = [each for each in kinds if len(optimizing.optimizers_in(each)) == 1]
+        is_stock = all(map(optimizing.steps_each_alone, innermost))
+        settings = {key for each in innermost for key in each.defaults} if is_stock else {*SCHEDULED}
+        parts["optimizer"] = _with_moments(own["optimizer"], saved["optimizer"], settings, path)
+    else:
+        _refuse_stale_copies(own, parts, path)
     replica.load(snapshot.dumps(own | parts))
 
 
-def _grouping(optimizer: dict[str, Any]) -> list[tuple[Any, set[str]]]:
-    """A `state_dict` does not name its optimizer, but each kind has other settings."""
-    added = {"initial_lr", "max_lr", "min_lr", "base_momentum", "max_momentum", "swa_lr"}  # by schedulers
-    return [(group["params"], group.keys() - added) for group in optimizer.get("param_groups", ())]
+def _with_moments(own: Any, saved: Any, settings: set[str], path: Path) -> Any:
+    """The saved `state_dict` with the script's groups, wherever a wrapper keeps those."""
+    if isinstance(own, list | tuple) and isinstance(saved, list | tuple) and len(own) == len(saved):
+        return type(own)(_with_moments(a, b, settings, path) for a, b in zip(own, saved, strict=True))
+    if not any(isinstance(each, dict) and "param_groups" in each for each in optimizing.contents(own)):
+        return saved
+    if _outline(own, settings) != _outline(saved, settings) or not isinstance(own, dict):
+        raise HeadraceError(
+            f"{path} has the moments of another optimizer, or of one that keeps running values among its "
+            "settings: give a checkpoint's version or the weights alone, or load both states in the script "
+            "and use `headrace retrain --from scratch`."
+        )
+    return {
+        key: value if key == "param_groups" else _with_moments(value, saved[key], settings, path)
+        for key, value in own.items()
+    }
+
+
+def _outline(state: Any, settings: set[str]) -> int | None:
+    """A digest of what must be equal for one optimizer's moments to suit another's groups.
+
+    A `state_dict` does not name its optimizer, but each kind has other settings. Any value in a group that is
+    not known to be a setting may be a running one, such as a count of steps, which belongs with the moments.
+    """
+    if not isinstance(state, dict):
+        return None
+    groups = [
+        {key: None if key in settings else value for key, value in group.items() if key not in INCIDENTAL}
+        for group in state.get("param_groups", ())
+    ]
+    return snapshot.digest([dict.fromkeys(state), groups])
+
+
+def _refuse_stale_copies(own: dict[str, Any], parts: dict[str, Any], source: Path | str) -> None:
+    """An optimizer that copied the weights as it was made, as a Lookahead does, would pull them back."""
+    held = [each for each in optimizing.contents(own["optimizer"]) if _is_dense(each) and each.any()]
+    before, after = ([*side["model"].values(), *side["outside"]] for side in (own, parts))
+    for old, new in zip(before, after, strict=True):
+        alike = [each for each in held if _is_dense(old) and each.shape == old.shape]
+        if any(torch.equal(old, each.to(old)) for each in alike) and not torch.equal(old, new.to(old)):
+            raise HeadraceError(
+                f"{source} gives only weights, but this script's optimizer keeps a copy of those that it was "
+                "made with: load the weights in the script before making the optimizer (`headrace export` "
+                "writes a checkpoint's), and use `headrace retrain --from scratch`."
+            )
+
+
+def _is_dense(value: Any) -> bool:
+    return isinstance(value, Tensor) and value.layout is torch.strided
 
 
 def _weights(own: dict[str, Any], saved: dict[str, Any], source: str) -> dict[str, Any]:

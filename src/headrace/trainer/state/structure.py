@@ -8,6 +8,7 @@ since they are part of its digest (P3).
 import inspect
 from typing import Any
 
+import torch
 from torch import Tensor, nn
 
 from headrace.storage import snapshot
@@ -49,10 +50,25 @@ class Structure:
         load = self._model.load_state_dict
         arguments = inspect.signature(load).parameters.values()
         may_relax = any(each.name == "strict" or each.kind is each.VAR_KEYWORD for each in arguments)
-        load(self.as_own(saved), **({"strict": False} if may_relax else {}))
+        entries = self.as_own(saved)
+        for name, own in self._model.state_dict(keep_vars=True).items():
+            if isinstance(own, Tensor) and own.layout is not torch.strided:
+                copy_sparse(own, entries[name])
+        load(entries, **({"strict": False} if may_relax else {}))
 
     def _digest_under(self, names: dict[str, str]) -> int:
         return snapshot.digest([[(names[own], form) for own, form in self._forms.items()], *self._rest])
+
+
+@torch.no_grad()
+def copy_sparse(target: Tensor, source: Tensor) -> None:
+    """`copy_` alone refuses a compressed tensor that has another number of entries."""
+    source = source.to(target.device)
+    if target._nnz() != source._nnz() and target.layout is not torch.sparse_coo:
+        # Memory that has been hashed through NumPy cannot be resized, and `.data` would set only the shape.
+        torch._C._swap_tensor_impl(target, source.clone())
+    else:
+        target.copy_(source)
 
 
 def _form(value: Any) -> tuple[str, str, list[int]] | None:
