@@ -67,3 +67,26 @@ are started from hooks and awaited after the backward pass. Figures are shares o
 - **The shortest timeouts are not torchft's best.** Most pauses here are shorter than an eviction and a new copy of the weights.
 - "Connect timeout" in torchft's log was first blamed on Gloo's lazy links. They work: that run had made 96 versions, and the message came at its end.
 - Four cores seemed enough for layers that sleep. On them torchft's calm share was 0.44, against 0.83 on eleven.
+
+## First figures
+
+At 0d300a8e, with seed 1: one run each, on 12 to 20 cores of a 32-core EPYC that another case shared. Every check passed.
+
+| Figure | | Shares of the ceiling |
+|---|---|---|
+| `thin_ratio`, `thin_ratio_half`, with bfloat16 | 1.55, 0.91 | Headrace 0.448; DDP 0.290, and 0.494 with its hook |
+| `bad_link_ratio` | 0.84 | 0.247; DDP 0.295 |
+| `fleet_share`, `fleet_ratio_ddp`, `fleet_ratio_torchft` | 0.67, 0.95, 0.94 | In calm 0.865; DDP 0.886; torchft 0.878. In the weather 0.669, 0.708 and 0.716. |
+| `worst_grey_share` | 0.18 | |
+
+| Grey fault | Share |
+|---|---|
+| A node's link at a tenth; at a thirtieth; only inwards; only outwards | 0.46; 0.72; 0.75; **0.18** |
+| A node that is lossy; flapping; throttled | 0.78; 0.91; 0.68 |
+| The leader's link at a thirtieth; lossy; flapping | 0.97; 0.91; 0.94 |
+| A throttled leader; etcd's leader; a standby | **0.19**; 0.36; 1.01 |
+| Always a node paused, for 2 s; for 0.3 s | 0.97; 0.70 |
+
+One run says little about a single fault: in another, with faults of 5 s, the link at a thirtieth gave 0.20. The wire would allow DDP's 16-bit hook about 0.54,
+so that peer may have up to a tenth more to give. In short fleets on 16 cores, two links to each peer gave DDP 0.695 and torchft 0.702, and buckets of 4 MB gave
+torchft 0.676. Those runs had more cores than the tuning above, so they settle nothing, and the settings stayed.

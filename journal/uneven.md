@@ -55,3 +55,24 @@ At 674994e, one run of each case with windows of 50 s, on a 32-core EPYC that ra
 | `starved_busy_share` | at least 0.8 | **0.703**: see [slow-simulations](slow-simulations.md#results) |
 
 Every case kept the promises. The two tables are from different machines, so trust the ratios in them more than the rates.
+
+## Whole snapshots, uneven compute and the first minute
+
+Headrace was tuned to the workload above, so more were frozen before any work on them: `uneven-large.toml`, `uneven-jitter.toml`, and the cases in
+`benchmarks/uneven/cases.py`. These first figures are from one run each at or near 0d300a8e, on 4 to 12 cores of a shared machine.
+
+| Case | Figure | Headrace | SST into DDP |
+|---|---|---|---|
+| `large`: snapshots of 10, 34 and 96 MB, two to a batch | Share of capacity; discarded; bias by size | 0.40; 0.41; 0.42 | 0.51 |
+| `single`: one to a batch | The same | 0.17; 0.50; 0.52 | 0.37 |
+| `jitter`: a log-normal spread of 0.3, here for 45 s | Share of capacity | 0.53 | 0.56 |
+| `burst`: five times the overload for 6 s of 60 | Its share of batches, replays included, over its share of what was offered | 0.34 | |
+| `late_start`: a first batch of 60 s | The share of that minute's samples that is dropped before the run ends | 0.97 | |
+| `first_step`: a light load, with no memory reserved | The first step's longest block, over the longest of a later step | 7.9 | |
+
+- The `large_` figures are the worse of `large` and `single`. Compute follows bytes.
+- Batches of one replayed only 0.13 of their samples, where half was asked, which would pass for goodput. So in those two cases goodput is capped at half of
+  all bytes applied. The peer's batches of one take turns to be fresh and replayed.
+- In `jitter`, each batch draws its own factor. A loop that accumulates must keep that, and the batch's size and time.
+- **A wrong guess.** `late_start` first asked the run what it had dropped just as the first batch ended, and stopped 10 s later. It read 0, because the
+  stagers drop that minute's samples only later. The window is now 100 s, and the ledger is read afterwards.

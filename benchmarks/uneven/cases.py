@@ -28,11 +28,11 @@ CASES: dict[str, tuple[str, dict[str, Any]]] = {
         _JITTER,
         {"simulation": {"burst_steps": [5, 6, 7], "burst_factor": 5}, "training": _FOUR, "settings": _ROOMY},
     ),
-    # That minute's samples would fill about a quarter of the stagers' room.
+    # The whole run's samples would fill about half of the stagers' room.
     "late_start": (
         _JITTER,
         {
-            "seconds": 70,
+            "seconds": 100,
             "simulation": {"overload": 1.4},
             "training": _FOUR | {"first_batch_s": 60},
             "settings": _ROOMY,

@@ -113,14 +113,15 @@ def first_step_block_ratio(evidence: Evidence) -> float:
     return float(blocked_s[:, 0].max() / blocked_s[:, 1:].max())
 
 
-def late_start_dropped(evidence: Evidence, reported: int) -> float:
-    """The share dropped while the first batch ran: as `reported`, or by the receipts if they say more."""
-    workload = evidence.workload
-    offered, kept = (
+def late_start_dropped(evidence: Evidence) -> float:
+    """Of the samples put while the first batch ran, the share dropped, then or later, but not by the end."""
+    workload, claims = evidence.workload, evidence.claims
+    reasons = np.array(list(claims.reasons), str)[claims.dropped_for]
+    dropped, offered = (
         int((key_part(keys, "step") * workload.simulation.step_s < workload.training.first_batch_s).sum())
-        for keys in (evidence.offered, join(rank.kept for rank in evidence.ranks))
+        for keys in (claims.dropped[reasons != "run_ended"], evidence.offered)
     )
-    return min(1.0, max(reported, offered - kept) / offered)
+    return dropped / offered
 
 
 def biases_after_restarts(evidence: Evidence) -> list[float]:

@@ -30,12 +30,9 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-import headrace
 from benchmarks import sst
 from benchmarks.harness import figures as harness_figures
-from benchmarks.harness.drive import ROOT, Setting, run_workload
-from benchmarks.harness.faults import Strike
-from benchmarks.harness.records import sleep_until
+from benchmarks.harness.drive import ROOT, run_workload
 from benchmarks.harness.trainer import batch_limits
 from benchmarks.harness.workload import MB, Workload
 from benchmarks.sst import goodput as peer
@@ -69,15 +66,6 @@ AT_MOST = {
 }
 
 
-class LateStart(Setting):
-    """Asks the run what it has dropped, just before the first batch ends."""
-
-    def play(self, workload: Workload, run: "headrace.LocalRun", opens_at: float) -> list[Strike]:
-        sleep_until(opens_at + workload.training.first_batch_s - workload.simulation.step_s / 4)
-        self.dropped = sum(run.status()["samples"]["dropped"].values())
-        return super().play(workload, run, opens_at)
-
-
 def run_case(case: str, workload: Workload, directory: Path, tuning: Tuning) -> dict[str, Any]:
     if case == "rejoin":
         return rejoin.measure(workload, directory)
@@ -85,10 +73,7 @@ def run_case(case: str, workload: Workload, directory: Path, tuning: Tuning) -> 
         if not sst.INSTALLED:
             return {"skipped": "the `peers` extra is not installed", "failures": []}
         return peer.measure(workload, directory, tuning)
-    setting = LateStart() if case == "late_start" else Setting()
-    evidence = run_workload(
-        workload, directory, drain_s=DRAIN_STEPS * workload.simulation.step_s, setting=setting
-    )
+    evidence = run_workload(workload, directory, drain_s=DRAIN_STEPS * workload.simulation.step_s)
     for label, value in (harness_figures.diagnostics(evidence) | figures.diagnostics(evidence)).items():
         print(f"  {label:28}{value}")
     goodput = harness_figures.goodput_bytes_s(evidence)
@@ -99,7 +84,7 @@ def run_case(case: str, workload: Workload, directory: Path, tuning: Tuning) -> 
         case "burst":
             own["burst_share"] = round(figures.burst_share(evidence), 3)
         case "late_start":
-            own["late_start_dropped"] = round(figures.late_start_dropped(evidence, setting.dropped), 4)
+            own["late_start_dropped"] = round(figures.late_start_dropped(evidence), 4)
         case "first_step":
             own["first_step_block_ratio"] = round(figures.first_step_block_ratio(evidence), 2)
     waits = figures.waits_in_steps(evidence)
