@@ -1,7 +1,7 @@
 """One replica's optimizer gets other bits than the rest (I3, I12, I18, C1)."""
 
 from headrace.core.messages import Attach, Gradient, Reached, Saved, Verdict
-from headrace.core.messages.rounds import Ballot
+from headrace.core.messages.status import Ballot
 from tests.protocol.machines import OneRound, Trainer
 from tests.protocol.rig import STATE, Leader, sealed, status
 from tests.protocol.script import story
@@ -29,7 +29,7 @@ def test_a_round_in_which_only_that_replica_submits_still_ends():
 
 def test_its_partial_sum_is_in_no_plan():
     leader, stray = OneRound(3), sealed(3)
-    stray.partials[0].state = WRONG
+    stray.gradients.partials[0].state = WRONG
     assert leader.at(0.5, sealed(1), sealed(2), stray) == ("SUMMING", [1, 2])
 
 
@@ -47,8 +47,8 @@ def test_nor_does_a_trainer_skip_a_version_that_happens_to_have_its_state():
 
 
 def test_it_cannot_win_a_new_leaders_vote_once_the_digest_is_on_record():
-    dissenter = status(2, working=0, ballots=[Ballot(WRONG, is_repeated=True)])
-    assert Leader(2).at(0.5, sealed(1), dissenter) == ("SUMMING", [1])
+    dissenters = [status(n, working=0, ballots=[Ballot(WRONG, is_repeated=True)]) for n in (2, 3)]
+    assert Leader(3).at(0.5, sealed(1), *dissenters) == ("SUMMING", [1])
 
 
 def test_a_snapshot_that_it_saved_before_the_vote_is_not_given_to_a_joiner():

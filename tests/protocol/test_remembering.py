@@ -2,11 +2,13 @@
 
 from contextlib import contextmanager
 from random import Random
+from statistics import fmean
 
 import pytest
 
-from headrace.core.messages import Answer, PastBlock
+from headrace.core.messages import Answer, Assignment, PastBlock
 from headrace.core.records import Phase
+from headrace.stager.past.sharing import PAUSES_S
 from tests.protocol.script import KEEPERS, story
 from tests.simulator.saved import DAMAGES
 
@@ -43,11 +45,11 @@ def shares_from(run, earlier):
     truth = run.site.truth
     replays = [part for _, _, parts in truth.applied[-20:] for part in parts if not part.fresh]
     scored = [part for evaluation in truth.evaluations[-10:] for part in evaluation.parts]
-    return [
-        sum(len(part.span) for part in parts if part.span.put in earlier)
-        / sum(len(part.span) for part in parts)
-        for parts in (replays, scored)
-    ]
+    return [share_from(parts, earlier) for parts in (replays, scored)]
+
+
+def share_from(parts, earlier):
+    return fmean([part.span.put in earlier for part in parts], [len(part.span) for part in parts])
 
 
 def jobs_saved(run):
@@ -112,6 +114,29 @@ def test_a_stops_deadline_cuts_the_wait_for_a_hung_disk():
         assert run.pointer.is_saved
 
 
+def test_a_stager_that_sleeps_through_a_close_writes_nothing_during_the_next_job():
+    with a_job() as run:
+        hold, run.site.stopping = run.hold(Assignment, lambda it: it.phase is Phase.CLOSING), True
+        run.until("the run is closing", lambda: hold.caught, 30)
+        run.pause(*STAGERS)
+        hold.release()
+        run.until("it has closed without them", lambda: run.pointer.phase is Phase.CLOSED, 30)
+        run.wait(2)
+        run.resume(*STAGERS)
+        run.wait(3)
+        assert jobs_saved(run) == []
+
+
+def test_a_save_that_goes_missing_in_mid_job_is_reported_once_it_is_needed():
+    with a_job() as run:
+        requeue(run)
+        assert status(run)["carry_over_errors"] == []
+        run.site.saved.folder().files.clear()
+        run.restart(*STAGERS)
+        run.train(25, within_s=20)
+        assert "2 of the 2 file" in status(run)["carry_over_errors"][0]
+
+
 def test_a_stager_that_is_killed_as_it_loads_loads_again():
     with a_job() as run:
         run.close_and_audit()
@@ -120,8 +145,11 @@ def test_a_stager_that_is_killed_as_it_loads_loads_again():
         run.until("it loads", lambda: run.site.posts["stager-0"].program._carry_over.is_loading, 20)
         run.wait(0.25)
         run.restart(*STAGERS)
+        run.wait(0.1)
+        since = sum(put.count for put in set(run.site.truth.puts) - earlier)  # these died with both stagers
         run.train(30, within_s=20)
-        assert min(shares_from(run, earlier)) > 0.3 and status(run)["forgotten"] == {}
+        assert min(shares_from(run, earlier)) > 0.3
+        assert sum(lost["samples"] for lost in status(run)["forgotten"].values()) <= since
 
 
 def test_the_past_outlives_every_stager_if_they_are_replaced_in_turn():
@@ -130,7 +158,10 @@ def test_the_past_outlives_every_stager_if_they_are_replaced_in_turn():
         for stager in STAGERS:
             run.restart(stager)
             run.train(12, within_s=10)
-        assert shares_from(run, earlier) == pytest.approx([0.5, 0.5], abs=0.25)
+            run.wait(2 * PAUSES_S[1])  # it asks again, for what was used while it was away
+        used = [part for _, _, parts in run.site.truth.applied[:-10] for part in parts if part.fresh]
+        due = [share_from(used, earlier), len(earlier) / len(run.site.truth.puts)]
+        assert shares_from(run, earlier) == pytest.approx(due, abs=0.25)
         assert status(run)["forgotten"] == {} and jobs_saved(run) == []
         run.close_and_audit()
 
@@ -155,7 +186,7 @@ def test_a_copy_that_a_restore_overtakes_is_not_taken():
         restores = len(run.restores)
         run.restart(*TRAINERS)
         stager = run.site.posts["stager-0"].program
-        run.until("it hears of the restore", lambda: stager.view.assignment.restore[0] > 1, 10)
+        run.until("it hears of the restore", lambda: stager.view.assignment.recovery.restore[0] > 1, 10)
         hold.release()
         run.train(10)  # the invariants see every replay
         assert len(run.restores) == restores + 1

@@ -84,7 +84,7 @@ class MetricsCollector:
         self._history: MetricsHistory | None = None  # until it has been loaded
         self._heard: dict[int, StagerMetrics] = {}  # heard since the last measurement
         self._feeder_names: dict[int, str] = {}
-        self._recent = RecentWindow()
+        self._recent, self._longer = RecentWindow(), RecentWindow(LONGER_S, LONGER_STEPS)
         self._blocked = NOT_BLOCKED  # the worst since the last measurement, less what is excused
         self._raw_block_ms = 0.0  # and with it
         self._losses: list[float] = []  # of the versions since then
@@ -254,6 +254,7 @@ class MetricsCollector:
             history.periods.add(self._period(current, last, totals))
         self._losses, self._raw_block_ms = [], 0.0
         current.lately, self._blocked = self._recent.add(totals, current.step_s), NOT_BLOCKED
+        current.longer = self._longer.add(totals, current.step_s)
 
     def _period(self, current: CurrentState, before: "Totals", after: "Totals") -> Period:
         def more(key: str) -> int:
@@ -281,6 +282,7 @@ class MetricsCollector:
 
 
 LATELY_S, LATELY_STEPS = 10.0, 3
+LONGER_S, LONGER_STEPS = 60.0, 12
 MOST_TOTALS = 1200
 
 
@@ -295,7 +297,8 @@ class Totals(NamedTuple):
 class RecentWindow:
     """What has happened lately, as the difference between the running totals at two times."""
 
-    def __init__(self) -> None:
+    def __init__(self, least_s: float = LATELY_S, least_steps: int = LATELY_STEPS) -> None:
+        self._least_s, self._least_steps = least_s, least_steps
         self._window: deque[Totals] = deque(maxlen=MOST_TOTALS)
 
     @property
@@ -304,7 +307,7 @@ class RecentWindow:
 
     def add(self, totals: Totals, step_s: float) -> Interval:
         """Returns the last few steps or seconds, whichever is longer."""
-        window, window_s = self._window, max(LATELY_S, LATELY_STEPS * step_s)
+        window, window_s = self._window, max(self._least_s, self._least_steps * step_s)
         # A step may take an hour. Totals are then kept far enough apart to reach back all the same.
         if len(window) > 1 and window[-1].at - window[-2].at < 2 * window_s / MOST_TOTALS:
             totals = totals._replace(blocked=max(totals.blocked, window.pop().blocked))
@@ -340,8 +343,10 @@ def describe(
             "quiet": member in rounds.suspected,
             "head": member in relays,
             "reducer": member in owners,
-            "trainers": seen.status.trainers if seen.status else 0,
-            "fill": seen.status.fill if seen.status else 0.0,
+            "slow": rounds.slow_nodes.why(member),
+            "sidelined": member in rounds.slow_nodes.sidelined,
+            "trainers": seen.status.node.trainers if seen.status else 0,
+            "fill": seen.status.samples.fill if seen.status else 0.0,
         }
 
     return {
@@ -354,9 +359,11 @@ def describe(
         "max_block_ms": admission.blocked_ms,
         "keeper": pointer.keeper,
         "keep_rate": admission.keep_rate,
-        "trainers": sum(status.active for status in rounds.statuses()),
+        "trainers": sum(status.node.active for status in rounds.statuses()),
         "feeders": len(admission.reports),
+        "open_feeders": len(admission.open_feeders),
         "ranks": admission.open_ranks,
+        "foreign_ranks": sum(report.foreign_ranks for report in admission.reports.values()),
         "bridges_awaiting_exit": commit_log.log_state.bridges_awaiting_exit,
         "groups": [[stager(member.id) for member in group] for group in rounds.layout.groups],
     }
@@ -399,7 +406,7 @@ class Tracer(Receiver):
         if not self.recorder.on:
             return
         if self._rounds.version >= self._last_version or self._host.now() >= self._give_up_at:
-            others = sum(1 + status.trainers for status in self._rounds.statuses())
+            others = sum(1 + status.node.trainers for status in self._rounds.statuses())
             self.pass_on(Trace(self._id, "leader", "leader", 0, self.recorder.finish(), others))
 
     def pass_on(self, trace: Trace) -> None:

@@ -19,12 +19,13 @@ from headrace.core.messages import Ask
 from headrace.core.records import Phase
 from headrace.launch.children import ChildFactory
 from headrace.launch.launcher import Launcher, live_status, unheard_ranks
-from headrace.launch.lifecycle import LaunchRules, LaunchStage
-from headrace.launch.lifecycle_events import CloseEarly, LaunchSeen, SimulationExit, SimulationId
+from headrace.launch.lifecycle import LaunchStage
+from headrace.launch.lifecycle_events import CloseEarly, LaunchRules, LaunchSeen, SimulationExit, SimulationId
 from headrace.launch.mistakes import shared_mistake
 from headrace.launch.reaper import reap
 from headrace.launch.record import Launch
 from headrace.launch.supervisor import STRIKES, TICK_S, Child, Supervisor
+from headrace.launch.trainers import Trainers
 from headrace.ring.endings import bytes_left_behind
 from headrace.transport.keepers import ask
 from headrace.transport.machine import NODES_VARIABLE, RANKS_VARIABLE, machine_bytes
@@ -61,11 +62,12 @@ class LocalLauncher(Launcher):
         self._counts = counts | {"trainer": spec.trainers}  # which `add_trainer` raises
         rules = LaunchRules(counts=self._counts, roles_start_s=ROLES_START_S)
         self.has_crashed = launch.phase is Phase.RUNNING
-        super().__init__(launch, rules, spec.members, simulates=spec.ranks > 0)
+        self.begin(launch, rules, spec.members, simulates=spec.ranks > 0)
         everybody = spec.ranks * spec.at_once + sum(self._counts.values()) + self._keepers  # each has an etcd
         threads = len(os.sched_getaffinity(0)) // everybody
         self._make = ChildFactory(self.run.directory, threads, spec.env, spec.wrap)
         self.supervisor = Supervisor(lambda: launch.phase)
+        self._trainers = Trainers(self.run, self.supervisor, spec.wrap)
         self.error = ""  # that the keepers report, as the user's thread last heard it
         self.is_over = threading.Event()  # the lifecycle is; and if it gave up, that is on record
         self._leaving = threading.Event()
@@ -118,6 +120,7 @@ class LocalLauncher(Launcher):
             self._leaving.wait(LOOK_EVERY_S)
 
     def reap(self) -> None:
+        self._trainers.follow_orders()
         reap(self.supervisor, self.run, self.launch.record.exits.after_segment)
         self.finish()
 
@@ -145,13 +148,17 @@ class LocalLauncher(Launcher):
         taken = {int(trainer.env["LOCAL_RANK"]) for trainer in trainers if not trainer.done}
         child = self._trainer(len(trainers), stager, min(set(range(len(taken) + 1)) - taken), name)
         self._counts["trainer"] += 1
+        self.launch.record.note(has_trainers=True)
         self.supervisor.add(child)
         return child
 
     def end_on_mistake(self, has_trained: Callable[[], bool]) -> Child | None:
         # A trainer or a member that fails while another does not has a trouble of its own.
         trainers = self.children("trainer")
-        child = shared_mistake([[trainer] for trainer in trainers], has_trained)
+        is_retrained = (
+            self._trainers.landed or self._trainers.out
+        )  # a mistake there must not end the simulation
+        child = None if is_retrained else shared_mistake([[trainer] for trainer in trainers], has_trained)
         if child is None and not (self.queue is not None and self.queue.has_succeeded):
             child = shared_mistake(self._first_simulations, has_trained)
         if child is None or child.first_failure is None:
@@ -169,6 +176,7 @@ class LocalLauncher(Launcher):
         return child
 
     def look(self) -> LaunchSeen:
+        self._trainers.follow_orders()
         exits, stage = [], self.lifecycle.stage
         for slot, (member, ranks) in list(self._slots.items()):
             if all(rank.done for rank in ranks):
@@ -183,7 +191,7 @@ class LocalLauncher(Launcher):
             status=live_status(self.run) if stage >= LaunchStage.DRAINING else {},
             failing=failing,
             is_ready=stage is LaunchStage.STARTING and self._are_roles_ready(),
-            has_trainers=stage < LaunchStage.DRAINING or self._has_trainers(failing),
+            has_trainers=self._has_trainers(failing),
         )
 
     def start_simulation(self, member: SimulationId, restarts: int) -> bool:
@@ -253,6 +261,8 @@ class LocalLauncher(Launcher):
 
     def _has_trainers(self, failing: Mapping[str, str]) -> bool:
         """Nobody will drain the stream if each trainer has gone, has no stager, or dies again and again."""
+        if self.lifecycle.stage < LaunchStage.DRAINING:
+            return not all(trainer.done for trainer in self.children("trainer"))
         return not all(
             trainer.done
             or trainer.env["HEADRACE_NODE"] in failing
@@ -263,7 +273,7 @@ class LocalLauncher(Launcher):
     def _trainer(self, index: int, stager: int, local_rank: int, name: str | None = None) -> Child:
         child = self._make.trainer(f"trainer-{index}", [*self._spec.training], f"stager-{stager}", local_rank)
         child.env["HEADRACE_NAME"] = name or child.name
-        return child
+        return self._trainers.enlist(child)
 
     def _rank(self, rank: int, slot: int, member: SimulationId) -> Child:
         spec, name = self._spec, f"rank-{rank}" + ("" if member is None else f".member-{member}")
@@ -277,7 +287,7 @@ class LocalLauncher(Launcher):
             child.env["HEADRACE_RANK"] = str(rank)
         if self.queue is not None and member is not None:
             child.env |= self.queue.environment(member)
-        child.restart, child.env_of_start = spec.restart_ranks, self.launch.number_start
+        child.restart, child.env_of_start = spec.restart_ranks, self.launch.starts.number
         return child
 
 

@@ -82,6 +82,7 @@ class VersionRun(Struct, array_like=True, gc=False):
     first: int
     last: int
     restores: int | None
+    continues: int | None = None
 
 
 class Summary(Struct):
@@ -111,6 +112,7 @@ class Summary(Struct):
     unread_at: dict[int, int] = field(default_factory=dict)
     found_on: dict[int, str] = field(default_factory=dict)  # feeders' nodes, by their heirs or their traces
     met_unnamed_starts: set[int] = field(default_factory=set)  # feeders that could not tell a start's rank
+    closed_at: list[int] = field(default_factory=list)  # the latest version at each close
     format: int = FORMAT
 
     def latest_lives(self) -> dict[int, Incarnation]:
@@ -283,6 +285,7 @@ class Fold:
         elif isinstance(entry, PhaseChange):
             known.phase = entry.phase
             if entry.phase is Phase.CLOSED:
+                known.closed_at.append(known.latest)
                 known.left_at_close.update(known.names)
                 known.gone_at = dict.fromkeys(known.feeders, known.segment) | known.gone_at
 
@@ -291,7 +294,9 @@ class Fold:
         if known.versions and decision.restores is None and decision.version == known.latest + 1:
             known.versions[-1].last = decision.version
         else:
-            known.versions.append(VersionRun(decision.version, decision.version, decision.restores))
+            known.versions.append(
+                VersionRun(decision.version, decision.version, decision.restores, decision.continues)
+            )
         for partial in entry.partials:
             for contribution in partial.contributions:
                 self.events.trainer_events += contribution.loads

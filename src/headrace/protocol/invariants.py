@@ -65,6 +65,7 @@ class Invariants:
         self._pointer = CommitPointer()
         self._versions: dict[int, Version] = {}
         self._states: dict[int, int] = {}  # by version, once on record
+        self._unseen_again: defaultdict[PutId, BitMap] = defaultdict(BitMap)  # since a retrain
         self._restored_at = 0  # the latest version that is a restore
         self._synced: defaultdict[FileRef, set[int]] = defaultdict(set)  # by which keepers
         self._segments: dict[FileRef, bytes] = {}  # synced, and not yet named
@@ -152,14 +153,19 @@ class Invariants:
         if decision := assignment.decision:
             decided = self._versions.get(decision.version)
             require("I1", decided and decided.decision == decision, "an undecided version was announced")
-        holders = sum(commit >= assignment.committed for commit in self._noted.values())
-        shown_early = assignment.committed >= 0 and holders < self._copies
+        holders = sum(commit >= assignment.recovery.committed for commit in self._noted.values())
+        shown_early = assignment.recovery.committed >= 0 and holders < self._copies
         require("C3", not shown_early, "a commit was shown before enough disks led to it")
-        if plan := assignment.plan:
+        if plan := assignment.round.plan:
             attempt = self._attempts[plan.attempt]
-            routes = assignment.term, decision, assignment.epoch, assignment.suspected, plan.groups
+            left_out = assignment.round.suspected, assignment.round.relieved
+            routes = assignment.term, decision, assignment.epoch, left_out, plan.groups
             if attempt.planned_at is None:
-                attempt.planned_at, attempt.routes, attempt.suspected = now, routes, assignment.suspected
+                attempt.planned_at, attempt.routes, attempt.suspected = (
+                    now,
+                    routes,
+                    assignment.round.suspected,
+                )
             require("I8", attempt.routes == routes, "two plans have one attempt's number")
             attempt.partials.update(partial for _, partial in plan.partials)
 
@@ -169,7 +175,7 @@ class Invariants:
             self._statuses[status.stager] = status
             went_back = status.term < before.term or status.version < before.version
             require("I14", not went_back, "a stager went back to an older assignment")
-        for partial in status.partials:
+        for partial in status.gradients.partials:
             require("I6", self._sealed.setdefault(partial.id, partial) == partial, "a sealed sum changed")
         if receiver == self._leaders[status.term]:
             answers = self._answers[status.term].setdefault(status.stager, _Answers(status.heartbeat, now))
@@ -218,7 +224,9 @@ class Invariants:
             self._on_segment(new.segment, now)
         if new.decision and new.decision.is_first_weights and new.decision != old.decision:
             was_trained = bool(old.decision and not old.decision.is_untrained)
-            is_asked = new.decision.replaces and _replacement(new) > _replacement(old)
+            is_asked = new.decision.replaces and (
+                _replacement(new) > _replacement(old) or new.retrains > old.retrains
+            )
             require("C4", is_asked == was_trained, "a trained run began afresh")
             version = Version(new.decision, [], now)
         require("I1", new.decision == (version.decision if version else old.decision), "a version changed")
@@ -264,6 +272,8 @@ class Invariants:
         if decision.restores is not None:
             latest = new.commit and (new.commit.file.number, new.commit.state)
             require("C5", latest == (decision.restores, new.state), "a restore is not of the latest commit")
+            if decision.continues is not None:
+                self._on_retrain(decision.continues, old, new)
             return self._undo(decision.version, decision.restores)
         self._record(decision.version - 1, decision.base_state)
         self._require_alive(version)
@@ -330,14 +340,32 @@ class Invariants:
 
     def _use(self, part: Part, version: int) -> None:
         span, used = part.span, self._ever_used[part.span.put]
-        if part.fresh:
+        if part.is_redone:
+            is_due = part.is_carried or self._unseen_again[span.put].contains_range(span.lo, span.hi)
+            require("I13", is_due, "a sample is fresh again, though no retrain has undone its use")
+            self._unseen_again[span.put].remove_range(span.lo, span.hi)
+            self._fresh.setdefault(version, []).append(span)
+        elif part.fresh:
             require("I13", not used.range_cardinality(span.lo, span.hi), "a sample is fresh twice")
             used.add_range(span.lo, span.hi)
             self._fresh.setdefault(version, []).append(span)
         else:
             require("I13", used.contains_range(span.lo, span.hi), "a sample was replayed before it was used")
-            undone = self._rolled_back[span.put].range_cardinality(span.lo, span.hi)
+            undone = (self._rolled_back[span.put] | self._unseen_again[span.put]).range_cardinality(
+                span.lo, span.hi
+            )
             require("I13", not undone, "a sample that was rolled back was replayed")
+
+    def _on_retrain(self, continues: int, old: CommitPointer, new: CommitPointer) -> None:
+        assert old.commit is not None and new.commit is not None
+        is_kept = any(each.commit == old.commit for each in new.history)
+        require("C6", is_kept or continues == old.commit.file.number, "the abandoned checkpoint is not kept")
+        self._unseen_again.clear()
+        undoes = new.commit.retraining.undoes
+        for version in sorted(self._fresh, key=undoes, reverse=True):
+            for span in self._fresh[version]:
+                again = self._unseen_again[span.put]
+                (again.add_range if undoes(version) else again.remove_range)(span.lo, span.hi)
 
     def _undo(self, version: int, checkpoint: int) -> None:
         self._restored_at = version

@@ -80,6 +80,10 @@ class View:
             self.facts = replace(self.facts, budget=budget)
         return budget.error
 
+    def release_room(self) -> None:
+        self._models = Models()
+        self.make_room_for(Models(self.layout.model.nbytes if self.layout.model else 0))
+
     def _divide_memory(self, models: Models) -> None:
         self._models = models
         self.budget = divide_trainer_node(self.config, self._node_bytes, models)
@@ -103,10 +107,11 @@ class View:
         if layout.model and layout.model.nbytes != self._models.vector_bytes:
             # A stager sums and keeps a log even if it has no trainer.
             self._divide_memory(self._models._replace(vector_bytes=layout.model.nbytes))
+        left_out, before = (assignment.round.suspected, assignment.round.relieved), self.assignment
         if layout.model and (
-            moved or self.assignment is None or assignment.suspected != self.assignment.suspected
+            moved or before is None or left_out != (before.round.suspected, before.round.relieved)
         ):
-            self.routes = Routes(layout, assignment.suspected)
+            self.routes = Routes(layout, *left_out)
         if assignment.decision and assignment.decision.version != self.version:
             self.version, self.opened_at = assignment.decision.version, self.clock()
         self.assignment = assignment
@@ -118,7 +123,7 @@ class View:
             self.layout.model,
             self.version,
             self.opened_at,
-            max(self.facts.committed, assignment.committed),
+            max(self.facts.committed, assignment.recovery.committed),
             self.closing,
             self.members,
             self.routes,

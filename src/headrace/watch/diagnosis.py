@@ -13,6 +13,7 @@ from headrace.core.eras import describe_forgotten
 from headrace.core.records import Reason
 from headrace.core.run import Run
 from headrace.transport.keepers import Replies
+from headrace.watch import diverging
 from headrace.watch.bottleneck import NOTICEABLE, WASTEFUL, bottleneck
 from headrace.watch.panels import BLOCK_LIMIT_MS, duration
 from headrace.watch.situation import Finding, Situation, few, plural
@@ -141,6 +142,8 @@ def _failures(run: Situation) -> Iterator[Finding]:
             f"rank {rank} for {blocked_ms:,.0f} ms in step {step:,}, less its freezes and waits for a core",
             "see that it has memory to itself, or lower simulation.deadline_ms",
         )
+    if run.diverging:
+        yield diverging.finding(run.diverging)
     if not run.count("used") and (refused := _refused(run)):
         yield refused._replace(what="Not learning")
     if status["phase"] in ("running", "draining") and status["samples"]["offered"]:
@@ -252,6 +255,11 @@ def _waiting(run: Situation) -> Finding | None:
     if not status["samples"]["offered"]:
         there = ", ".join(plural(status.get(f"{what}s", 0), what) for what in ("trainer", "feeder", "rank"))
         advice = "the first put starts the stream" if status.get("ranks") else "start the simulation"
+        if (foreign := status.get("foreign_ranks")) and not status.get("ranks"):
+            advice += (
+                f" anew, as the feeders see {plural(foreign, 'rank')} of another run or node name; or "
+                "resume that run, or begin again with a copy of its run.toml and secret"
+            )
         return Finding("starting", "Waiting for samples", there, advice)
     if not status.get("ranks") and run.current.lately.seconds > SETTLING_S:
         # A few may stay in flight for good: those too few to fill a batch, and those of a dead feeder.
@@ -274,6 +282,11 @@ def _waiting(run: Situation) -> Finding | None:
     return None
 
 
+def _slowness(stager: dict[str, Any]) -> str:
+    what = "is left out of rounds" if stager["sidelined"] else "owns no slices"
+    return f"{stager['name']} {what} ({stager['slow']})"
+
+
 def _incidents(run: Situation) -> Iterator[Finding]:
     current, status = run.current, run.status
     since = 0.0 if run.finished else current.time - RECENT_S
@@ -281,6 +294,10 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         evidence = few([f"{cell['name']} ({cell['why']})" for cell in late])
         advice = "rounds wait only if most are, so look at the node only if it lasts"
         yield Finding("late", f"{plural(len(late), 'trainer')} late", evidence, advice)
+    if slow := [each for group in status.get("groups", ()) for each in group if each.get("slow")]:
+        evidence = few([_slowness(each) for each in slow])
+        advice = "check the link and the load there"
+        yield Finding("slow_nodes", f"{plural(len(slow), 'node')} slow", evidence, advice)
     if gone := [each.trainer.name for each in current.gone.values() if each.time > since]:
         advice = "see the logs" if run.finished else "a trainer that is started again rejoins by itself"
         yield Finding("gone", f"{plural(len(gone), 'trainer')} gone", few(gone), advice)

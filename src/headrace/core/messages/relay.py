@@ -60,6 +60,7 @@ class FeederReport(Struct, array_like=True):
     overdue_bytes: Amount = 0.0  # kept, and still in the rings a step later
     latest_demand: Amount = 0.0  # as `demand`, if each rank's latest step were the rule
     resumes: Natural | None = 0  # as in the first assignment that it heard, if it has heard one
+    foreign_ranks: Int31 = 0  # on its node, that wait for another run's feeder. 0 once it has had a rank.
 
 
 class FeederReports(Message):

@@ -56,6 +56,7 @@ from headrace.protocol.log.commit_log_events import (
     Decide,
     FileIfAsked,
     FileSegment,
+    KeepCheckpoint,
     LogEffect,
     LogEvent,
     NameArchive,
@@ -217,6 +218,8 @@ class CommitLog:
             case NoteLostNode(name):
                 # One more, as a version that is being decided may yet reach it.
                 log_state.lost_nodes[name] = self.version + (self._proposed is not None)
+            case KeepCheckpoint(version):
+                self.history.wanted = version
             case SetKeepRate(rate, doubted_load):
                 log_state.keep_rate, log_state.doubted_load = rate, doubted_load
             case SetStop(patience_s, deadline, train_on, undo_at, drains):
@@ -271,7 +274,7 @@ class CommitLog:
             self.history.note_score(score)
         if isinstance(entry, Version):
             self.history.note_version(entry.decision)
-            self._fresh.append(sum(partial.fresh for partial in entry.partials))
+            self._fresh.append(sum(partial.fresh - partial.carried for partial in entry.partials))
         if isinstance(entry, Version) and entry.decision.base_state:
             self.states[entry.decision.version - 1] = entry.decision.base_state
             if len(self.states) > MAX_STATES:

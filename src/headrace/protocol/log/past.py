@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from headrace.core.eras import Era, Past, Recollection, Use, place_of, spanning, stretches
 from headrace.core.records import EventBatch
 
-USUAL_ERAS = 32  # beyond so many, the smallest neighbours that have fared alike are merged
+USUAL_ERAS = 16  # beyond so many, the smallest neighbours that have fared alike are merged
 MOST_ERAS = 256  # and beyond so many, any neighbours. That takes over a hundred crashes of everything.
 MOST_TROUBLES = 8
 LEAST_SAVE_S = 5.0  # even past a stop's deadline, which launchers set well before their own
@@ -139,7 +139,9 @@ class Chronicle(Struct, array_like=True):
             self.eras[at] = replace(era, forgotten=(replay, evaluation))
         if all_heard:
             by_disk = dict(sorted(each.found for each in reports))
-            self.files_found = max(self.files_found or 0, sum(by_disk.values()))
+            # A file that was loaded earlier in the job is not missed until something is forgotten.
+            earlier = 0 if any(any(era.forgotten) for era in self.eras) else self.files_found or 0
+            self.files_found = max(earlier, sum(by_disk.values()))
 
     def close_job(self, present: Sequence[Recollection | None]) -> None:
         """With the last word of each stager that was there as the close began."""

@@ -43,6 +43,7 @@ class Absences:
         self._needed_at = self._surveyed_at = now
         self._silent_from: dict[str, float] = {}  # by node
         self._nodes: dict[str, int] = {}  # those that are unreached
+        self._has_returned: dict[str, bool] = {}  # of those among them whose stagers have been expelled
 
     def survey(
         self, statuses: list[Status], has_replica: bool, is_needed: bool, past_deadline: bool, now: float
@@ -52,25 +53,37 @@ class Absences:
             self._needed_at = now
         left_s = self._needed_at + self._settings.wait_for_trainer_s - now
         self.is_patient = left_s > 0 and not past_deadline
-        all_absent = any(s.absent for s in statuses) and not any(s.active for s in statuses)
+        all_absent = any(s.node.absent for s in statuses) and not any(s.node.active for s in statuses)
         self.has_given_up = left_s <= 0 and all_absent
         nodes = self._nodes = self._unreached(statuses)
         for node in self._membership.joining & self._silent_from.keys() if nodes else ():
             self._silent_from[node] += now - self._surveyed_at  # the delay is the keepers', as by a full disk
         self._surveyed_at = now
         self._silent_from = {node: self._silent_from.get(node, now) for node in nodes}
+        self._spare_returning(now)
         self.awaited = []
         if has_replica:
             return
         may_finish_saving = left_s > 0 and self._commit_log.log_state.stop_patience_s != 0
         for status in statuses:
-            for absent in status.absent:
+            for absent in status.node.absent:
                 if self.is_patient or (absent.is_saving and may_finish_saving):
                     name = self._name(status, absent.name)
                     self.awaited.append(Awaited(name, absent.version, left_s, False))
         for node, version in () if past_deadline else nodes.items():
             if (node_s := self._silent_from[node] + self._settings.wait_for_node_s - now) > 0:
                 self.awaited.append(Awaited(f"node {node}", version, node_s, True))
+
+    def _spare_returning(self, now: float) -> None:
+        """A node whose new stager has just joined gets time to answer, once, even if its wait has run out."""
+        nodes = self._nodes
+        present = {seen.member.node for seen in self._membership.seen.values()} if nodes else set()
+        known = {node: each for node, each in self._has_returned.items() if node in nodes}
+        self._has_returned = dict.fromkeys(nodes.keys() - present, False) | known
+        for node in [node for node in present & known.keys() if not known[node]]:
+            self._has_returned[node] = True
+            latest = min(now, now + ATTACH_S - self._settings.wait_for_node_s)
+            self._silent_from[node] = max(self._silent_from[node], latest)  # I20: it is about to be heard
 
     def holding_more_than(self, version: int) -> list[Awaited]:
         return [awaited for awaited in self.awaited if awaited.version > version]
@@ -92,13 +105,13 @@ class Absences:
         """
         nodes = self.unreached(now)
         held = [nodes[node] for node in nodes if now - self._silent_from[node] < TAKEOVER_S]
-        held += [a.version for s in statuses for a in s.absent if not a.name and a.for_s < ATTACH_S]
+        held += [a.version for s in statuses for a in s.node.absent if not a.name and a.for_s < ATTACH_S]
         return max(held, default=-1) > version
 
     def describe_vote(self) -> str:
         """For `status`, while only one computation of the current version is known."""
         seen = self._membership.seen.values()
-        nodes = [each.member.name for each in seen if each.status and each.status.active]
+        nodes = [each.member.name for each in seen if each.status and each.status.node.active]
         return (
             f"a trainer on {_few(nodes)} to confirm version {self._commit_log.version}, on which no two "
             "computations agree yet: leave them running, and let their nodes connect to each other"
@@ -118,11 +131,6 @@ class Absences:
         for stager in answering if nodes else ():
             nodes.pop(membership.seen[stager].member.node, None)
         return nodes
-
-
-def is_any_holder_busy(statuses: list[Status]) -> bool:
-    """Whether a trainer that has had the run's state is absent. One that is about to attach may be new."""
-    return any(a.version >= 0 and (a.name or a.for_s >= ATTACH_S) for s in statuses for a in s.absent)
 
 
 def describe(awaited: list[Awaited]) -> str:

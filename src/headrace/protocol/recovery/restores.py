@@ -91,24 +91,27 @@ class Restores:
         best = None if donors else self._worth_salvaging(statuses)
         vote, is_patient = self._rounds.vote, self._absences.is_patient
         at_hand = best[0] if best else self._commits.newest_saved
-        is_lacking = not any(s.replicas for s in statuses) and self._absences.is_out_of_reach(
+        is_lacking = not any(s.node.replicas for s in statuses) and self._absences.is_out_of_reach(
             at_hand, now.awake
         )
         self.lacks_after = at_hand if is_lacking else None
         if (
             self._absences.holding_more_than(at_hand)  # I20: it is only busy
-            or (is_patient and any(s.lacks and s.catching_up for s in statuses))
+            or (is_patient and any(s.catch_up.lacks and s.catch_up.catching_up for s in statuses))
         ):
             self._replica_seen_at = now.awake
         gone = not donors and now.awake - self._replica_seen_at > self._wait_for_replicas_s(statuses)
-        has_copies = any(ballot.may_go_back for status in statuses for ballot in status.ballots)
-        if gone and ruined and commit and not (best or has_copies):
-            self.error = self.ruin = (
+        has_copies = any(ballot.may_go_back for status in statuses for ballot in status.node.ballots)
+        self._commits.is_state_lost = gone and ruined and not (best or has_copies)
+        if commit and self._commits.is_state_lost:
+            self.ruin = (
                 f"Checkpoint {commit.file.name} is damaged or missing on every keeper and "
-                "no trainer has its state: put a good copy back in a keeper's checkpoint directory."
+                "no trainer has its state: put a good copy back in a keeper's checkpoint directory, or go "
+                "back to an earlier one with `headrace retrain --from`."
             )
+            self.error = "" if self._commits.pauses_rounds else self.ruin
             return []
-        self._is_dismissing &= any(status.active for status in statuses)
+        self._is_dismissing &= any(status.node.active for status in statuses)
         self.error = EVENLY_SPLIT if self._is_dismissing else ""
         is_still_so = self.ruin == EVENLY_SPLIT or ruined
         self.ruin = self.ruin if is_still_so and (self._is_dismissing or not donors) else ""
@@ -140,10 +143,16 @@ class Restores:
 
     def _wait_for_replicas_s(self, statuses: list[Status]) -> float:
         """A restore throws work away, so first give a paused or lagging replica its chance."""
-        everyone_blank = len(statuses) == len(self._membership.seen) and all(
-            status.blank == status.trainers and not (status.lacks or status.behind) for status in statuses
+        is_hopeless = len(statuses) == len(self._membership.seen) and not any(map(self._may_revive, statuses))
+        return NO_STATE_ANYWHERE_S if is_hopeless else NO_REPLICA_SHARE * self._config.run.lost_after_s
+
+    def _may_revive(self, status: Status) -> bool:
+        """Whether a trainer on this node may yet reach the current version."""
+        if 0 < len(status.node.leavers) == status.node.trainers:  # they go no further than they leave with
+            return bool(status.catch_up.lacks) or status.node.leaving >= self._commit_log.version
+        return status.catch_up.blank != status.node.trainers or bool(
+            status.catch_up.lacks or status.catch_up.behind
         )
-        return NO_STATE_ANYWHERE_S if everyone_blank else NO_REPLICA_SHARE * self._config.run.lost_after_s
 
     def _worth_salvaging(self, statuses: list[Status]) -> tuple[int, Status] | None:
         """The latest version that an active trainer or a stager still holds, if it is not saved, and where.
@@ -153,7 +162,7 @@ class Restores:
         held = [
             (version, status)
             for status in statuses
-            for version, state in status.behind
+            for version, state in status.catch_up.behind
             if self._commits.newest_saved < version < self._commit_log.version
             if state in (0, self._digest_of(version) or state)
             if version not in self._salvaged or (self._digest_of(version) and self._absences.is_patient)
@@ -167,7 +176,7 @@ class Restores:
     def unknown_digest(self, statuses: list[Status]) -> int:
         """The latest unsaved version that a trainer holds, whose digest has yet to be looked up; or 0."""
         unsaved = range(self._commits.newest_saved + 1, self._commit_log.version)
-        held = {version for status in statuses for version, _ in status.behind if version in unsaved}
+        held = {version for status in statuses for version, _ in status.catch_up.behind if version in unsaved}
         unknown = (each for each in held - self._looked_up.keys() if each not in self._commit_log.states)
         return max(unknown, default=0)
 

@@ -11,10 +11,10 @@ Only `step` changes a session; the rest of the stager reads it. The events and e
 session_events.py, and stager/training/trainers.py is the shell.
 """
 
-import math
 from dataclasses import dataclass
 from random import Random
 
+from headrace.core.files import transfer_time_s
 from headrace.core.messages import (
     Abandon,
     Attach,
@@ -33,23 +33,24 @@ from headrace.core.messages import (
     Reached,
     Saved,
     Slot,
-    StartBy,
     Trace,
     Verdict,
     WantBatch,
     WantEvalBatch,
     Written,
 )
-from headrace.core.messages.rounds import FORGOTTEN, Leaver
+from headrace.core.messages.assignment import FORGOTTEN
+from headrace.core.messages.status import Leaver
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Phase, TrainerEvent, TrainerNews
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica import session_events as ev
-from headrace.protocol.replica.first_weights import WRONG_MODEL, Choice, Newcomer
+from headrace.protocol.replica.first_weights import REPLACED, WRONG_MODEL, Choice, Newcomer
 from headrace.protocol.replica.node import wanting_snapshot
 from headrace.protocol.replica.remote_replica import RemoteReplica
 from headrace.protocol.replica.session_events import Effects, RunFacts
 from headrace.protocol.replica.speed import EXTENSION_AFTER_MISSES, MOST_MISSES_IN_A_ROW, Speed
+from headrace.protocol.replica.start_by import StartDeadline
 from headrace.protocol.replica.supply import Supply
 
 PROBE_AFTER_S = 1.0
@@ -94,7 +95,7 @@ class TrainerSession:
         self.last_gradient = attach.orphaned_gradient  # the latest that may have reached any stager
         self._is_unjudged = False  # that one is with this stager, and has no verdict yet
         self._applied_in = 0  # the latest version that has one of its gradients
-        self._start_by = -1, 0.0  # the last StartBy that it was sent
+        self._deadline = StartDeadline()
 
     @property
     def is_computing(self) -> bool:
@@ -124,7 +125,9 @@ class TrainerSession:
 
     def _is_hung(self, run: RunFacts, now: float) -> bool:
         """It is not reading. So it is sent no news that is soon outdated, which would only pile up."""
-        is_silent = now - self.heard_at > max(run.lost_after_s, 3 * self.speed.compute_s)
+        is_reading = self.saving is not None and self._is_new and self._newcomer.takes_over(run)
+        reading_s = transfer_time_s(self.state_bytes) - transfer_time_s(0) if is_reading else 0.0
+        is_silent = now - self.heard_at > max(run.lost_after_s, 3 * self.speed.compute_s) + reading_s
         return is_silent and (self.obliged or self.dismissed)
 
     def is_candidate(self, run: RunFacts) -> bool:
@@ -134,6 +137,10 @@ class TrainerSession:
     def offers_its_start(self, run: RunFacts, now: float) -> bool:
         """A candidate that hangs when it is asked to save must not hold up the others on its node."""
         return self._is_new and self._newcomer.choice(run) is Choice.OFFER and not self._is_hung(run, now)
+
+    def stalls_a_retrain(self, run: RunFacts, now: float) -> bool:
+        """Rounds are paused for its offer, which must therefore not stand while it hangs."""
+        return self._newcomer.takes_over(run) and self._is_hung(run, now)
 
     def offers_its_settings(self, run: RunFacts) -> bool:
         return self.is_candidate(run) and self._newcomer.choice(run) is Choice.LOAD
@@ -148,7 +155,7 @@ class TrainerSession:
             return False
         if self.phase.base == version:
             return True
-        is_too_late = self._start_by[0] == version and node_time > self._start_by[1]
+        is_too_late = self._deadline.has_passed(version, node_time)
         is_near = self.replica.version >= max(0, version - 1)
         is_ready = is_near and self.supply.is_complete and not self.is_computing
         # After one miss it is told that it may begin, so the round must not close before it can (I11).
@@ -211,7 +218,7 @@ class TrainerSession:
             case ev.Ticked() if run.assignment and run.assignment.phase is Phase.DRAINING:
                 return self._watch_in_drain(run, now)
             case ev.SnapshotAtHand():
-                load = self.replica.load(event)
+                load = self.replica.load(event, run)
                 return [load, self._record_load(load)] if load else []
             case ev.SaveWanted(request):
                 self.saving = event
@@ -222,7 +229,8 @@ class TrainerSession:
             case ev.OrphanFound(base):
                 self.submitted_on, self.orphaned_gradient, self._is_unjudged = base, 0, True
             case ev.RolledBack():
-                if any(not part.fresh for batch in self.supply.batches.values() for part in batch.parts):
+                parts = (part for batch in self.supply.batches.values() for part in batch.parts)
+                if any(part.is_redone or not part.fresh for part in parts):
                     return self.supply.revoke()
             case ev.Welcomed(error):
                 effects = [self._record("attached"), *self.replica.tell_committed(run)]
@@ -270,8 +278,11 @@ class TrainerSession:
                 effects = self._on_abandon(message)
             case Saved() if self.saving:
                 asked, self.saving, self.has_begun_save = self.saving, None, False
+                request = asked.request
                 effects = [
-                    ev.ShareSaved(asked.request.share, asked.room, asked.request.room, message, self.offer)
+                    ev.ShareSaved(
+                        request.share, asked.room, request.room, message, self.offer, request.source
+                    )
                 ]
             case Leave(version, state):
                 self.replica.leaver, self.supply.wants = Leaver(self.trainer, version, state), False
@@ -379,7 +390,7 @@ class TrainerSession:
         return effects if batch.revoked else [*effects, ev.ReturnSamples(batch.draws)]
 
     def _answer_orphan(self, run: RunFacts) -> Effects:
-        verdict = run.assignment.verdicts.get(self.trainer) if run.assignment else None
+        verdict = run.assignment.round.verdicts.get(self.trainer) if run.assignment else None
         if not self.orphaned_gradient or verdict is None or verdict[0] != self.orphaned_gradient:
             return []
         self.orphaned_gradient = 0
@@ -393,18 +404,7 @@ class TrainerSession:
         assignment, version = run.assignment, run.version
         if assignment is None or self.phase.base == version or self.submitted_on >= version or self.dismissed:
             return []
-        if assignment.closes_in_s is None:
-            time = math.inf
-        elif run.me in assignment.suspected:
-            time = -math.inf
-        else:
-            time = node_time + assignment.closes_in_s - self.usual_s
-        before = self._start_by[1] if self._start_by[0] == version else math.inf
-        # A trainer that is paused reads nothing, so it is sent only what would change its mind.
-        if max(time, before) <= node_time or time == before or abs(time - before) < assignment.heartbeat_s:
-            return []
-        self._start_by = version, time
-        return [StartBy(version, time)]
+        return self._deadline.tell(run, node_time, self.usual_s)
 
     # The replica.
 
@@ -420,13 +420,16 @@ class TrainerSession:
         assignment = run.assignment
         if assignment is None or self.dismissed:
             return []
-        if not assignment.error and self._is_new:
+        # C6: a trainer of the old script never holds a retrain's version.
+        if self._newcomer.is_replaced(run, max(self.replica.furthest, self.replica.sent)):
+            return self._dismiss(REPLACED)
+        if self._is_new and (not assignment.joining.error or self._newcomer.takes_over(run)):
             if error := self._newcomer.review(run, now):
                 return self._refuse(error)
             if self.is_candidate(run):
                 return []
-        if assignment.error or (run.model and self.model != run.model):
-            return self._refuse(assignment.error or WRONG_MODEL)
+        if assignment.joining.error or (run.model and self.model != run.model):
+            return self._refuse(assignment.joining.error or WRONG_MODEL)
         move = self.replica.reconcile(run)
         if isinstance(move, Keep) and move.state == self.replica.state:
             return [move, self._record_load(move)]
@@ -435,7 +438,7 @@ class TrainerSession:
     # The end.
 
     def _answer_leave(self, run: RunFacts) -> Effects:
-        answer = run.assignment.leave_answers.get(self.trainer) if run.assignment else None
+        answer = run.assignment.recovery.leave_answers.get(self.trainer) if run.assignment else None
         if answer is None or answer == self._told_fate or self.dismissed:
             return self._dismiss_if_blank()
         self._told_fate = answer

@@ -15,6 +15,7 @@ from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import BatchServed, ServedBatch
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, fits, lay_out
+from headrace.stager.samples.ranges import FieldRanges
 from headrace.stager.samples.replay_buffer import MOST_OPEN, ReplayBuffer
 from headrace.stager.view import View
 
@@ -42,7 +43,7 @@ class BatchServer:
         self._view, self._buffer = view, buffer
         self.batcher = Batcher(view, buffer, lambda each: view.most_batch_bytes(len(each.supply.batches) + 1))
         self._allowance = ReplayAllowance(view, buffer, self.batcher)
-        self._batches = 0
+        self._batches, self._ranges = 0, FieldRanges()
         self._empty_at = 0.0  # when the buffer was last seen with nothing to serve
 
     def serve(self, sessions: Iterable[TrainerSession]) -> Iterator[tuple[TrainerSession, BatchServed]]:
@@ -58,7 +59,9 @@ class BatchServer:
             waited_s = now - max(session.supply.wanted_at, self._empty_at)
             if not self._batches and self._awaits_a_mix(waited_s):
                 return
-            is_due = waited_s > SHORT_BATCH_AFTER_S or view.assignment.last_samples or buffer.fill > 0.5
+            is_due = (
+                waited_s > SHORT_BATCH_AFTER_S or view.assignment.samples.last_samples or buffer.fill > 0.5
+            )
             is_enough = buffer.ready >= buffer.fresh_in(self.batcher.usual_size(session))
             takes_few, is_idle = buffer.ready > 0 and is_due, self._would_stand_idle(session)
             if is_enough or (takes_few and not is_idle):
@@ -75,7 +78,7 @@ class BatchServer:
 
     def exhausted(self, sessions: Iterable[TrainerSession]) -> list[TrainerSession]:
         """Those that hold batches and wait for another, which will never come."""
-        if not (self._view.assignment and self._view.assignment.last_samples) or self._buffer.ready:
+        if not (self._view.assignment and self._view.assignment.samples.last_samples) or self._buffer.ready:
             return []
         waiting = [
             each for each in sessions if each.supply.wants and each.supply.batches and not each.is_computing
@@ -90,7 +93,7 @@ class BatchServer:
         So it waits for more, and if the others have a stock, for its part of that.
         """
         assert self._view.assignment is not None
-        stocking, buffer = self._view.assignment.stocking, self._buffer
+        stocking, buffer = self._view.assignment.samples.stocking, self._buffer
         intake = stocking.intakes.get(self._view.me, math.inf)  # the leader may not know of our trainer yet
         if stocking.level_s and buffer.ready_bytes < STOCKED * stocking.level_s * intake:
             return waited_s < STOCKED_AFTER_S
@@ -110,7 +113,9 @@ class BatchServer:
         view.make_room_for_batch(nbytes, len(session.supply.batches) + 1)
         parts, schemas = lay_out(draws, view.memory, buffer.schemas)
         self._batches += 1
-        batch = ServedBatch(parts, draws, _count(draws), nbytes, view.clock())
+        batch = ServedBatch(
+            parts, draws, _count(draws), nbytes, view.clock(), measures=self._ranges.news_in(draws)
+        )
         return BatchServed(self._batches, batch, schemas, scale, filled_share)
 
 
@@ -147,7 +152,7 @@ class Batcher:
 
     def draw(self, session: TrainerSession, fill: bool = False) -> tuple[list[Draw], int]:
         """A batch and its bytes. With `fill`, replays take the place of fresh samples that are lacking."""
-        buffer, target_s = self._buffer, self._view.assignment.batch_s if self._view.assignment else 0.0
+        buffer, target_s = self._buffer, self._view.assignment.round.batch_s if self._view.assignment else 0.0
         usual = self.usual_size(session)
         draws = [draw for draw in self._carried if buffer.take_again(draw)]
         wanted = (
@@ -226,17 +231,19 @@ class Batcher:
 
     def _is_too_long(self, session: TrainerSession, predicted_s: float) -> bool:
         view = self._view
-        if view.assignment is None or not view.assignment.batch_s or not session.speed.cost.can_shrink:
+        if view.assignment is None or not view.assignment.round.batch_s or not session.speed.cost.can_shrink:
             return False
-        slack_s = max(TOLERANCE * view.assignment.batch_s, view.config.training.grace_ms / 1000)
-        return predicted_s > view.assignment.batch_s + slack_s
+        slack_s = max(TOLERANCE * view.assignment.round.batch_s, view.config.training.grace_ms / 1000)
+        return predicted_s > view.assignment.round.batch_s + slack_s
 
     def scale(self, session: TrainerSession) -> float:
         """The share of a full batch that this trainer can compute in time."""
         assignment, full_s = self._view.assignment, self.full_s(session)
         if assignment is None or not self._is_too_long(session, full_s):
             return 1.0
-        return max(MIN_SCALE, float((assignment.batch_s / full_s) ** (1 / session.speed.cost.elasticity)))
+        return max(
+            MIN_SCALE, float((assignment.round.batch_s / full_s) ** (1 / session.speed.cost.elasticity))
+        )
 
 
 class ReplayAllowance:
@@ -262,7 +269,7 @@ class ReplayAllowance:
         assignment = self._view.assignment
         if assignment is None or not self._has_replays(session) or self._is_unlimited():
             return
-        if self._buffer.ready or not assignment.last_samples:
+        if self._buffer.ready or not assignment.samples.last_samples:
             self._had_fresh_at = self._view.version
         self._settle()
 
@@ -272,7 +279,11 @@ class ReplayAllowance:
             return False
         lacking = min(self._batcher.usual_size(session) - self._buffer.ready, self._buffer.seen)
         is_recent = self._view.version <= self._had_fresh_at + DRAIN_VERSIONS
-        return self._is_unlimited() or (is_recent and self._balance() >= lacking)
+        return (
+            self._is_unlimited()
+            or self._buffer.undone.samples > 0
+            or (is_recent and self._balance() >= lacking)
+        )
 
     def _has_replays(self, session: TrainerSession) -> bool:
         buffer = self._buffer
@@ -280,7 +291,7 @@ class ReplayAllowance:
 
     def _is_unlimited(self) -> bool:
         assignment = self._view.assignment
-        return assignment is not None and assignment.last_samples and assignment.trains_on
+        return assignment is not None and assignment.samples.last_samples and assignment.samples.trains_on
 
     def charge(self, draws: list[Draw]) -> None:
         """Call for each batch that is served."""
@@ -288,7 +299,7 @@ class ReplayAllowance:
             # I18: a drain's replays are counted from the last fresh samples, though they left no shortage.
             self._had_fresh_at = self._view.version
         self._settle()
-        self._allowance -= sum(draw.hi - draw.lo for draw in draws if not draw.fresh)
+        self._allowance -= sum(draw.hi - draw.lo for draw in draws if not (draw.fresh or draw.is_redone))
 
     def _settle(self) -> None:
         self._allowance, self._credited = self._balance(), self._buffer.used
