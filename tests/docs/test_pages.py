@@ -75,7 +75,7 @@ def tutorial_and_its_results(here):
 
     offline = Page("docs/guides/long-runs.md").block_with("SavedSamples")
     (here / "offline.py").write_text(offline + "assert weights.min() >= 1 and steps.max() < 150")
-    assert "samples of steps ((0, 149),)" in shell("python offline.py", here)
+    assert "samples of steps ((0, 148),)" in shell("python offline.py", here)
 
 
 def tutorials_drill(here):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.protocol.replica.gradients import Gradients
+from headrace.protocol.replica.gradients import OwnGradients
 from tests.simulator.model import Replica
 from tests.simulator.phases import PHASES
 from tests.simulator.scenario import MISSING_FROM
@@ -34,7 +34,7 @@ def test_every_promise_holds_and_every_phase_is_struck(first):
 @pytest.mark.parametrize(
     ("owner", "name", "bug", "words"),
     [
-        (Gradients, "on_suspended", lambda self, *_: self._stop_computing(), "weights have moved"),
+        (OwnGradients, "on_suspended", lambda self, *_: self._stop_computing(), "weights have moved"),
         (Replica, "gradient_stands", lambda self: True, "weighted mean"),
     ],
     ids=["a gradient that an update overtook is submitted", "a changed gradient is not written again"],

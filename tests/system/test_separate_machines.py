@@ -73,7 +73,8 @@ def test_any_start_order_works_with_no_shared_file(rig, tmp_path, order):
     for machine in MACHINES:
         files = {path.name for path in (tmp_path / machine).iterdir()} - {"run.toml"}
         keepers_own = {machine, f"reached-{machine[-1]}.json"}
-        assert files == {"keeper": keepers_own, "feeder": {"logs"}, "stager": set()}[machine.split("-")[0]]
+        by_role = {"keeper": keepers_own, "feeder": {"logs"}, "stager": {"carry-over"}}
+        assert files == by_role[machine.split("-")[0]]
     logs = tmp_path / "feeder-0/logs"
     notes = list(logs.glob("*.starts"))  # if the rank was up before its feeder
     assert [(p.name, p.stat().st_size) for p in logs.iterdir() if p not in notes] == [("feeder-0.feeder", 20)]

@@ -31,7 +31,7 @@ from headrace.core.metrics import StagerMetrics
 from headrace.keeper.flow.admission import Admission
 from headrace.keeper.flow.balance import Handovers, find_laggards
 from headrace.keeper.log_writer import LogWriter
-from headrace.keeper.metrics import Tracer
+from headrace.keeper.metrics import TraceCollector
 from headrace.keeper.relays import Relays
 from headrace.protocol.log.commit_log_events import BatchesArrived
 from headrace.protocol.recovery.catch_up import Donors
@@ -49,7 +49,7 @@ class Broadcaster(Receiver):
         membership: Membership,
         rounds: Coordinator,
         clock: Callable[[], float],
-        tracer: Tracer,
+        tracer: TraceCollector,
         on_statuses: Callable[[list[Status]], None],
         on_metrics: Callable[[int, StagerMetrics], None],
         settle_orphan: Callable[[int, int, int], int | None],

@@ -34,7 +34,7 @@ from headrace.keeper.broadcast import Broadcaster
 from headrace.keeper.checkpoint_links import CheckpointLinks
 from headrace.keeper.flow.admission import Admission
 from headrace.keeper.log_writer import LogWriter
-from headrace.keeper.metrics import MetricsCollector, Tracer, describe
+from headrace.keeper.metrics import MetricsCollector, TraceCollector, describe
 from headrace.keeper.old_versions import OldVersions
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.effects import Broadcast, Instant, Notice, Propose, RecordState, Soon, Then, Wake
@@ -199,7 +199,7 @@ class Leader:
         )
 
         self._recorder = Recorder(host.now, lambda: commit_log.version)
-        self._tracer = Tracer(host, rounds, self._recorder)
+        self._tracer = TraceCollector(host, rounds, self._recorder)
         self._serving = False  # from when the commit pointer that began the term is published
         self._serving_clock = ServingClock(
             clock, lambda: self._serving and host.now() - commit_log.swapped_at < UNHEARD_SILENCE_S / 2

@@ -375,7 +375,7 @@ PARTIAL_ROUNDS = 2
 MAX_BACKLOG_BYTES = 64 << 20
 
 
-class Tracer(Receiver):
+class TraceCollector(Receiver):
     """The leader's part in `headrace trace`: it switches recording on and off, and passes the timelines on.
 
     It serves one client at a time. A client that hangs up ends the recording.

@@ -28,7 +28,7 @@ MOST_KEPT = 16  # versions. A stager's trainers all lose their verdicts on the s
 T = TypeVar("T")
 
 
-class _Record(NamedTuple):
+class _OldRecord(NamedTuple):
     gradients: set[tuple[int, int]]  # each by its trainer and its number
     base_state: int
 
@@ -42,7 +42,7 @@ class _Timeline(Struct):
 class OldVersions:
     def __init__(self, host: Host, commit_log: CommitLog, blobs: BlobStore) -> None:
         self._host, self._commit_log, self._blobs = host, commit_log, blobs
-        self._found: dict[int, _Record | None] = {}  # by version; None if no keeper has its record
+        self._found: dict[int, _OldRecord | None] = {}  # by version; None if no keeper has its record
         self._wanted, self._pointer = 0, CommitPointer()  # of the search that is under way
         self._retry_at = 0.0
 
@@ -89,7 +89,7 @@ class OldVersions:
         part = next((part for part in manifest.parts if part.last_version >= self._wanted), None)
         self._search(part.events if part else (), {})
 
-    def _search(self, events: tuple[FileRef, ...], versions: dict[int, _Record]) -> None:
+    def _search(self, events: tuple[FileRef, ...], versions: dict[int, _OldRecord]) -> None:
         if self._wanted in versions:
             self._end(versions[self._wanted])
         elif events:
@@ -117,7 +117,7 @@ class OldVersions:
 
         self._blobs.get(file, on_read)
 
-    def _end(self, record: _Record | None) -> None:
+    def _end(self, record: _OldRecord | None) -> None:
         self._found[self._wanted], self._wanted = record, 0
         if len(self._found) > MOST_KEPT:
             del self._found[next(iter(self._found))]
@@ -126,9 +126,9 @@ class OldVersions:
         self._wanted, self._retry_at = 0, self._host.now() + RETRY_S
 
 
-def _versions(entries: list[Entry]) -> dict[int, _Record]:
+def _versions(entries: list[Entry]) -> dict[int, _OldRecord]:
     return {
-        entry.decision.version: _Record(
+        entry.decision.version: _OldRecord(
             {(c.trainer, c.number) for each in entry.partials for c in each.contributions},
             entry.decision.base_state,
         )
@@ -137,5 +137,5 @@ def _versions(entries: list[Entry]) -> dict[int, _Record]:
     }
 
 
-def _archived_versions(data: bytes) -> dict[int, _Record]:
+def _archived_versions(data: bytes) -> dict[int, _OldRecord]:
     return _versions(migrations.decode(inflate(data), _Timeline).timeline)

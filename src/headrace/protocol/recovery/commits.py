@@ -275,9 +275,8 @@ class Commits:
 
     def _is_moving(self, donors: list[Status], outlook: Outlook, now: Instant) -> bool:
         """Whether another version is likely to be decided soon."""
-        if donors and all(
-            donor.node.leaving >= 0 for donor in donors
-        ):  # I18: those who leave make no version
+        are_all_leaving = all(donor.node.leaving >= 0 for donor in donors)
+        if donors and are_all_leaving:  # I18: those who leave make no version
             return False
         round_s = (
             4 * max((donor.gradients.compute_s for donor in donors), default=0.0)

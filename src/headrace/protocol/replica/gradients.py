@@ -23,7 +23,7 @@ from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.batches import Batches, samples_in
 from headrace.protocol.replica.evaluations import Evaluations
-from headrace.protocol.replica.held import Held
+from headrace.protocol.replica.held import HeldVersion
 from headrace.protocol.replica.replica_events import Effects
 
 # A gradient is on time if it is begun within this share of its usual time, and these seconds, of an update.
@@ -64,8 +64,8 @@ class _OpenDraft:
     has_slot: bool = False
 
 
-class Gradients:
-    def __init__(self, held: Held, batches: Batches, evaluations: Evaluations) -> None:
+class OwnGradients:
+    def __init__(self, held: HeldVersion, batches: Batches, evaluations: Evaluations) -> None:
         self._held, self._batches, self._evaluations = held, batches, evaluations
         self.phase: Submitting | AwaitingVerdict | Settled = Settled(None)
         self._draft: _OpenDraft | None = None

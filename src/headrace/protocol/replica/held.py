@@ -20,7 +20,7 @@ class Integrity(Enum):
 
 
 @dataclass(slots=True)
-class Held:
+class HeldVersion:
     state: int  # its digest
     version: int = -1
     integrity: Integrity = Integrity.BLANK

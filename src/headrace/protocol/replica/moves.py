@@ -14,8 +14,8 @@ from headrace.core.messages import (
 from headrace.core.records import Decision
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.departure import Departure
-from headrace.protocol.replica.gradients import Gradients
-from headrace.protocol.replica.held import Held, Integrity
+from headrace.protocol.replica.gradients import OwnGradients
+from headrace.protocol.replica.held import HeldVersion, Integrity
 from headrace.protocol.replica.repeats import Repeats
 from headrace.protocol.replica.replica_events import Effects
 
@@ -26,7 +26,9 @@ CHANGED_ON_LOADING = (
 
 
 class Moves:
-    def __init__(self, held: Held, gradients: Gradients, departure: Departure, has_on_version: bool) -> None:
+    def __init__(
+        self, held: HeldVersion, gradients: OwnGradients, departure: Departure, has_on_version: bool
+    ) -> None:
         self._held, self._gradients, self._departure = held, gradients, departure
         self._has_on_version, self.repeats = has_on_version, Repeats()
         self.fingerprint = 0  # as it last told its stager

@@ -44,8 +44,8 @@ from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.batches import Batches
 from headrace.protocol.replica.departure import Departure
 from headrace.protocol.replica.evaluations import Evaluations
-from headrace.protocol.replica.gradients import AwaitingVerdict, Gradients, Settled
-from headrace.protocol.replica.held import Held, Integrity
+from headrace.protocol.replica.gradients import AwaitingVerdict, OwnGradients, Settled
+from headrace.protocol.replica.held import HeldVersion, Integrity
 from headrace.protocol.replica.moves import Moves
 from headrace.protocol.replica.replica_events import Effects
 
@@ -66,9 +66,9 @@ class ReplicaMachine:
         self._steps_ahead = steps_ahead
         self.dismissed = False
         self.final: tuple[int, int] | None = None  # see Dismiss
-        self.departure, self._held, self._batches = Departure(), Held(state), Batches()
+        self.departure, self._held, self._batches = Departure(), HeldVersion(state), Batches()
         self._evaluations = Evaluations(evaluate_every, self._batches)
-        self._gradients = Gradients(self._held, self._batches, self._evaluations)
+        self._gradients = OwnGradients(self._held, self._batches, self._evaluations)
         self._moves = Moves(self._held, self._gradients, self.departure, has_on_version)
         self._save: tuple[Save, int, int] | None = None  # under way, with the version and state that it is of
         self._saves_at_once = False  # it is leaving, or its loop has changed the state under a save

@@ -39,7 +39,7 @@ class Turnout(NamedTuple):
 
 
 @dataclass
-class _Tally:
+class _Computations:
     """The computations that gave one digest."""
 
     nodes: set[str] = field(default_factory=set)
@@ -101,8 +101,8 @@ class Vote:
         may_grow = any(self._may_add_a_computation(status) for status in voters.answering)
         self.is_stuck = bool(tallies) and not (self.state or may_grow)
 
-    def _tally(self, voters: Voters) -> dict[int, _Tally]:
-        tallies: defaultdict[int, _Tally] = defaultdict(_Tally)
+    def _tally(self, voters: Voters) -> dict[int, _Computations]:
+        tallies: defaultdict[int, _Computations] = defaultdict(_Computations)
         for node, status in voters.by_node.items():
             for ballot in status.node.ballots if status.version == self.version else ():
                 tally = tallies[ballot.state]

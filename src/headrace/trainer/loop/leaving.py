@@ -25,7 +25,7 @@ from headrace.trainer.loop.parts import Parts
 log = logging.getLogger(__name__)
 
 
-class Leaving:
+class Closer:
     def __init__(self, parts: Parts, link: StagerLink, optimizer: Optimizer) -> None:
         self._parts, self._access, self._driver, self._link = parts, parts.access, parts.driver, link
         self._timeout_s = parts.run.config.training.leave_timeout_s
@@ -146,7 +146,7 @@ class Leaving:
                     self.close()
                     access.calls.forget()  # if it has not left, an exception left a call without ending it
         except BaseException as error:
-            log.error("Leaving the run failed: %s", error, exc_info=not isinstance(error, HeadraceError))
+            log.error("Closer the run failed: %s", error, exc_info=not isinstance(error, HeadraceError))
             ending.fail_at_exit()
 
     def _await_commit(self) -> None:

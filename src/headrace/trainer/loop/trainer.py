@@ -26,7 +26,7 @@ from headrace.trainer.loop import ending, signals
 from headrace.trainer.loop.access import OTHER_PROCESS, Access
 from headrace.trainer.loop.driver import Evaluator, ReplicaDriver
 from headrace.trainer.loop.evaluation import Evaluate, evaluator_for
-from headrace.trainer.loop.leaving import Leaving
+from headrace.trainer.loop.leaving import Closer
 from headrace.trainer.loop.link import LOOK_UP_S, StagerLink
 from headrace.trainer.loop.metrics import measures_of
 from headrace.trainer.loop.modes import outside_modes
@@ -156,7 +156,7 @@ class Trainer:
             self._run, node, replica, driver, scaling, self._access, self._outstanding, own_weights, tracer
         )
         self._link = StagerLink(parts)
-        self._leaving = Leaving(parts, self._link, optimizer)
+        self._leaving = Closer(parts, self._link, optimizer)
         self._supply = BatchSupply(parts, self._link, self._leaving)
 
     @property
