@@ -146,7 +146,7 @@ class Closer:
                     self.close()
                     access.calls.forget()  # if it has not left, an exception left a call without ending it
         except BaseException as error:
-            log.error("Closer the run failed: %s", error, exc_info=not isinstance(error, HeadraceError))
+            log.error("Leaving the run failed: %s", error, exc_info=not isinstance(error, HeadraceError))
             ending.fail_at_exit()
 
     def _await_commit(self) -> None:

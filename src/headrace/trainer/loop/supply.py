@@ -11,7 +11,7 @@ from numbers import Integral, Real
 from headrace.core.errors import HeadraceError
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.trainer.batch import Batch
-from headrace.trainer.loop.leaving import Leaving
+from headrace.trainer.loop.leaving import Closer
 from headrace.trainer.loop.link import LOOK_UP_S, StagerLink
 from headrace.trainer.loop.modes import outside_modes
 from headrace.trainer.loop.parts import Parts
@@ -21,7 +21,7 @@ LARGEST_BATCH, MOST_BYTES = 1 << 31, 1 << 60  # well within what a stager accept
 
 
 class BatchSupply:
-    def __init__(self, parts: Parts, link: StagerLink, leaving: Leaving) -> None:
+    def __init__(self, parts: Parts, link: StagerLink, leaving: Closer) -> None:
         self._parts, self._link, self._leaving = parts, link, leaving
         self._access, self._driver, self._replica = parts.access, parts.driver, parts.replica
         self._outstanding = parts.outstanding
