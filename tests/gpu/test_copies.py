@@ -14,11 +14,13 @@ from headrace.core.messages import BatchRef, Part
 from headrace.core.samples import PutId, Span
 from headrace.trainer.batch import Batch
 from headrace.trainer.cuda.gpu import Gpu
+from headrace.trainer.cuda.int8 import DeviceBlocks
 from headrace.trainer.cuda.pinning import TRACT_BYTES, Pinning
 from headrace.trainer.cuda.writer import DeviceGradients, DeviceWriter
 from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.gradients.writer import HostWriter
 from headrace.transport.memory import Arena, ArenaView
+from tests.core import test_int8
 from tests.trainer.test_batch import OTHER, SCHEMA, SEED, served
 
 CONFIG = Config(RunSettings(seed=SEED))
@@ -51,11 +53,12 @@ def download(pinning, source, target):
 
 @pytest.mark.parametrize("clip_norm", [None, 3.0])
 @pytest.mark.parametrize(
-    ("widest", "halved"), [(torch.float32, False), (torch.float32, True), (torch.float64, False)]
+    ("widest", "wire"),
+    [*((torch.float32, wire) for wire in ("float32", "bfloat16", "int8")), (torch.float64, "float32")],
 )
-def test_the_vector_is_the_same_as_on_the_host(device, widest, halved, clip_norm):
-    ours = DeviceGradients(with_gradients(device, widest), set(), halved, Pinning(device))
-    plain = Gradients(with_gradients("cpu", widest), set(), halved)
+def test_the_vector_is_the_same_as_on_the_host(device, widest, wire, clip_norm):
+    ours = DeviceGradients(with_gradients(device, widest), set(), wire, Pinning(device))
+    plain = Gradients(with_gradients("cpu", widest), set(), wire)
     vector, expected = np.full((2, plain.elements), np.nan, plain.dtype)
     assert write(ours, vector) and write(plain, expected)
     assert vector.tobytes() == expected.tobytes()
@@ -70,7 +73,7 @@ def test_the_vector_is_the_same_as_on_the_host(device, widest, halved, clip_norm
 
 @pytest.mark.parametrize("bad", [math.nan, math.inf, 1e19])
 def test_a_gradient_that_could_spoil_a_sum_is_noticed(device, bad):
-    gradients = DeviceGradients(with_gradients(device, torch.float32), set(), False, Pinning(device))
+    gradients = DeviceGradients(with_gradients(device, torch.float32), set(), "float32", Pinning(device))
     gradients.parameters[0].grad[3, 3] = bad
     assert not write(gradients, np.empty(gradients.elements, np.float32))
 
@@ -138,3 +141,15 @@ def test_other_batches_never_overwrite_one_that_the_gpu_has_yet_to_read(gpu):
     assert device.busy()
     assert [int(total) for total in sums] == [value * count for value in range(20)]
     assert not device.busy()
+
+
+@pytest.mark.parametrize("seed", [0, 2**31 - 9])
+def test_a_device_packs_and_widens_blocks_to_the_hosts_bits(device, seed, monkeypatch):
+    monkeypatch.setattr("headrace.trainer.cuda.int8.CHUNK", 70)
+    source, blocks = test_int8.nasty(seed), DeviceBlocks(device)
+    source[[3, 500]] = math.inf, math.nan
+    expected, values = test_int8.pack(source, seed), torch.tensor(source, device=device)
+    blocks.pack(values, packed := torch.empty(len(expected), dtype=torch.int32, device=device), seed)
+    assert np.array_equal(packed.cpu(), expected.view(np.int32))
+    blocks.widen(packed, values)
+    assert np.array_equal(values.cpu(), test_int8.widen(expected), equal_nan=True)

@@ -118,7 +118,7 @@ class TrainingSettings(Section, frozen=True):
     # "bfloat16" halves the bytes: with 32 trainers and 64 MB, a round took 207 ms in place of 295. It is off
     # because it rounds gradients, and on one machine it made no more versions (1.00 of float32's). Turn it on
     # if a step is mostly exchange. See journal/bf16.md.
-    wire_dtype: Literal["float32", "bfloat16"] = "float32"
+    wire_dtype: Literal["float32", "bfloat16", "int8"] = "float32"
     # This, and `held_out_members`, give a loss on samples that were never trained on. That is no gain that
     # could be measured. They are off because those samples are lost to training, and the script needs an
     # `evaluate`: set one to see whether the model generalises. See journal/held-out.md and

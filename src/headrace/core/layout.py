@@ -15,6 +15,7 @@ from typing import Annotated, Literal, TypeVar
 
 from msgspec import Meta, Struct
 
+from headrace.core import int8
 from headrace.core.bounds import Name, Process
 
 T = TypeVar("T")
@@ -102,13 +103,14 @@ class ModelSpec(Struct, frozen=True, array_like=True):
         0  # the digest of the state's names and shapes, which no change of hyperparameters alters
     )
     hyperparameters: Annotated[str, Meta(max_length=LONGEST_DESCRIPTION)] = ""  # as JSON, for the record
+    blocks: int = 0  # the vector begins with so many blocks of 8-bit numbers instead: see core/int8.py
 
     def could_succeed(self, other: "ModelSpec", any_structure: bool = False) -> bool:
         """Whether it is the same model with another fingerprint, so could train on from `other`'s state.
 
         Its vector has another length if it averages other buffers.
         """
-        is_alike = (self.dtype, self.pairs) == (other.dtype, other.pairs)
+        is_alike = (self.dtype, self.pairs, self.blocks) == (other.dtype, other.pairs, other.blocks)
         is_same_model = self.structure == other.structure or (
             any_structure and self.elements == other.elements
         )
@@ -193,7 +195,8 @@ def cut_into_slices(model: ModelSpec, width: int, groups: int, least: int, most:
     elif affordable >= width:
         count = affordable // width * width
     edges += (start + (stop - start) * piece // count for piece in range(1, count + 1))
-    return edges if stop == model.elements else [*edges, model.elements]
+    packed = model.blocks * int8.ELEMENTS  # no slice ends within a block
+    return sorted({edge - edge % int8.ELEMENTS if edge < packed else edge for edge in [*edges, model.elements]})
 
 
 def _share_out(row: list[int], width: int) -> dict[int, list[int]]:

@@ -1,8 +1,8 @@
 """Adding, scaling and widening stretches of the gradient vector, each in one pass over memory.
 
 The first `model.pairs` elements may each hold two bfloat16 numbers. Those are widened, summed in float32
-and rounded once, to nearest. Everything else about a slice is the same either way, so only this module
-and the trainer know.
+and rounded once, to nearest. Or the vector may begin with `model.blocks` blocks of 8-bit numbers (int8.py).
+Everything else about a slice is the same on every wire.
 
 The native half (_sums.c) is optional, and releases the interpreter lock for a whole pass. Without it NumPy
 writes the same bits, more slowly. Terms are added in the order given and every NaN is written as the same
@@ -18,6 +18,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from headrace.core import int8
 from headrace.core.layout import ModelSpec
 
 Vector = NDArray[Any]
@@ -44,7 +45,10 @@ def add(terms: Sequence[Vector], out: Vector, model: ModelSpec, lo: int, divisor
     if any(term.dtype != out.dtype or len(term) != len(out) for term in terms):
         raise ValueError("the terms and their sum differ in dtype or length")
     paired = min(max(model.pairs - lo, 0), len(out))
-    for kernel, start, stop in (Kernel.ADD_PAIRS, 0, paired), (_ADDS[out.dtype.char], paired, len(out)):
+    if packed := min(max(model.blocks * int8.ELEMENTS - lo, 0), len(out)):
+        int8.add([term[:packed] for term in terms], out[:packed], lo // int8.ELEMENTS, divisor)
+    plain = _ADDS[out.dtype.char], paired or packed, len(out)
+    for kernel, start, stop in (Kernel.ADD_PAIRS, 0, paired), plain:
         if start < stop:
             run(kernel, tuple(term[start:stop] for term in terms), out[start:stop], divisor)
     return out

@@ -62,8 +62,8 @@ class Device:
 
     pins = False  # whether it may pin the memory that is shared with it, whose pages must then stay
 
-    def gradients(self, parameters: list[Tensor], sparse: set[Tensor], halved: bool) -> Gradients:
-        return Gradients(parameters, sparse, halved)
+    def gradients(self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str) -> Gradients:
+        return Gradients(parameters, sparse, wire_dtype)
 
     def writer(self, gradients: Gradients) -> GradientWriter:
         """For one gradient of those that `gradients` made."""

@@ -167,8 +167,8 @@ def _overhead(run: Situation, evidence: str) -> Finding:
         evidence += f", and {shares['between']:.0%} of the time spent between batches"
         advice = "do less after trainer.step, such as logging or plotting, or use larger batches"
         return Finding("loop", "the rest of the training loop", evidence, advice)
-    heavy = run.config.training.wire_dtype == "float32" and run.current.model_bytes > HEAVY_MODEL_BYTES
-    other = 'set training.wire_dtype = "bfloat16"' if heavy else "see that stagers have cores to themselves"
+    heavy = run.config.training.wire_dtype != "int8" and run.current.model_bytes > HEAVY_MODEL_BYTES
+    other = 'set training.wire_dtype = "int8"' if heavy else "see that stagers have cores to themselves"
     evidence += f", and {shares['exchanging']:.0%} of the time spent in rounds"
     return Finding("exchange", "gradient exchange", evidence, f"use larger batches, or {other}")
 

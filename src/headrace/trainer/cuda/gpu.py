@@ -129,8 +129,8 @@ class Gpu(Device):
     def _side_stream(self) -> torch.cuda.Stream:
         return torch.cuda.Stream(self._device)  # type: ignore[no-untyped-call]
 
-    def gradients(self, parameters: list[Tensor], sparse: set[Tensor], halved: bool) -> Gradients:
-        return DeviceGradients(parameters, sparse, halved, self._pinning)
+    def gradients(self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str) -> Gradients:
+        return DeviceGradients(parameters, sparse, wire_dtype, self._pinning)
 
     def writer(self, gradients: Gradients) -> GradientWriter:
         assert isinstance(gradients, DeviceGradients)

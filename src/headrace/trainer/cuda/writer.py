@@ -16,6 +16,8 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
+from headrace.core import int8
+from headrace.trainer.cuda.int8 import DeviceBlocks
 from headrace.trainer.cuda.pinning import Pinning
 from headrace.trainer.gradients.gradients import Gradients
 
@@ -27,16 +29,30 @@ GROUP_VALUES = 4 << 20  # gradients are handled in groups of about this size, wh
 class DeviceGradients(Gradients):
     """`Gradients` on a GPU: the vector has a copy there, in which it is weighted, checked and rounded."""
 
-    def __init__(self, parameters: list[Tensor], sparse: set[Tensor], halved: bool, pinning: Pinning) -> None:
-        super().__init__(parameters, sparse, halved, pinning.device)
+    def __init__(self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str, pinning: Pinning) -> None:
+        super().__init__(parameters, sparse, wire_dtype, pinning.device)
         self.pinning = pinning
         self.flat = torch.zeros(self.count, dtype=self._dtype, device=pinning.device)
         self.views = self._views_of(self.flat)
         self.wire = torch.empty_like(self.flat, dtype=torch.bfloat16) if self.pairs else self.flat
+        if self.blocks:
+            self.wire = torch.empty(self.blocks * int8.ELEMENTS, dtype=torch.int32, device=pinning.device)
+            self._packer = DeviceBlocks(pinning.device)
+
+    def narrow(self, values: range, seed: int) -> Tensor:
+        """These values of the device's vector, as they travel."""
+        source, out = self.flat[values.start : values.stop], self.wire[self.entries(values)]
+        if self.blocks:
+            self._packer.pack(source, out, seed + values.start // int8.VALUES)
+        elif self.pairs:
+            out.copy_(source)
+        return out
 
     def install(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool = False) -> None:
         self.pinning.upload(self.values_in(mean), self.wire)
-        if self.pairs:
+        if self.blocks:
+            self._packer.widen(self.wire, self.flat)
+        elif self.pairs:
             self.flat.copy_(self.wire)
         if clip_norm is not None and (scale := clip_norm / (_norm(self.flat) + 1e-6)) < 1:
             self.flat.mul_(scale)
@@ -71,6 +87,7 @@ class DeviceWriter:
         self._done = {number for number, place in enumerate(gradients.places) if not place}
         # What each one's gradient was multiplied by in the device's vector, or None if it had no gradient.
         self._remembered: dict[int, int | None] = {}
+        self._seed = gradients.new_seed()
         self._probed = False
         self._probe_passed: bool | None = None
         self.finite = True
@@ -145,13 +162,12 @@ class DeviceWriter:
     @torch.no_grad()
     def _start(self, numbers: list[int], vector: NDArray[Any], samples: int, remember: bool) -> None:
         gradients, factors = self._gradients, self._weigh(numbers, samples)
-        values, runs = gradients.values_in(vector), _runs([gradients.places[number] for number in numbers])
-        squares = torch.stack(torch._foreach_norm([gradients.flat[run] for run in runs])).square().sum()
-        if gradients.pairs:
-            for run in runs:
-                gradients.wire[run].copy_(gradients.flat[run])
+        values = gradients.values_in(vector)
+        runs = _runs([gradients.padded(gradients.places[number]) for number in numbers])
+        norms = torch._foreach_norm([gradients.flat[run.start : run.stop] for run in runs])
+        squares = torch.stack(norms).square().sum()
         gradients.pinning.pin(values)  # a copy into memory that is not pinned would hold up the host
-        pieces = [(gradients.wire[run], values[run]) for run in runs]
+        pieces = [(gradients.narrow(run, self._seed), values[gradients.entries(run)]) for run in runs]
         squares, done = gradients.pinning.start_download(pieces, squares)
         self._copies.append(_Copy(factors if remember else {}, numbers, squares, done))
 
@@ -169,10 +185,10 @@ def _groups(gradients: DeviceGradients, numbers: list[int]) -> Iterator[list[int
         yield group
 
 
-def _runs(places: list[range]) -> list[slice]:
+def _runs(places: list[range]) -> list[range]:
     """Join neighbouring ranges, so that they need only one copy."""
-    runs: list[slice] = []
+    runs: list[range] = []
     for place in sorted(places, key=lambda place: place.start):
         start = runs.pop().start if runs and runs[-1].stop == place.start else place.start
-        runs.append(slice(start, place.stop))
+        runs.append(range(start, place.stop))
     return runs

@@ -2,13 +2,15 @@
 
 A flag is the number of samples that gave the parameter a gradient. If its mean is 0, no trainer used
 the parameter, and the optimizer sees None, as it would on one machine. On a bfloat16 wire the gradients
-are packed two to an element; the flags never are. So a *value* is one number of a gradient, and an
-*element* is one entry of the vector, which holds one value or two.
+are packed two to an element, and on an int8 wire in blocks (`core/int8.py`); the flags never are. So a *value*
+is one number of a gradient, and an *element* is one entry of the vector. No block spans two parameters, whose
+gradients may differ greatly in size, so there each parameter's values are followed by zeros up to a block.
 
 This module has the layout, and hands a mean to the optimizer. `writer.py` fills the vector.
 """
 
 import math
+import random
 import threading
 import warnings
 import weakref
@@ -20,7 +22,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from headrace.core import sums
+from headrace.core import int8, sums
 from headrace.core.hashing import usable_threads
 
 NORM_CHUNK = 1 << 15
@@ -35,7 +37,7 @@ def as_real(tensor: Tensor) -> Tensor:
 
 class Gradients:
     def __init__(
-        self, parameters: list[Tensor], sparse: set[Tensor], halved: bool, device: torch.device = HOST
+        self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str, device: torch.device = HOST
     ) -> None:
         """For those in `sparse`, the optimizer is handed only the rows that are not zero."""
         self.parameters, self._sparse = parameters, sparse
@@ -46,13 +48,17 @@ class Gradients:
         self.places: list[range] = []  # each parameter's values
         self._placings = []
         self.count = 0
+        self._grain = int8.VALUES if wire_dtype == "int8" and not double else 1
         for real in reals:
             self.places.append(range(self.count, self.count + real.numel()))
             self._placings.append((real.shape, torch.empty(real.shape, device="meta").stride(), self.count))
-            self.count += real.numel()
-        self.pairs = -(-self.count // 2) if halved and not double else 0
-        self.value_bytes = 2 if self.pairs else self.dtype.itemsize
-        self._flags_at = self.pairs or self.count
+            self.count = self.padded(self.places[-1]).stop
+        self.pairs = -(-self.count // 2) if wire_dtype == "bfloat16" and not double else 0
+        self.blocks = self.count // int8.VALUES if self._grain > 1 else 0
+        self.is_narrow = bool(self.pairs or self.blocks)
+        self.value_bytes = 1 if self.blocks else 2 if self.pairs else self.dtype.itemsize
+        self._flags_at = self.elements_holding(range(self.count)).stop
+        self._seeds = random.Random(0)
         self.elements = self._flags_at + len(parameters)
 
         self._copy: NDArray[Any] | None = None  # room for a private copy of the mean
@@ -64,16 +70,42 @@ class Gradients:
         ]
 
     def values_in(self, vector: NDArray[Any]) -> NDArray[Any]:
-        """A view with an entry for each value. A bfloat16 is shown as its bits."""
-        return vector[: self.pairs].view(np.uint16)[: self.count] if self.pairs else vector[: self.count]
+        """A view with an entry for each value, or of all the blocks. A bfloat16 is shown as its bits."""
+        return vector[: self.pairs].view(np.uint16)[: self.count] if self.pairs else vector[: self._flags_at]
+
+    def entries(self, values: range) -> slice:
+        """Where these values are in `values_in`."""
+        place = self.elements_holding(values) if self.blocks else values
+        return slice(place.start, place.stop)
+
+    def padded(self, values: range) -> range:
+        """These values, and the zeros that fill their last block."""
+        return range(values.start, values.stop + -values.stop % self._grain)
+
+    def new_seed(self) -> int:
+        """For rounding one gradient, so that even one that never changes is rounded without bias."""
+        return self._seeds.getrandbits(31)
+
+    def write(self, source: NDArray[Any], factor: int, vector: NDArray[Any], start: int, seed: int) -> bool:
+        """The values from `start` on become `source * factor`. False if they could spoil a sum."""
+        out = self.values_in(vector)[self.entries(range(start, start + len(source)))]
+        # If even the squares are finite, no sum of such gradients can overflow.
+        if self.blocks:
+            return math.isfinite(int8.pack(source, factor, out, seed + start // int8.VALUES))
+        return math.isfinite(sums.scale(source, factor, out))
 
     def flags_in(self, vector: NDArray[Any]) -> NDArray[Any]:
         return vector[self._flags_at : self.elements]
 
     def elements_of(self, number: int) -> range:
         """The elements that hold any of that parameter's values."""
-        place = self.places[number]
-        return range(place.start // 2, -(-place.stop // 2)) if self.pairs else place
+        return self.elements_holding(self.places[number])
+
+    def elements_holding(self, values: range) -> range:
+        if self.blocks:
+            first, stop = values.start // int8.VALUES, int8.blocks_for(values.stop)
+            return range(first * int8.ELEMENTS, stop * int8.ELEMENTS)
+        return range(values.start // 2, -(-values.stop // 2)) if self.pairs else values
 
     def dense(self, number: int) -> Tensor | None:
         """That parameter's gradient as it stands: dense, real, and in the precision of the sum."""
@@ -95,33 +127,29 @@ class Gradients:
         then views of `mean` itself, unless it has to be widened or clipped. Otherwise they are a copy.
         """
         values = self.values_in(mean)
-        if self.pairs:
-            values = self._into_copy(sums.widen, values)
+        if self.is_narrow:
+            values = self._copy_of(mean)
         scale = 1.0 if clip_norm is None else clip_norm / (_norm(values) + 1e-6)
         if scale < 1:
-            room = values if self.pairs else self._room()
+            room = values if self.is_narrow else self._room()
             _in_parts(lambda part: np.multiply(values[part], scale, out=room[part]), self.count)
             values = room
-        elif not self.pairs and not read_only:
-            values = self._into_copy(lambda source, target: np.copyto(target, source), values)
+        elif not self.is_narrow and not read_only:
+            values = self._copy_of(mean)
         self._hand_out(mean, _as_tensor(values))
 
     def reader(self, mean: NDArray[Any], read_only: bool) -> Callable[[int], Tensor]:
         """A function that makes one parameter's gradient as `install` would, unclipped, on any thread."""
-        values = self.values_in(mean)
-        flat = _as_tensor(values) if read_only and not self.pairs else None
+        flat = _as_tensor(self.values_in(mean)) if read_only and not self.is_narrow else None
 
         def read(number: int) -> Tensor:
             shape, strides, start = self._placings[number]
             if flat is not None:
                 return self._fitted(number, flat.as_strided(shape, strides, start))
             # It is aligned as it would be in a copy of the whole mean, since BLAS may round by alignment.
-            source, padding = values[start : self.places[number].stop], start % ALIGNED_VALUES
-            room = torch.empty(padding + len(source), dtype=self._dtype, device=HOST)
-            if self.pairs:
-                sums.widen(source, room.numpy()[padding:])
-            else:
-                room.numpy()[padding:] = source
+            place, padding = self.padded(self.places[number]), start % ALIGNED_VALUES
+            room = torch.empty(padding + len(place), dtype=self._dtype, device=HOST)
+            self._read(mean, place, room.numpy()[padding:])
             return self._fitted(number, room.as_strided(shape, strides, padding))
 
         return read
@@ -130,11 +158,16 @@ class Gradients:
         """Free the room for a private copy. It is allocated again when it is next needed."""
         self._copy = self._lent = None
 
-    def _into_copy(
-        self, convert: Callable[[NDArray[Any], NDArray[Any]], object], values: NDArray[Any]
-    ) -> NDArray[Any]:
+    def _read(self, mean: NDArray[Any], values: range, out: NDArray[Any]) -> None:
+        source = self.values_in(mean)[self.entries(values)]
+        if self.is_narrow:
+            (int8.widen if self.blocks else sums.widen)(source, out)
+        else:
+            out[:] = source
+
+    def _copy_of(self, mean: NDArray[Any]) -> NDArray[Any]:
         room = self._room()
-        _in_parts(lambda part: convert(values[part], room[part]), self.count)
+        _in_parts(lambda part: self._read(mean, range(self.count)[part], room[part]), self.count)
         return room
 
     def _room(self) -> NDArray[Any]:
@@ -174,7 +207,8 @@ def _as_tensor(values: NDArray[Any]) -> Tensor:
 def _in_parts(work: Callable[[slice], object], count: int) -> None:
     """Call `work` on slices that cover `range(count)`, on a few threads if that is long."""
     parts = max(1, min(usable_threads(), count // VALUES_PER_THREAD))
-    first, *others = (slice(count * part // parts, count * (part + 1) // parts) for part in range(parts))
+    starts = [count * part // parts // int8.VALUES * int8.VALUES for part in range(parts)]  # whole blocks
+    first, *others = map(slice, starts, [*starts[1:], count])
     helpers, errors = [], []
 
     def help_with(part: slice) -> None:

@@ -104,7 +104,7 @@ class Announcer:
     """Turns ranges of values that have been written into fewer and larger ranges of elements."""
 
     def __init__(self, gradients: Gradients, sink: GradientSink) -> None:
-        self._sink, self._paired, self._itemsize = sink, bool(gradients.pairs), gradients.dtype.itemsize
+        self._sink, self._gradients, self._itemsize = sink, gradients, gradients.dtype.itemsize
         self._half_written: set[int] = set()
         self._waiting: list[tuple[int, int]] = []
         self._waiting_bytes = 0
@@ -122,9 +122,10 @@ class Announcer:
 
     def _elements_of(self, values: range) -> tuple[int, int]:
         """Two parameters may share an element of a bfloat16 wire. It goes with the second to be written."""
+        if not self._gradients.pairs:
+            elements = self._gradients.elements_holding(values)
+            return elements.start, elements.stop
         lo, hi = values.start, values.stop
-        if not self._paired:
-            return lo, hi
         if lo % 2:
             lo += -1 if self._completes(lo // 2) else 1
         if hi % 2:

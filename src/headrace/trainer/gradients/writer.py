@@ -5,14 +5,12 @@ Only a gradient's content shows whether it has changed. Edits through `.data` or
 chunk is hashed while it is in cache for the copy, and is hashed again at `step`.
 """
 
-import math
 from collections.abc import Iterable, Iterator
 from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
-from headrace.core import sums
 from headrace.core.hashing import hash_array, hash_arrays
 from headrace.trainer.gradients.gradients import Gradients
 
@@ -53,6 +51,7 @@ class HostWriter:
         self._gradients = gradients
         self._done = [0] * len(gradients.parameters)  # how many of each one's values have been written
         self._hashes: dict[int, list[int] | None] = {}  # of each one's first chunks; None for no gradient
+        self._seed = gradients.new_seed()
         self.finite = True
 
     def probe(self, number: int) -> None:
@@ -94,13 +93,13 @@ class HostWriter:
     def _write(
         self, numbers: Iterable[int], vector: NDArray[Any], samples: int, remember: bool
     ) -> Iterator[range]:
-        values, self.finite = self._gradients.values_in(vector), True
+        gradients, self.finite = self._gradients, True
         for number in numbers:
-            place, done = self._gradients.places[number], self._done[number]
+            place, done = gradients.places[number], self._done[number]
             if done == len(place):
                 continue
             if (chunks := self._chunks_of(number)) is None:
-                values[place.start + done : place.stop] = 0
+                gradients.values_in(vector)[gradients.entries(place[done:])] = 0
                 if remember:
                     self._hashes[number] = None
                 self._done[number] = len(place)
@@ -108,8 +107,7 @@ class HostWriter:
                 continue
             for chunk in chunks[done // CHUNK :]:
                 part = place[done : done + len(chunk)]
-                # If even the squares have a finite sum, no sum of such gradients can overflow.
-                if not math.isfinite(sums.scale(chunk, samples, values[part.start : part.stop])):
+                if not gradients.write(chunk, samples, vector, part.start, self._seed):
                     self.finite = False
                     return
                 if remember:

@@ -90,7 +90,7 @@ class Trial:
         try:
             with self._leaving_no_trace():
                 self._stepping.adopt()
-                self._stepping.step_optimizer(self._known_values())
+                self._stepping.step_optimizer(self._as_mean(self._known_values()))
         except Exception as error:
             raise HeadraceError(
                 f"This script's optimizer or scheduler cannot go on from the run's state ({error!r}): resume "
@@ -123,10 +123,10 @@ class Trial:
                 self._replica.load(saved)
                 del saved
             if ahead:
-                ahead.finish(known[step:], token=0)
+                ahead.finish(self._as_mean(known[step:]), token=0)
                 ahead.flip(user_code_follows=True)
             else:
-                self._stepping.step_optimizer(known[step:])
+                self._stepping.step_optimizer(self._as_mean(known[step:]))
             # A schedule may be shorter than the trial.
             with suppress(ValueError, LookupError, ArithmeticError):
                 self._stepping.scheduling.step(1.0)
@@ -141,8 +141,7 @@ class Trial:
             if self._trial(reload=False, ahead=ahead) != expected:
                 raise refusal
             # The known gradients are small, so they may not have set off a clipping of all together.
-            mean = self._known_values()
-            mean[: self._gradients.elements_of(0).stop] *= LOUD
+            mean = self._as_mean(self._known_values(), first_times=LOUD)
             ahead.finish(mean, token=0)
         except HeadraceError:
             raise
@@ -157,8 +156,20 @@ class Trial:
             raise refusal
 
     def _known_values(self) -> NDArray[Any]:
-        length = self._gradients.elements + self._gradients.pairs + TRIAL_STEPS
+        length = max(self._gradients.elements, self._gradients.count) + TRIAL_STEPS
         return np.resize(_PATTERN, length).astype(self._gradients.dtype)
+
+    def _as_mean(self, known: NDArray[Any], first_times: int = 1) -> NDArray[Any]:
+        """Any numbers are a mean as they stand, except on an int8 wire. It may change `known`."""
+        gradients = self._gradients
+        if not gradients.blocks:
+            known[: gradients.elements_of(0).stop] *= first_times
+            return known
+        mean = np.zeros(gradients.elements, gradients.dtype)
+        gradients.flags_in(mean)[:] = 1
+        for number, place in enumerate(gradients.places):
+            gradients.write(known[place.start : place.stop], 1 if number else first_times, mean, place.start, 0)
+        return mean
 
 
 def _fill(tensor: Tensor, values: NDArray[Any]) -> None:

@@ -76,8 +76,8 @@ class TorchReplica:
         self._parameters = [*inside, *(p for p in optimized if p not in inside)]
         self.device = device_of(self._parameters)
         trained = list(dict.fromkeys(p for p in optimized if p.requires_grad))
-        sparse, halved = optimizing.wanting_sparse(optimizer), wire_dtype == "bfloat16"
-        self._gradients = gradients = self.device.gradients(trained, sparse, halved)
+        sparse = optimizing.wanting_sparse(optimizer)
+        self._gradients = gradients = self.device.gradients(trained, sparse, wire_dtype)
         self._stream = GradientStream(gradients, partial(self.device.writer, gradients))
         self._stepping = Stepping(
             model, optimizer, scheduler, self._parameters, gradients, clip_norm, ema_decay, restart_schedule
@@ -103,6 +103,7 @@ class TorchReplica:
             self._gradients.pairs,
             self.state.structure.digest,
             self._settings.description,
+            gradients.blocks,
         )
         self._gradients.release_copy()
         _return_freed_memory()
