@@ -57,7 +57,7 @@ def parser(name: str = "chaos", description: str | None = __doc__) -> argparse.A
     add("--env", action="append", default=[], metavar="NAME=VALUE", help="for every process")
     add("--directory", help="a new directory, kept whatever happens")
     add("--size", choices=SIZES, help="what is large; by default the seed decides")
-    add("--wire", choices=("float32", "bfloat16"), help="the gradients' dtype; by default likewise")
+    add("--wire", choices=("float32", "bfloat16", "int8"), help="the gradients' dtype; by default likewise")
     add("--ways", choices=WAYS, nargs="*", help="which ways in to add; by default likewise")
     add("--also", choices=EXTRAS, nargs="*", default=[], help="further paths to take")
     return made
@@ -92,6 +92,7 @@ def mix_of(args: argparse.Namespace, seconds: float) -> Mix:
         "columns": columns,
         "rows": max(1, round(model_mb * 1e6 / (12 * columns))),
         "bf16": args.wire == "bfloat16",
+        "int8": args.wire == "int8",
         "ghosts": "meshes" in args.ways,
         "held_out": "held-out" in args.ways,
         "c_ranks": [

@@ -12,7 +12,7 @@ FRAMEWORKS = ("lightning", "accelerate")
 BURSTS = {"burst": 2000, "step_s": 8, "compute_s": 0.1, "light": False, "members": 0, "held_out": False}
 # Changes that leave no habit, oddity or rare setting to the seed.
 PLAIN: Mix = dict.fromkeys((
-    "calm", "light", "uneven", "odd", "boxes", "held_out", "ema", "compaction", "shrink", "bf16",
+    "calm", "light", "uneven", "odd", "boxes", "held_out", "ema", "compaction", "shrink", "bf16", "int8",
     "tls", "apart", "short_log", "resume", "closing_fault", "stop", "busy_end", "retune", "interrupts",
     "ghosts", "progress",
 ), False) | {
@@ -65,6 +65,7 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
         "compaction": r.random() < 0.6,
         "shrink": r.random() < 0.15,
         "bf16": r.random() < 0.15,
+        "int8": random.Random(f"int8 {seed}").random() < 0.2,  # unless it is bf16
         "tls": r.random() < 0.2,
         "apart": r.random() < 0.4,
         "short_log": r.random() < 0.4,
@@ -106,6 +107,7 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
             else {},
         } | changes
     mix["train_on"] *= mix["settings"].get("training.replay_share") != 0
+    mix["int8"] &= not mix["bf16"]
     mix["bad_disk"] %= mix["keepers"]
     mix["interrupts"] &= not mix["framework"]  # which would end its loop
     if mix["members"]:
@@ -150,7 +152,7 @@ def _settings(seed: int, mix: Mix, r: random.Random) -> dict[str, dict[str, Any]
         },
         "training": {
             "checkpoint_every_s": mix["commit_s"],
-            "wire_dtype": "bfloat16" if mix["bf16"] else "float32",
+            "wire_dtype": "bfloat16" if mix["bf16"] else "int8" if mix["int8"] else "float32",
             "replay_share": mix["replay_share"],
             "update_log_mb": 1 if mix["short_log"] else 0,
             "train_on_versions": mix["train_on"],

@@ -51,7 +51,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     parser.add_argument("--seconds", type=float, default=5.0, help="measured in each run, after a warm-up")
     parser.add_argument("--batch", type=int, default=512, help="samples of 64 KB")
     parser.add_argument("--replay-share", type=float, default=0.5)
-    parser.add_argument("--wire-dtype", choices=["float32", "bfloat16"], default="float32")
+    parser.add_argument("--wire-dtype", choices=["float32", "bfloat16", "int8"], default="float32")
     parser.add_argument("--under", type=Path, default=ROOT / "runs", metavar="DIR", help="for runs' files")
     options = parser.parse_args(argv)
 

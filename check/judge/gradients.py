@@ -11,6 +11,18 @@ def tolerance(ev: Evidence) -> float:
     return 0.02 if ev.mix["bf16"] else 1e-4
 
 
+def rounding(ev: Evidence, e: Event) -> float:
+    """By how much more an int8 wire may move a share of this version's mean, however small that share is.
+
+    A gradient alone in its block is exact. A node, a row and the root may each be off by a step.
+    """
+    shares = [share for _, share in e["mean"]]
+    if not ev.mix["int8"] or not shares:
+        return 0.0
+    is_guarded = min(shares) < max(shares) / 100  # then the largest values have coarser steps
+    return 3.1 * max(shares) / (31 if is_guarded else 127)
+
+
 def judge(ev: Evidence) -> None:
     for v, e in ev.made.items():
         _version(ev, v, e)
@@ -25,7 +37,8 @@ def judge(ev: Evidence) -> None:
         ev.checked[{"lightning": "T10", "accelerate": "T11"}[framework]] += len(ev.applied)
     if "error" in (export := ev.final["export"]):
         return
-    whole = export["uneven"] < 0.01 and set(ev.tally) <= set(ev.gradients)
+    slack = 2 * max((rounding(ev, e) for e in ev.made.values()), default=0.0)
+    whole = export["uneven"] < 0.01 + slack and set(ev.tally) <= set(ev.gradients)
     ev.check("G2", whole, "the final model has part of a gradient, or one that nobody stepped")
     for v, e in ev.made.items():
         counted = [ev.tally.get(c, 0) / share for c, share in e["mean"]]
@@ -34,7 +47,7 @@ def judge(ev: Evidence) -> None:
 
 
 def _version(ev: Evidence, v: int, e: Event) -> None:
-    even = e["uneven"] <= (0.005 if ev.mix["bf16"] else 1e-6)
+    even = e["uneven"] <= (0.005 if ev.mix["bf16"] else 1e-6) + 2 * rounding(ev, e)
     ev.check("G2", even, f"version {v}'s mean differs by {e['uneven']} between slices")
     if not ev.check(
         "G7",
@@ -45,7 +58,7 @@ def _version(ev: Evidence, v: int, e: Event) -> None:
     sizes = {c: len(ev.gradients[c]["samples"]) for c, _ in e["mean"]}
     total = sum(sizes.values())
     for c, share in e["mean"]:
-        right = abs(share * total / sizes[c] - 1) <= tolerance(ev)
+        right = abs(share * total / sizes[c] - 1) <= tolerance(ev) + rounding(ev, e) * total / sizes[c]
         ev.check("G3", right, f"gradient {c} has {share} of version {v}, with {sizes[c]} of {total} samples")
         base = ev.gradients[c]["base"]
         ev.check("V6", base == v - 1, f"gradient {c} was computed at {base} and is in {v}")

@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import pairwise
 
 from check.judge.evidence import Evidence, process_of
-from check.judge.gradients import tolerance
+from check.judge.gradients import rounding, tolerance
 from check.mix import FIRST_RATE
 from check.records import Event
 
@@ -120,7 +120,7 @@ def _move(ev: Evidence, life: str, before: Event, e: Event) -> None:
         moved, due = e["drift"] - before["drift"], sum(share * (c % 7) for c, share in e["mean"])
         ev.check(
             "V10",
-            abs(moved - due) < 0.01 + 7 * tolerance(ev),
+            abs(moved - due) < 0.01 + 7 * (tolerance(ev) + len(e["mean"]) * rounding(ev, e)),
             f"version {v} moved the buffer by {moved}, not {due}",
         )
 

@@ -8,7 +8,7 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from headrace.cli.plan import Job, Network, predict
+from headrace.cli.plan import Job, Network, describe, predict
 from headrace.core.config import Config, parse_config
 from headrace.launch.rundir import create_run
 
@@ -37,6 +37,14 @@ def test_bfloat16_shortens_a_round_and_latency_lengthens_it():
     job, slow = replace(SMALL, compute_s=0.05), Network(1e8, 1e-4)
     usual = predict(Config(), job, slow).round_ms
     assert predict(halved, job, slow).round_ms < usual < predict(Config(), job, Network(1e8, 0.01)).round_ms
+
+
+def test_int8_is_advised_only_where_the_links_limit_the_round():
+    job, thin = replace(SMALL, parameters=25_000_000, compute_s=0.5), Network(125e6, 1e-4)
+    wide, narrow = (predict(c, job, thin) for c in (Config(), parse_config(b'training.wire_dtype = "int8"')))
+    assert f'"int8", a version would take {narrow.cycle_ms:,.0f} ms' in describe(wide, job)
+    assert narrow.cycle_ms < wide.cycle_ms / 2
+    assert narrow.advice == predict(Config(), job, Network(3e9, 1e-4)).advice == []
 
 
 def test_one_slow_link_sets_the_pace_of_a_large_model():

@@ -129,7 +129,9 @@ def test_numpy_and_c_write_the_same_bits(monkeypatch, seed):
     any_bits = np.random.default_rng(seed).integers(2**32, size=300 * 128, dtype=np.uint32).view(np.float32)
 
     def results():
-        terms = [pack(source, seed, 3) for source in (nasty(seed), nasty(seed + 1), nasty(seed + 2), any_bits)]
+        terms = [
+            pack(source, seed, 3) for source in (nasty(seed), nasty(seed + 1), nasty(seed + 2), any_bits)
+        ]
         for count in 3, 4:
             unaligned = np.empty(4 * len(terms[0]) + 1, np.uint8)[1:].view(np.float32)
             int8.add(terms[:count], unaligned, seed, 7)

@@ -142,10 +142,11 @@ def one_round(wire_dtype, clip_norm):
     return model, replica
 
 
+@pytest.mark.parametrize(("wire", "elements"), [("bfloat16", 13), ("int8", 6 * 33)])
 @pytest.mark.parametrize("clip_norm", [None, 0.1])
-def test_a_bfloat16_wire_rounds_gradients_and_nothing_else(clip_norm):
-    (exact, wide), (rounded, narrow) = one_round("float32", clip_norm), one_round("bfloat16", clip_norm)
-    assert wide.spec.elements - narrow.spec.elements == 25 // 2
+def test_a_narrow_wire_rounds_gradients_and_nothing_else(clip_norm, wire, elements):
+    (exact, wide), (rounded, narrow) = one_round("float32", clip_norm), one_round(wire, clip_norm)
+    assert wide.spec.elements - narrow.spec.elements == 25 - elements
     torch.testing.assert_close(rounded.state_dict(), exact.state_dict(), rtol=0, atol=0.01)
     assert not torch.equal(rounded.layer.weight, exact.layer.weight)
     assert rounded.seen == 1001

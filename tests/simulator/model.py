@@ -3,6 +3,8 @@
 Each gradient has a 1 in a coordinate that no other gradient on the same weights has, and small random
 integers in the coordinates that they all share. Sums of such numbers are exact, so an update says whose
 gradients are in it, and must then equal their weighted mean to the last bit, in every slice.
+
+On an int8 wire those coordinates follow a few blocks of random values, whose mean is right but for rounding.
 """
 
 from dataclasses import dataclass
@@ -11,6 +13,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
+from headrace.core import int8
 from headrace.core.chunks import Share, ShareWriter
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
@@ -23,6 +26,7 @@ if TYPE_CHECKING:
     from tests.simulator.truth import Truth
 
 Vector = NDArray[Any]
+BLOCKS = 6
 CHANGED, NOT_REPRODUCIBLE = "The state changed outside a step.", "A step gave two results."
 
 
@@ -40,7 +44,18 @@ class Gradient:
 
 def model_spec(witnesses: int, dtype: Any) -> ModelSpec:
     """Even coordinates are the witnesses and odd ones are shared, so every slice has both."""
+    if dtype == "int8":
+        return ModelSpec(BLOCKS * int8.ELEMENTS + 2 * witnesses, "float32", 1, blocks=BLOCKS)
     return ModelSpec(2 * witnesses, dtype, 1)
+
+
+def unpack(vector: Vector, spec: ModelSpec) -> tuple[Vector, Vector]:
+    """The values of its blocks, if it has any, and the exact coordinates."""
+    packed, exact = np.split(vector, [spec.blocks * int8.ELEMENTS])
+    values = np.empty(spec.blocks * int8.VALUES, np.float32)
+    if spec.blocks:
+        int8.widen(packed, values)
+    return values, exact
 
 
 def digest_of(data: Any) -> int:
@@ -157,7 +172,8 @@ class Replica:
             self._pattern = self._truth.new_gradient(
                 self._trainer, self.batch[0], self.digest(), self.batch[1]
             )
-        vector[lo : self._written_from] = samples * self._pattern[lo : self._written_from]
+            self._pattern[self.spec.blocks * int8.ELEMENTS :] *= samples
+        vector[lo : self._written_from] = self._pattern[lo : self._written_from]
         self._written_from = lo
 
     def discard(self) -> None:
@@ -166,11 +182,13 @@ class Replica:
 
     def apply(self, vector: Vector, loss: float, token: int = 0, decision: object = None) -> None:
         early_token, early, known = self._early_mean
-        if token == early_token and any(not np.array_equal(early[lo:hi], vector[lo:hi]) for lo, hi in known):
+        if token == early_token and any(
+            early[lo:hi].tobytes() != vector[lo:hi].tobytes() for lo, hi in known
+        ):
             raise Broken("P3", "a trainer stepped ahead with other bits than those of the decided mean")
         before, (weights, momentum) = self.digest(), self.state
         momentum *= 0.9
-        momentum += vector
+        momentum += np.concatenate(unpack(vector, self.spec))[-len(momentum) :]
         weights -= 0.01 * momentum
         glitch, self.glitch = self.glitch, False
         weights[0] += glitch * (1 + len(self._truth.wrong)) + self.bias  # no two glitches are alike

@@ -39,6 +39,7 @@ RETRAINED = range(
 )  # in these seeds, the user retrains amid the faults: see retraining.py
 BUSY = range(700_000, 800_000)  # in these seeds, trainers are busy for up to minutes: see busy.py
 GREY = range(3_500_000, 3_600_000), range(600_000, 700_000)  # half of their faults are grey: see grey.py
+INT8 = range(3_550_000, 3_650_000), range(550_000, 600_000)  # gradients travel in blocks: see model.py
 HOLDING_OUT_FROM = 1_000_000  # seeds from here on hold samples out, and evaluate
 CARRYING = range(1_500_000, 1_600_000)  # all resumed, with faults in the save and load: see saved.py
 CUTTING_FROM = 2_000_000  # and from here on, ranks put whole arrays
@@ -193,6 +194,7 @@ def draw(seed: int) -> Scenario:
         layers=streaming((0, 2, 3, 5)),
         rewrite_share=streaming((0.0, 0.0, 0.05, 0.5)),
         threads=streaming((False, True)),
+        dtype="int8" if any(seed in seeds for seeds in INT8) else scenario.dtype,
     )
     if seed in CARRYING:
         staging = replace(config.staging, carry_over_mb=pick((4, 16, 1024)) * 1024 / MB, carry_over_s=3.0)

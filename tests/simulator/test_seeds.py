@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from tests.simulator.scenario import GREY
+from tests.simulator.scenario import GREY, INT8
 from tests.simulator.story import check_seeds, simulate
 
 SEEDS, CHUNK = 500, 10
@@ -52,6 +52,11 @@ def test_every_promise_holds(first):
 
 @pytest.mark.parametrize("seeds", GREY, ids=["with misses", "plain"])
 def test_every_promise_holds_under_grey_faults(seeds):
+    check_seeds(seeds[:CHUNK], must_see=("used", "versions", "faults"))
+
+
+@pytest.mark.parametrize("seeds", INT8, ids=["with misses and grey faults", "plain"])
+def test_every_promise_holds_on_an_int8_wire(seeds):
     check_seeds(seeds[:CHUNK], must_see=("used", "versions", "faults"))
 
 

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from headrace.core import int8
 from headrace.core.columns import Bytes
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
@@ -19,7 +20,7 @@ from headrace.core.samples import PutId, Span
 from headrace.producer.rank import Receipt
 from headrace.protocol.log.commit_log import VERSION_PREFIX
 from headrace.protocol.log.swap import POINTER_KEY
-from tests.simulator.model import Gradient, Vector
+from tests.simulator.model import Gradient, Vector, unpack
 from tests.simulator.storage import Platter
 from tests.simulator.world import Broken, World
 
@@ -111,7 +112,8 @@ class Truth:
     def new_gradient(self, trainer: int, number: int, state: int, parts: list[Part]) -> Vector:
         if earlier := self.gradients.get((trainer, number)):
             earlier.told, earlier.superseded = 0, True
-        rivals, pattern = self._witnesses[state], np.zeros(self.spec.elements, self.spec.dtype)
+        rivals, whole = self._witnesses[state], np.zeros(self.spec.elements, self.spec.dtype)
+        blocks, pattern = np.split(whole, [self.spec.blocks * int8.ELEMENTS])
         witness = len(rivals)
         if 2 * witness == len(pattern):
             # All are taken, so reuse one that was turned down: if that turns up, no mean will fit.
@@ -120,9 +122,13 @@ class Truth:
         pattern[2 * witness] = 1
         pattern[1::2] = self._random.integers(1, 100, len(pattern) // 2)
         samples = sum(len(part.span) for part in parts)
-        self.gradients[trainer, number] = Gradient(trainer, number, state, parts, samples, samples * pattern)
+        if self.spec.blocks:  # these are weighted already
+            values = self._random.uniform(-1, 1, self.spec.blocks * int8.VALUES)
+            int8.pack(values.astype(np.float32), samples, blocks, number)
+        vector = np.concatenate([blocks, samples * pattern])
+        self.gradients[trainer, number] = Gradient(trainer, number, state, parts, samples, vector)
         rivals[witness] = self.gradients[trainer, number]
-        return pattern
+        return whole
 
     def stepped(self, before: int, update: Vector, after: int, glitch: bool) -> None:
         if before not in self.steps and before not in self.initial:
@@ -137,11 +143,15 @@ class Truth:
 
     def _solve(self, before: int, update: Vector) -> list[Gradient]:
         rivals = self._witnesses[before]
-        found = [rivals[n] for n in np.flatnonzero(update[::2]).tolist() if n in rivals]
+        rounded, exact = unpack(update, self.spec)
+        found = [rivals[n] for n in np.flatnonzero(exact[::2]).tolist() if n in rivals]
         if found and not any(gradient.superseded for gradient in found):
-            mean = np.sum([gradient.vector for gradient in found], axis=0)
-            mean /= sum(gradient.samples for gradient in found)
-            if np.array_equal(mean, update):
+            terms = zip(*(unpack(gradient.vector, self.spec) for gradient in found), strict=True)
+            near, mean = (
+                np.sum(each, axis=0) / sum(gradient.samples for gradient in found) for each in terms
+            )
+            # A node, a row and the root may each round by a step.
+            if np.array_equal(mean, exact) and (np.abs(near - rounded) <= 3 / 127).all():
                 return found
         raise Broken("P5", "an update is not the weighted mean of whole gradients on its own base")
 

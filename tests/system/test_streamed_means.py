@@ -22,7 +22,7 @@ def has_seen_everything(applied):
 
 
 @pytest.mark.parametrize("device", ["cpu", "cuda"])
-@pytest.mark.parametrize(("wire_dtype", "precision"), [("float32", 1e-5), ("bfloat16", 2e-2)])
+@pytest.mark.parametrize(("wire_dtype", "precision"), [("float32", 1e-5), ("bfloat16", 2e-2), ("int8", 8e-2)])
 def test_each_version_is_the_mean_of_the_gradients_as_they_stood_at_step(rig, device, wire_dtype, precision):
     if device == "cuda" and not torch.cuda.is_available():
         pytest.skip("PyTorch finds no CUDA GPU here")

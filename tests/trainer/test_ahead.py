@@ -75,7 +75,8 @@ class Rig:
         spec, layout = self.replica.spec, self.replica._gradients
         mean = np.zeros(spec.elements, spec.dtype)
         values = torch.from_numpy(np.random.default_rng(seed).standard_normal(layout.count, np.float32))
-        layout.values_in(mean)[:] = values.bfloat16().view(torch.uint16) if spec.pairs else values
+        for place in layout.places:
+            layout.write(values.numpy()[place.start : place.stop].astype(spec.dtype), 1, mean, place.start, 0)
         layout.flags_in(mean)[:] = [number not in unused for number in range(len(layout.parameters))]
         return mean
 
@@ -130,6 +131,7 @@ class KeepsAliases(optim.Optimizer):
 
 CASES = {
     "adam": (varied, optim.Adam, SCHEDULERS[4], "float32"),
+    "in blocks": (varied, optim.AdamW, SCHEDULERS[1], "int8"),
     "halved": (varied, with_options(optim.AdamW, amsgrad=True), SCHEDULERS[1], "bfloat16"),
     "fused": (
         layers,

@@ -115,7 +115,9 @@ def test_a_subclass_clipping_that_bites_and_a_bfloat16_wire_get_a_copy(is_in_pla
     assert is_in_place(make(clip_norm=1e9)[2])
 
 
-@pytest.mark.parametrize("options", [{}, {"clip_norm": 0.1}, {"wire_dtype": "bfloat16"}])
+@pytest.mark.parametrize(
+    "options", [{}, {"clip_norm": 0.1}, {"wire_dtype": "bfloat16"}, {"wire_dtype": "int8"}]
+)
 def test_a_copy_is_the_same_on_any_number_of_threads(options, monkeypatch):
     monkeypatch.setattr(gradients, "VALUES_PER_THREAD", 10)
     digests = set()

@@ -23,6 +23,7 @@ from headrace.trainer.gradients.gradients import as_real
 from headrace.trainer.gradients.streaming import WINDOW_STEPS
 from headrace.trainer.state.replica import TorchReplica
 from headrace.transport.memory import Arena, ArenaView
+from tests.core.test_int8 import assert_rounded
 
 WIDTH, SAMPLES = 401, 3  # odd, so that parameters share elements of a bfloat16 wire
 
@@ -95,7 +96,9 @@ class Loop:
             self.begin()
             finite = self.replica.write_gradient(self.sink.vector, SAMPLES)
             assert self.replica.gradient_stands()
-        if finite:
+        if finite and self.replica.spec.blocks:
+            self.check_blocks()
+        elif finite:
             expected = self.expected()
             assert self.sink.whole()[: len(expected)].tobytes() == expected.tobytes()
         self.replica.discard()
@@ -104,6 +107,17 @@ class Loop:
     def run(self, steps, *parts):
         for _ in range(steps):
             assert self.step(*parts)
+
+    def check_blocks(self):
+        vector, sizes = (
+            self.sink.whole(),
+            [as_real(p).numel() for p in self.model.parameters() if p.requires_grad],
+        )
+        *grads, flags = np.split(self.expected(), np.cumsum(sizes))
+        for grad in filter(len, grads):
+            packed, vector = np.split(vector, [-(-len(grad) // 128) * 33])
+            assert_rounded(packed, grad.astype(float))
+        assert np.array_equal(vector[: len(flags)], flags)
 
     def expected(self):
         """The gradients and their flags, worked out apart from the code under test."""
@@ -172,6 +186,18 @@ def test_from_the_second_step_nearly_all_is_sent_during_backward(loop_of, build,
         loop.model.register_forward_pre_hook(lambda _, inputs: inputs[0].double())
     loop.run(4)
     assert loop.resends == 0 and loop.early[0] == 0 and min(loop.early[1:]) > 0.99
+
+
+@pytest.mark.parametrize("build", [layers, Mixed])
+def test_blocks_are_sent_whole_during_backward_and_again_after_a_change(loop_of, build, monkeypatch):
+    monkeypatch.setattr(streaming, "LEAST_BYTES", streaming.LEAST_BYTES // 4)  # as many values as in float32
+    loop = loop_of(build(), wire="int8")
+    loop.run(2)
+    assert loop.replica.spec.blocks and loop.resends == 0 and loop.early[1] > 0.99
+    loop.run(
+        1, loop.backward, lambda: [p.grad.mul_(2) for p in loop.model.parameters() if p.grad is not None]
+    )
+    assert loop.resends == 1
 
 
 def test_a_layer_is_on_its_way_before_the_one_below_it_is_computed(loop_of):

@@ -25,7 +25,7 @@ RUNS = {
     "exchange": (
         {"settings": SMALL_BUFFERS, "trainers": 2, "parameters": 6_000_000, "compute_s": 0.0, "batch": 8},
         "ok",
-        "bfloat16",
+        "int8",
     ),
     "loop": ({"settings": SMALL_BUFFERS, "compute_s": 0.0, "after_step_s": 0.1}, "ok", "after trainer.step"),
     "straggler": (

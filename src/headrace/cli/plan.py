@@ -14,6 +14,7 @@ from collections import defaultdict
 from msgspec import Struct
 from msgspec.structs import replace
 
+from headrace.core import int8
 from headrace.core.config import LEAST_MEMORY_MB, MB, Config
 from headrace.core.layout import MAX_SLICE_BYTES, Layout, Member, ModelSpec, Routes, arrange
 from headrace.core.memory_budget import Budget, Models, divide_trainer_node, ring_bytes
@@ -41,6 +42,8 @@ COPY_BYTES_S = 5e9
 PYTHON_BYTES, PYTORCH_BYTES, ETCD_BYTES = 30e6, 250e6, 40e6
 LOOP_SOCKETS = 2  # an event loop wakes itself through a pair
 
+ELEMENTS_A_VALUE = {"float32": 1, "bfloat16": 1 / 2, "int8": int8.ELEMENTS / int8.VALUES}
+WORTH_ROUNDING = 0.8  # int8 is advised if a version would then take less than this share of the time
 CONTROL_HOPS = 4  # through a relay each time: offered or held, and decided
 BACKWARD_SHARE = 2 / 3  # of the compute
 STATE_COPIES = 3  # of the weights: themselves and Adam's two moments
@@ -89,13 +92,25 @@ class Prediction(Struct):
     drop_rate: float
     limit: str
     warnings: list[str]
+    advice: list[str] = []
 
 
 Stage = dict[tuple[int, int], float]  # how long the slices take that go from one stager to another
 
 
 def predict(config: Config, job: Job, network: Network) -> Prediction:
-    elements = -(-job.parameters // 2) if config.training.wire_dtype == "bfloat16" else job.parameters
+    prediction = _predict(config, job, network)
+    narrow = _predict(replace(config, training=replace(config.training, wire_dtype="int8")), job, network)
+    if narrow.cycle_ms < WORTH_ROUNDING * prediction.cycle_ms:
+        prediction.advice.append(
+            'The links limit the round: with training.wire_dtype = "int8", a version would take '
+            f"{narrow.cycle_ms:,.0f} ms."
+        )
+    return prediction
+
+
+def _predict(config: Config, job: Job, network: Network) -> Prediction:
+    elements = math.ceil(job.parameters * ELEMENTS_A_VALUE[config.training.wire_dtype])
     members = [Member(number + 1, "", "", "") for number in range(job.trainers)]
     layout = Layout(1, arrange((), members, config.staging.group_size), ModelSpec(elements, "float32", 0))
     routes = Routes(layout, ())
@@ -173,7 +188,9 @@ def describe(prediction: Prediction, job: Job) -> str:
         "goodput": f"{p.goodput_mb_s:,.0f} MB/s, set by {p.limit}",
         "dropped": f"{p.drop_rate:.1%}",
     }
-    return "\n".join(["Predicted, not measured:", *(f"  {k:9}{v}" for k, v in rows.items()), *p.warnings])
+    return "\n".join(
+        ["Predicted, not measured:", *(f"  {k:9}{v}" for k, v in rows.items()), *p.warnings, *p.advice]
+    )
 
 
 def _checkpoints_bytes(config: Config, each: float) -> float:

@@ -196,7 +196,9 @@ def cut_into_slices(model: ModelSpec, width: int, groups: int, least: int, most:
         count = affordable // width * width
     edges += (start + (stop - start) * piece // count for piece in range(1, count + 1))
     packed = model.blocks * int8.ELEMENTS  # no slice ends within a block
-    return sorted({edge - edge % int8.ELEMENTS if edge < packed else edge for edge in [*edges, model.elements]})
+    return sorted(
+        {edge - edge % int8.ELEMENTS if edge < packed else edge for edge in [*edges, model.elements]}
+    )
 
 
 def _share_out(row: list[int], width: int) -> dict[int, list[int]]:

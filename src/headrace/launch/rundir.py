@@ -53,7 +53,7 @@ NOTES = {
     "checkpoint_history_mb": "Each keeper's room for earlier checkpoints, which you can go back to.",
     "update_log_mb": "Recent updates kept for trainers that fell behind; 0 goes by memory_mb.",
     "grace_ms": "The least that a round waits for a trainer that is late.",
-    "wire_dtype": '"bfloat16" halves the bytes of gradients, and keeps 8 bits of their precision.',
+    "wire_dtype": '"bfloat16" rounds gradients to half the bytes, and "int8" to a quarter, for thin links.',
     "held_out_share": "The share of the steps that is never trained on, and kept for evaluation.",
     "held_out_steps": "Steps are held out in stretches of this many. Give ten times a pair's span.",
     "held_out_members": "Such as [3, 7]: members of an ensemble that are held out whole.",

@@ -58,5 +58,7 @@ def _count(marks: Tensor) -> Tensor:
 
 def _chunks(values: Tensor, packed: Tensor) -> Iterator[tuple[Tensor, Tensor]]:
     return zip(
-        torch.split(values.view(-1, VALUES), CHUNK), torch.split(packed.view(-1, ELEMENTS), CHUNK), strict=True
+        torch.split(values.view(-1, VALUES), CHUNK),
+        torch.split(packed.view(-1, ELEMENTS), CHUNK),
+        strict=True,
     )

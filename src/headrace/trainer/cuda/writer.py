@@ -29,7 +29,9 @@ GROUP_VALUES = 4 << 20  # gradients are handled in groups of about this size, wh
 class DeviceGradients(Gradients):
     """`Gradients` on a GPU: the vector has a copy there, in which it is weighted, checked and rounded."""
 
-    def __init__(self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str, pinning: Pinning) -> None:
+    def __init__(
+        self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str, pinning: Pinning
+    ) -> None:
         super().__init__(parameters, sparse, wire_dtype, pinning.device)
         self.pinning = pinning
         self.flat = torch.zeros(self.count, dtype=self._dtype, device=pinning.device)

@@ -168,7 +168,9 @@ class Trial:
         mean = np.zeros(gradients.elements, gradients.dtype)
         gradients.flags_in(mean)[:] = 1
         for number, place in enumerate(gradients.places):
-            gradients.write(known[place.start : place.stop], 1 if number else first_times, mean, place.start, 0)
+            gradients.write(
+                known[place.start : place.stop], 1 if number else first_times, mean, place.start, 0
+            )
         return mean
 
 

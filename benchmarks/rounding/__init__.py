@@ -1,0 +1,1 @@
+"""What rounding on the wire costs in held-out loss."""
