@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.core.messages import Block, StagerJoin, Update
+from headrace.core.messages import Block, Expelled, StagerJoin, Update
 from headrace.core.records import Phase, TrainOn
 from headrace.stager.stager import Stager
 from tests.protocol.script import KEEPERS, Run, story
@@ -106,6 +106,19 @@ def test_a_node_that_has_just_joined_again_is_heard_though_its_time_is_up():
         run.pause("stager-0")
         run.wait(0.8)
         run.resume("stager-0")
+        goes_on_without_a_restore(run, newcomer, 20)
+
+
+def test_so_is_one_whose_old_stager_has_just_woken():
+    with story(homes=(0,), stagers=2, waits={"wait_for_node_s": 6.0}, **SPARSE) as run:
+        run.pause("stager-0", "trainer-0")
+        newcomer = run.add_trainer(stager=1)
+        run.wait(4)
+        run.resume("stager-0", "trainer-0")
+        run.next(Expelled)
+        run.kill("stager-0")
+        run.wait(4)  # it is slow to start afresh
+        run.start("stager-0")
         goes_on_without_a_restore(run, newcomer, 20)
 
 

@@ -84,7 +84,7 @@ def holding(version: int) -> ReplicaMachine:
     return machine
 
 
-@pytest.mark.parametrize(("version", "is_saved"), [(7, False), (5, True)])
+@pytest.mark.parametrize(("version", "is_saved"), [(7, False), (5, True), (2, True)])
 def test_a_loaded_version_that_is_undone_is_not_saved_unless_it_was_a_restore(version, is_saved):
     machine = holding(version)
     for event in Committed(2, (5, 2)), Committed(12, (9, 2)), ev.Leaving(), Dismiss():

@@ -9,6 +9,7 @@ from torch.optim.lr_scheduler import ExponentialLR
 import headrace
 from tests.system.test_leaving import launch
 from tests.system.test_lightning_options import QUIET, rank_put_back  # noqa: F401
+from tests.trainer.test_like_pytorch import Several
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -101,3 +102,13 @@ def test_a_retrain_begins_from_its_source_in_each_kind_of_loop(tmp_path, loop, m
         assert two_steps("3:scratch", 4.0) == 100 - 4 - 2
         headrace.stop(tmp_path, 0)
     assert headrace.Ledger.open(tmp_path).audit() == []
+
+
+def test_a_schedule_reaches_several_optimizers_that_accelerate_has_prepared(tmp_path):
+    model = Sliding(100.0, 16.0)
+    optimizer = Several(torch.optim.SGD(model.parameters(), 16.0))
+    model.parts = lambda: (model, optimizer, ExponentialLR(optimizer, 0.5))
+    with launch(tmp_path):
+        accelerate(model, {"run": tmp_path, "node": "stager-0"})
+        headrace.stop(tmp_path, 0)
+    assert model.weight.item() == 100 - 16 - 8

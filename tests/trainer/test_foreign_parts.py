@@ -1,5 +1,6 @@
 """Other people's optimizers, wrappers and buffers resume and export as in plain PyTorch, or are refused."""
 
+import copy
 import itertools
 
 import numpy as np
@@ -12,6 +13,7 @@ from headrace import HeadraceError
 from headrace.core.records import Commit
 from headrace.ledger.ledger import parts_of
 from headrace.storage import snapshot
+from headrace.trainer.optimizer.optimizing import parameters_of
 from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.state.step_hooks import StepHooks
 from tests.trainer.test_habits import update
@@ -57,6 +59,41 @@ def looking_ahead(saves, is_lazy):
 def test_state_that_acts_late_is_refused_at_the_start_if_it_is_not_saved(saves, named, is_lazy):
     with pytest.raises(HeadraceError, match=f"`{named}` outside its state_dict"):
         looking_ahead(saves, is_lazy).replica()
+
+
+class Hiding(optim.SGD):
+    """Hands `hide` a copy of the model at one step, and saves only its count."""
+
+    def __init__(self, model, hide, at):
+        super().__init__([{"params": model.parameters(), "count": 0}], 0.1)
+        self.act = lambda count: count == at and hide(self, copy.deepcopy(model))
+        self.act(0)
+
+    def step(self):
+        super().step()
+        self.param_groups[0]["count"] += 1
+        self.act(self.param_groups[0]["count"])
+
+
+class Helper:
+    def __init__(self, weight):
+        self.weight = weight
+
+
+HIDING_PLACES = {
+    "attribute": lambda optimizer, model: setattr(optimizer, "slow", [model.weight]),
+    "helper": lambda optimizer, model: setattr(optimizer, "slow", [Helper(model.weight)]),
+    "model": lambda optimizer, model: setattr(optimizer, "slow", model),
+    "parameter": lambda optimizer, model: setattr(parameters_of(optimizer)[0], "slow", model.weight),
+}
+
+
+@pytest.mark.parametrize(("where", "at"), [("helper", 0), ("model", 0), ("parameter", 0), ("attribute", 9)])
+def test_so_is_state_that_is_kept_further_away_or_made_later(where, at):
+    script = Script()
+    script.optimizer = Hiding(script.model, HIDING_PLACES[where], at)
+    with pytest.raises(HeadraceError, match="`slow` outside its state_dict"):
+        script.train(range(at), script.replica())
 
 
 def test_so_is_a_schedulers():

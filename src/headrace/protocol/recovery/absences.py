@@ -23,6 +23,7 @@ from headrace.protocol.run.membership import DEAF_S, Membership
 
 MOST_NAMED = 4
 TAKEOVER_S = 5.0  # twice what a standby takes to replace a leader that hears no trainers (election.py)
+RESTART_S = 5.0  # for a stager that has been expelled to start afresh and join
 ATTACH_S = 2.0  # for a trainer that is not busy to find its new stager
 
 
@@ -44,6 +45,7 @@ class Absences:
         self._silent_from: dict[str, float] = {}  # by node
         self._nodes: dict[str, int] = {}  # those that are unreached
         self._has_returned: dict[str, bool] = {}  # of those among them whose stagers have been expelled
+        self._woken: dict[str, int] = {}  # those of `Membership.woken` that have had their time
 
     def survey(
         self, statuses: list[Status], has_replica: bool, is_needed: bool, past_deadline: bool, now: float
@@ -75,15 +77,22 @@ class Absences:
                 self.awaited.append(Awaited(f"node {node}", version, node_s, True))
 
     def _spare_returning(self, now: float) -> None:
-        """A node whose new stager has just joined gets time to answer, once, even if its wait has run out."""
+        """Even if its wait has run out, a node gets time as its old stager wakes and as its new one joins."""
         nodes = self._nodes
+        for node in nodes:
+            if (stager := self._membership.woken.get(node)) and stager != self._woken.get(node):
+                self._woken[node] = stager
+                self._spare(node, RESTART_S, now)
         present = {seen.member.node for seen in self._membership.seen.values()} if nodes else set()
         known = {node: each for node, each in self._has_returned.items() if node in nodes}
         self._has_returned = dict.fromkeys(nodes.keys() - present, False) | known
         for node in [node for node in present & known.keys() if not known[node]]:
             self._has_returned[node] = True
-            latest = min(now, now + ATTACH_S - self._settings.wait_for_node_s)
-            self._silent_from[node] = max(self._silent_from[node], latest)  # I20: it is about to be heard
+            self._spare(node, ATTACH_S, now)
+
+    def _spare(self, node: str, for_s: float, now: float) -> None:
+        latest = min(now, now + for_s - self._settings.wait_for_node_s)
+        self._silent_from[node] = max(self._silent_from[node], latest)  # I20: it is about to be heard
 
     def holding_more_than(self, version: int) -> list[Awaited]:
         return [awaited for awaited in self.awaited if awaited.version > version]

@@ -58,6 +58,8 @@ class Departure:
                 self.fate = news.fate
             return
         self.committed = max(self.committed, news.version)
+        if news.version == self.version:
+            self._saved_through = max(self._saved_through, self.version)
         if news.state:
             self.note_record(news.version, news.state)
         if news.restore is not None and news.version >= 0:

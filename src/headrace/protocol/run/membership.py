@@ -138,6 +138,7 @@ class Membership:
         self.heartbeat_s, self.patience_s, self.answer_s = MIN_HEARTBEAT_S, MIN_PATIENCE_S, 0.0
         self._members = {member.id: member for member in commit_log.log_state.layout.members()}
         self._succeeded: dict[int, float] = {}  # when a namesake joined, before they could be found silent
+        self.woken: dict[str, int] = {}  # by node: the last stager that called after it was declared dead
         self._uncallable: set[str] = set()  # by name
         self._heartbeat_times: dict[int, float] = {}
         self._answers_s: deque[float] = deque(maxlen=256)
@@ -292,6 +293,8 @@ class Membership:
         # It is told that it is dead only once that is published, and only by a leader no older than its last.
         if join.term <= commit_log.pointer.term and all(m.id != stager for m in published.layout.members()):
             notices = [] if join.term else self._note_uncallable(join.member)
+            if join.term:
+                self.woken[join.member.node] = stager
             return [*notices, RefuseJoin(Expelled(stager))]
         return []
 

@@ -21,7 +21,7 @@ from headrace.trainer.frameworks import origin
 from headrace.trainer.frameworks.turns import taking_turns
 from headrace.trainer.loop.loader import Loader
 from headrace.trainer.loop.trainer import Trainer
-from headrace.trainer.optimizer.optimizing import NEEDS_CLOSURE, load_optimizer, parameters_of
+from headrace.trainer.optimizer.optimizing import NEEDS_CLOSURE, keeping_groups, load_optimizer, parameters_of
 from headrace.trainer.optimizer.schedulers import parts_of
 
 try:
@@ -228,7 +228,8 @@ class _KnowingOrigin:
 
 class _PreparedOptimizer(_KnowingOrigin, AcceleratedOptimizer):  # type: ignore[misc]
     def __init__(self, accelerator: Accelerator, optimizer: Any) -> None:
-        super().__init__(optimizer, accelerator.device_placement)
+        with keeping_groups(optimizer):  # Accelerate moves the state to the device by loading it
+            super().__init__(optimizer, accelerator.device_placement)
         self._accelerator = accelerator
 
     def _way_back(self) -> Callable[[], None]:

@@ -233,11 +233,11 @@ def random_numbers_from(seed: int) -> Iterator[None]:
         torch.default_generator.set_state(state)
 
 
-def load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:
-    """As `load_state_dict`, which alone would round the state to its parameter's dtype."""
+@contextmanager
+def keeping_groups(optimizer: Optimizer) -> Iterator[None]:
+    """Loading makes new groups. A wrapper may have listed the old ones, and the user may hold one too."""
     held = [(each, list(each.param_groups)) for each in optimizers_in(optimizer)]
-    optimizer.load_state_dict(saved)
-    # Loading makes new groups. A wrapper may have listed the old ones, and the user may hold one too.
+    yield
     for each, groups in held:
         for old, new in zip(groups, each.param_groups, strict=True):
             if old is not new:
@@ -245,7 +245,13 @@ def load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:
                 old.update(new)
     for each, groups in held:
         each.param_groups[:] = groups
-    for inner, _ in held[1:]:  # only the wrapper knows where their state is in `saved`
+
+
+def load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:
+    """As `load_state_dict`, which alone would round the state to its parameter's dtype."""
+    with keeping_groups(optimizer):
+        optimizer.load_state_dict(saved)
+    for inner in optimizers_in(optimizer)[1:]:  # only the wrapper knows where their state is in `saved`
         for parameter in parameters_of(inner):
             if not parameter.is_contiguous() and (state := getattr(inner, "state", {}).get(parameter)):
                 state.update(_exact(dict(state), state, parameter))

@@ -60,6 +60,9 @@ class ScriptSettings:
         """Before any version."""
         self.refuse_change(SETTINGS_TOO_LATE)
 
+    def refuse_unsaved_state(self) -> None:
+        self._trial.unsaved.check_update()
+
     def try_adopting(self) -> None:
         self._trial.try_adopting()
 

@@ -29,6 +29,14 @@ from headrace.trainer.state.whole_state import WholeState
 
 TRIAL_STEPS = 3
 LOUD = 1 << 16  # times a known value, this still fits in half precision
+NO_CLOSURE = (
+    "use an optimizer and a scheduler whose step() needs no closure, since a version has only one averaged "
+    "gradient."
+)
+TRAIN_FIRST = (
+    "call optimizer.train() before making the Trainer (under Lightning, in configure_optimizers), and "
+    "optimizer.eval() only after the training."
+)
 # Exact in any dtype down to bfloat16, never 0, and of a length that no tensor's shape lines up with.
 _PATTERN = ((np.arange(1021) * 89 % 251 - 125.5) / 512).astype(np.float32)
 
@@ -50,13 +58,14 @@ class Trial:
     def __init__(self, replica: Tried, stepping: Stepping) -> None:
         self._replica, self._stepping, self._gradients = replica, stepping, stepping.gradients
         self._optimizer, self._parameters = stepping.optimizer, stepping.parameters
+        self.unsaved = UnsavedState(stepping)
 
     def fingerprint(self) -> int:
         """Run the trial, and leave everything as it was found."""
         optimizing.wake_vector_math()
         grads = [parameter.grad for parameter in self._parameters]
         original = self._replica.save()
-        name, unsaved = type(self._optimizer).__name__, UnsavedState(self._stepping)
+        name, unsaved = type(self._optimizer).__name__, self.unsaved
         with self._leaving_no_trace():
             try:
                 direct = self._trial(reload=False)
@@ -70,10 +79,8 @@ class Trial:
             except HeadraceError:
                 raise
             except Exception as error:
-                raise HeadraceError(
-                    f"A trial step of {name} failed ({error}): use an optimizer and a scheduler whose step() "
-                    "needs no closure, since a version has only one averaged gradient."
-                ) from error
+                advice = TRAIN_FIRST if optimizing.needs_eval(self._optimizer) else NO_CLOSURE
+                raise HeadraceError(f"A trial step of {name} failed ({error}): {advice}") from error
             finally:
                 self._replica.load(original)
                 for parameter, grad in zip(self._parameters, grads, strict=True):

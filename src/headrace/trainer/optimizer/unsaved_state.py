@@ -7,11 +7,12 @@ nor a step renews, unless it is a constant of the script's, such as a mask.
 """
 
 from collections.abc import Iterator
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
@@ -26,6 +27,9 @@ class UnsavedState:
         self._stepping = stepping
         holders = [*optimizing.optimizers_in(stepping.optimizer), *parts_of(stepping.scheduler)]
         self._holders = [each for each in holders if not type(each).__module__.startswith("torch.")]
+        self._packages = {*map(_package, self._holders)} - {"headrace"}
+        self._holders += stepping.gradients.parameters if self._packages else []  # state may be put on them
+        self._judged: set[tuple[int, str]] = set()  # the attributes that have had tensors like weights
         self._constants = {
             id(v): v for _, _, values in self._attributes() for v in values if self._is_constant(v)
         }
@@ -42,23 +46,56 @@ class UnsavedState:
         for holder, name, values in self._attributes():
             is_kept = any(id(v) in self._tensors and self._tensors[id(v)][1] == v._version for v in values)
             if is_kept or sorted(map(snapshot.digest, values)) != self._digests.get((id(holder), name), []):
-                raise HeadraceError(
-                    f"{type(holder).__name__} is not reproducible, as it keeps `{name}` outside its "
-                    "state_dict, where a trainer that joins or resumes would lack it: save it in state_dict, "
-                    "and restore it in load_state_dict."
-                )
+                raise _unsaved(holder, name)
+        self._judged = {(id(holder), name) for holder, name in self._places() if self._arrays(holder, name)}
+        self._constants, self._tensors = {}, {}
+
+    def check_update(self) -> None:
+        """After each one, for state that is first made at a later step than the trial's."""
+        for holder, name in self._places():
+            if (id(holder), name) not in self._judged and (arrays := self._arrays(holder, name)):
+                if not (isinstance(holder, Tensor) or self._are_saved(arrays)):  # the loop may mark weights
+                    raise _unsaved(holder, name)
+                self._judged.add((id(holder), name))
+
+    def _are_saved(self, arrays: list[Tensor]) -> bool:
+        """Each is a view of a weight, or has its equal in the `state_dict`, which may make copies."""
+        weights = {each.data_ptr() for each in self._stepping.gradients.parameters}
+        state = optimizing.contents(self._stepping.state())
+        saved = {snapshot.digest(each) for each in state if self._weights_like(each)}
+        return all(each.data_ptr() in weights or snapshot.digest(each) in saved for each in arrays)
+
+    def _places(self) -> list[tuple[Any, str]]:
+        return [(holder, name) for holder in self._holders for name in _attributes_of(holder)]
+
+    def _arrays(self, holder: Any, name: str) -> list[Tensor]:
+        return [each for each in self._reach(holder, name) if self._weights_like(each)]
+
+    def _saved(self) -> dict[int, Tensor]:
+        whole = [self._stepping.state(), self._stepping.tensors()] if self._holders else []
+        return {id(each): each for each in optimizing.contents(whole) if isinstance(each, Tensor)}
 
     def _attributes(self) -> Iterator[tuple[Any, str, list[Any]]]:
         """With the numbers and arrays in each, but for the tensors that are saved as they are."""
-        whole = [self._stepping.state(), self._stepping.tensors()] if self._holders else []
-        saved = {id(each): each for each in optimizing.contents(whole) if isinstance(each, Tensor)}
-        for holder in self._holders:
-            for name, attribute in getattr(holder, "__dict__", {}).items():
-                yield (
-                    holder,
-                    name,
-                    [v for v in optimizing.contents(attribute) if _is_data(v) and id(v) not in saved],
-                )
+        saved = self._saved()
+        for holder, name in self._places():
+            yield holder, name, [v for v in self._reach(holder, name) if _is_data(v) and id(v) not in saved]
+
+    def _reach(self, holder: Any, name: str) -> list[Any]:
+        """All that an attribute holds, also inside the holder's helper objects."""
+        found, entered = [*optimizing.contents(_attributes_of(holder).get(name))], set()
+        for value in found:
+            if id(value) not in entered and self._is_helper(value):
+                entered.add(id(value))
+                found += optimizing.contents(_attributes_of(value))
+        return found
+
+    def _is_helper(self, value: Any) -> bool:
+        """A copy of the model, a namespace, or an object of a class from the same package as a holder."""
+        if isinstance(value, nn.Module):
+            return set(self._stepping.parameters).isdisjoint(value.parameters())
+        is_own = _package(value) in self._packages and not any(value is each for each in self._holders)
+        return is_own or isinstance(value, SimpleNamespace)
 
     def _weights_like(self, value: Any) -> list[Tensor]:
         is_real = isinstance(value, Tensor) and (value.is_floating_point() or value.is_complex())
@@ -73,6 +110,22 @@ class UnsavedState:
         if any(value.data_ptr() == weight.data_ptr() for weight in weights):
             return True
         return bool(value.any()) and not any(torch.equal(value, weight.to(value)) for weight in weights)
+
+
+def _attributes_of(holder: Any) -> dict[str, Any]:
+    return getattr(holder, "__dict__", {})
+
+
+def _package(value: Any) -> str:
+    return type(value).__module__.partition(".")[0]
+
+
+def _unsaved(holder: Any, name: str) -> HeadraceError:
+    who = "The optimizer" if isinstance(holder, Tensor) else type(holder).__name__
+    return HeadraceError(
+        f"{who} is not reproducible, as it keeps `{name}` outside its state_dict, where a trainer that joins "
+        "or resumes would lack it: save it in state_dict, and restore it in load_state_dict."
+    )
 
 
 def _is_data(value: Any) -> bool:

@@ -237,6 +237,7 @@ class TorchReplica:
                 self._stepping.step_scheduler(loss)
         state.form.note_strides()  # a step hook may assign to a weight's `.data`
         state.check_code()
+        self._settings.refuse_unsaved_state()
         if state.average:
             state.average.update()
         state.settle()  # a step hook may have written to a buffer
