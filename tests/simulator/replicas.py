@@ -30,7 +30,10 @@ def _check_restore(truth: Truth, version: int, checkpoint: int, alive: dict[str,
         if held == version and len(nodes) == 1 and not is_on_record:
             copy = alive[name].replica.copy
             has_copy = copy is not None and digest_of(copy) == truth.decided[version].decision.base_state
-            held = version - 1 if has_copy else checkpoint
+            if not has_copy:
+                held = checkpoint
+            elif len(truth.computed.get(version, ())) > 1:  # with no rival, its repeat would have settled it
+                held = version - 1
         if held > checkpoint:
             raise Broken("P4", f"version {held} was undone, though {name} was alive and held it")
 

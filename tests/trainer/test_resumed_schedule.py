@@ -179,3 +179,30 @@ def test_a_scheduler_keeps_hold_of_the_models_buffer_through_the_trial_and_a_loa
     for script, each in (first, replica), (joiner, later):
         script.train(range(3, 6), each)
     assert first.model.ramp == joiner.model.ramp == 1 and later.digest() == replica.digest()
+
+
+@each_schedule
+def test_nothing_of_a_schedule_outlasts_a_resume_with_none(make):
+    resumed, _ = resume(saved_after(5, make), lambda _: None, [5])
+    assert settings_of(resumed) == settings_of(scheduled(lambda _: None))
+
+
+def test_a_script_that_loads_its_own_checkpoint_of_the_same_version_takes_no_step_twice():
+    first, resumed, plain = (scheduled(SCHEDULES["cosine"]) for _ in range(3))
+    first.train(range(5), replica := first.replica())
+    resumed.optimizer.load_state_dict(copy.deepcopy(first.optimizer.state_dict()))
+    resumed.scheduler.load_state_dict(copy.deepcopy(first.scheduler.state_dict()))
+    (later := resumed.replica()).load(replica.save())
+    resumed.train([5], later)
+    plain.train(range(6))
+    assert settings_of(resumed) == settings_of(plain) and resumed.scheduler.last_epoch == 6
+
+
+def test_moments_that_a_script_loads_from_the_optimizer_itself_outlast_the_trial_steps():
+    script = Script()
+    optimizer = script.optimizer = torch.optim.Adagrad(script.model.parameters(), initial_accumulator_value=3)
+    replica = script.replica()
+    optimizer.load_state_dict(optimizer.state_dict())  # this copies no tensor
+    replica.start()
+    state = optimizer.state[script.model.weight]
+    assert state["step"] == 0 and (state["sum"] == 3).all()
