@@ -36,7 +36,7 @@ Ratios are of the held-out loss in the worst third of the run, over the one job'
 | The same, of the last evaluation alone (`last_reported_loss_error`) | 0.283 | 0.134 | 0.172 |  |
 | The same if nothing is saved (`unsaved_reported_loss_error`) | 0.773 | 0.736 | 0.771 |  |
 
-A single evaluation is of 384 samples whose losses differ widely, so it misses the target by chance alone. `reported_loss_error` is therefore of the mean of the last ten. `status` shows the single one.
+A single evaluation is of 384 samples whose losses differ widely, so it misses the target by chance alone. `reported_loss_error` is therefore of the mean of the last ten. `status` shows both, since the mean lags while the model improves.
 The ramp above now ends with an error of 0.060 on its first half, against 0.039 in one job. Copying between stagers was not measured by itself: there is no run of the kills without it.
 
 ## What was wrong at first
@@ -51,4 +51,5 @@ The ramp above now ends with an error of 0.060 on its first half, against 0.039 
 
 - A small save has the full weight of its steps, so its samples are replayed more often than newer ones. How small is too small was not measured.
 - Nobody asks for copies for the sake of under 2% of the run. Among two or three stagers such an era can die with its one holder, and is then reported as forgotten.
+- A reservoir with room for only a few blocks favours small ones, which fill the gap that a large one leaves. With samples of 10, 34 and 96 MB, the largest were 0.082 of one of 256 MB, and 0.125 of the stream and of one of 5 GB.
 - The save has not been timed at full size, or on a parallel file system.

@@ -72,7 +72,7 @@ Headrace was tuned to the workload above, so more were frozen before any work on
 
 - The `large_` figures are the worse of `large` and `single`. Compute follows bytes.
 - Batches of one replayed only 0.13 of their samples, where half was asked, which would pass for goodput. So in those two cases goodput is capped at half of
-  all bytes applied. The peer's batches of one take turns to be fresh and replayed.
+  all bytes applied. The peer's batches of one take turns to be fresh and replayed. The 0.13 did not come again: 40 s of `single` at 985c2d6c replayed 0.56.
 - In `jitter`, each batch draws its own factor. A loop that accumulates must keep that, and the batch's size and time.
 - **A wrong guess.** `late_start` first asked the run what it had dropped just as the first batch ended, and stopped 10 s later. It read 0, because the
   stagers drop that minute's samples only later. The window is now 100 s, and the ledger is read afterwards.

@@ -27,7 +27,6 @@ RANKS, BATCH, OVERLOAD = 2, 384, 3
 ROUNDS_PER_STEP = SAMPLES_PER_STEP / OVERLOAD / (BATCH / 2)
 NODES, CHANGING_NODES = 3, (3, 2, 4, 1, 3)
 PATIENCE_S = 0.5  # a rank never waits longer for the trainers, who may be waiting for it
-LAST_SCORES = 10  # one alone is of a single batch. The rate is near 0 by then, so the model stands still.
 VERSION, STEP = 0, 1  # places in the file of progress
 
 
@@ -118,15 +117,14 @@ def compare_jobs(seed: int, steps: int, directory: Path) -> dict:
     }
     losses, thirds = true_losses(ledgers, whole, directory / "one-job")
 
-    def reported_error(name: str, scores: int = LAST_SCORES) -> float:
-        last = ledgers[name].held_out_losses()[-scores:]
-        reported = statistics.fmean([each.loss for each in last], [each.samples for each in last])
-        return abs(reported / statistics.mean(losses[name].values()) - 1)
+    def reported_error(name: str, key: str = "held_out_mean") -> float:
+        """The mean does not lag here: the rate is near 0 by the end, so the model stands still."""
+        return abs(headrace.status(directory / name)[key] / statistics.mean(losses[name].values()) - 1)
 
     return {
         **{f"{name}_loss_ratio": max(thirds[name]) / max(thirds["one_job"]) for name in list(ledgers)[1:]},
         "reported_loss_error": reported_error("requeue"),
-        "last_reported_loss_error": reported_error("requeue", scores=1),
+        "last_reported_loss_error": reported_error("requeue", "held_out_loss"),
         "unsaved_reported_loss_error": reported_error("unsaved"),
         "jobs_promises_held": not any(ledger.audit() for ledger in ledgers.values()),
         "jobs_rounds": {name: ledger.committed for name, ledger in ledgers.items()},

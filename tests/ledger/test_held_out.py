@@ -1,3 +1,4 @@
+import pytest
 from msgspec.structs import replace
 
 from headrace.core.config import Config, RunSettings, TrainingSettings
@@ -63,6 +64,18 @@ def test_the_live_score_is_the_latest_that_is_whole_and_survives():
     book.restore(0)
     assert after((2, 10, 5.0)) is None
     assert after((4, 10, 4.0)) == Evaluated(4, 10, 4.0)
+
+
+def test_the_live_mean_is_of_the_last_ten_whole_scores():
+    book, log_state, means = Book(), LogState(), []
+    for version in range(1, 15):
+        book.update().write(STAGER).entries[-1].scores = (
+            Evaluated(version, 8 if version < 14 else 1, version),
+        )
+        while book.entries:
+            log_state.enter(book.entries.pop(0))
+        means.append(log_state.figures()["held_out_mean"])
+    assert means == pytest.approx([None] * 9 + [5.5, 6.5, 7.5, 8.5, 8.5])
 
 
 def test_a_score_with_another_digest_than_its_versions_is_left_out():

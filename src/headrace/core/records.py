@@ -8,7 +8,9 @@ files, each naming the one before. The *commit pointer*, one key in etcd, names 
 import json
 import re
 import zlib
+from collections.abc import Sequence
 from enum import StrEnum
+from functools import reduce
 from typing import Any, Literal, TypeVar
 
 import msgspec
@@ -21,6 +23,8 @@ from headrace.core.eras import Kept, Recollection, Steps, united
 from headrace.core.measures import Maxima, Measures, Ranges
 from headrace.core.migrations import FORMAT
 from headrace.core.samples import MAX_COUNT, PutId, Span
+
+RECENT_SCORES = 10  # that `status` averages, since each is of only one batch a trainer
 
 
 class Reason(StrEnum):
@@ -115,6 +119,17 @@ class Evaluated(Record):
         return Evaluated(
             self.version, min(samples, MAX_COUNT), loss, self.state, steps=united(self.steps + other.steps)
         )
+
+
+def held_out_figures(scores: Sequence[Evaluated]) -> dict[str, Any]:
+    """Under the keys of `headrace.status`, from the scores that survive, in order."""
+    recent = scores[-RECENT_SCORES:]
+    return {
+        "held_out_loss": scores[-1].loss if scores else None,
+        "held_out_version": scores[-1].version if scores else -1,
+        "held_out_steps": [list(steps) for steps in scores[-1].steps] if scores else [],
+        "held_out_mean": reduce(Evaluated.pooled, recent).loss if len(recent) == RECENT_SCORES else None,
+    }
 
 
 class RankOpened(Record):

@@ -17,7 +17,7 @@ from headrace.core.ensemble import describe_members
 from headrace.core.errors import HeadraceError
 from headrace.core.measures import keep_latest
 from headrace.core.metrics import MetricsHistory
-from headrace.core.records import CommitPointer, Entry, FileRef, SavedMetrics, Segment
+from headrace.core.records import CommitPointer, Entry, FileRef, SavedMetrics, Segment, held_out_figures
 from headrace.core.run import Run
 from headrace.ledger.history import Survivors
 from headrace.ledger.ledger import Ledger
@@ -143,14 +143,12 @@ def _status_of_ledger(ledger: Ledger) -> dict[str, Any]:
     metrics: dict[str, float] = {}
     for decision in updates:
         keep_latest(metrics, decision.metrics)
-    scores = [score for score in ledger.held_out_losses() if score.survives]
+    scores = [ledger.history.scores[each.version] for each in ledger.held_out_losses() if each.survives]
     return {
         "exact": True,
         "loss": updates[-1].loss if updates else None,
         "metrics": metrics,
-        "held_out_loss": scores[-1].loss if scores else None,
-        "held_out_version": scores[-1].version if scores else -1,
-        "held_out_steps": [list(steps) for steps in scores[-1].steps] if scores else [],
+        **held_out_figures(scores),
         **samples_of(ledger),
         "skipped_steps": sum(skip.steps for skip in ledger.skipped_steps()),
         "max_block_ms": ledger.max_block_ms(),

@@ -11,6 +11,7 @@ from rich.table import Table
 from rich.text import Text
 
 from headrace.core.eras import describe_steps
+from headrace.core.records import RECENT_SCORES
 from headrace.watch.overview import Overview
 from headrace.watch.panels import duration
 
@@ -151,6 +152,8 @@ def _versions(seen: Overview) -> str:
 def _training(seen: Overview, room: int) -> Iterator[Text]:
     rates = seen["rates"]
     yield Text(_versions(seen))
+    if (mean := seen.get("held_out_mean")) is not None:
+        yield Text(f"held-out loss {mean:.4g} over the last {RECENT_SCORES} evaluations")
     if metrics := seen.get("metrics"):
         yield Text(", ".join(f"{name} {value:.4g}" for name, value in sorted(metrics.items())))
     if rates["versions_s"]:

@@ -22,6 +22,7 @@ from headrace.core.layout import Layout
 from headrace.core.measures import keep_latest
 from headrace.core.messages.assignment import FORGOTTEN
 from headrace.core.records import (
+    RECENT_SCORES,
     Commit,
     Decision,
     Entry,
@@ -34,6 +35,7 @@ from headrace.core.records import (
     Reason,
     TrainOn,
     Version,
+    held_out_figures,
     inflate,
 )
 from headrace.protocol.log.past import Chronicle
@@ -166,7 +168,7 @@ class LogState(Struct):
     )
     stop_patience_s: float | None = None
     stop_deadline: float | None = None  # a time of day
-    scores: dict[int, Evaluated] = field(default_factory=dict)  # of the last two versions evaluated
+    scores: dict[int, Evaluated] = field(default_factory=dict)  # of the last few versions evaluated
     past: Chronicle = field(default_factory=Chronicle)
     streams: dict[int, tuple[int, int]] = field(default_factory=dict)  # by bridge rank: (stream, step due)
     attendance: Attendance = field(default_factory=Attendance)
@@ -196,9 +198,9 @@ class LogState(Struct):
     @property
     def score(self) -> Evaluated | None:
         """The latest that is about whole. Trainers' scores come in one by one, and each alone is noisy."""
-        enough = 0.8 * max((score.samples for score in self.scores.values()), default=0)
-        whole = [version for version, score in self.scores.items() if score.samples >= enough]
-        return self.scores[max(whole)] if whole else None
+        last_two = [self.scores[version] for version in sorted(self.scores, reverse=True)[:2]]
+        enough = 0.8 * max((score.samples for score in last_two), default=0)
+        return next((score for score in last_two if score.samples >= enough), None)
 
     @property
     def used_by_commit(self) -> int:
@@ -236,9 +238,7 @@ class LogState(Struct):
         return {
             "exact": False,
             "metrics": dict(self.metrics),
-            "held_out_loss": score.loss if score else None,
-            "held_out_version": score.version if score else -1,
-            "held_out_steps": [list(steps) for steps in score.steps] if score else [],
+            **held_out_figures([self.scores[v] for v in sorted(self.scores) if score and v <= score.version]),
             **self.past.figures(),
             "samples": samples | {"in_flight": max(0, in_flight), "dropped": dropped | unknown},
             "lost_processes": lost_processes,
@@ -428,7 +428,7 @@ class LogState(Struct):
             return
         earlier = self.scores.get(score.version)
         self.scores[score.version] = earlier.pooled(score) if earlier else score
-        if len(self.scores) > 2:
+        if len(self.scores) > RECENT_SCORES + 1:
             del self.scores[min(self.scores)]
 
     def _undone_by(self, decision: Decision) -> int:

@@ -32,6 +32,13 @@ def divide_file(reservoirs: Reservoirs, most_bytes: float) -> tuple[float, float
     return room - for_held_out, for_held_out
 
 
+def kinds_too_large(reservoirs: Reservoirs, most_bytes: float) -> list[str]:
+    """Those with samples that no file has room for."""
+    blocks = (block for reservoir in reservoirs for block in reservoir.blocks)
+    large = (block for block in blocks if len(block.columns.data) > FILLED * most_bytes)
+    return sorted({block.span.put.kind for block in large if block.bytes_of(1) > FILLED * most_bytes})
+
+
 def fair_draw(
     reservoirs: Reservoirs, eras: Sequence[Container[int]], nbytes: Sequence[float], random: Random
 ) -> tuple[Iterator[Piece], StandsFor]:

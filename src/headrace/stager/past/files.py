@@ -13,7 +13,14 @@ from typing import Any, TypeVar
 
 from headrace.core.config import MB
 from headrace.core.eras import Past, Use
-from headrace.stager.past.choices import Reservoirs, divide_file, fair_draw, files_to_read, obsolete
+from headrace.stager.past.choices import (
+    Reservoirs,
+    divide_file,
+    fair_draw,
+    files_to_read,
+    kinds_too_large,
+    obsolete,
+)
 from headrace.stager.past.heir import Heir, is_in_need
 from headrace.stager.view import View
 from headrace.storage.sample_files import FileHead, FileName, Folder, Piece, SampleReader, SampleWriter
@@ -132,7 +139,13 @@ class SampleFiles:
                 if file:
                     yield file.close
             return
-        self.has_file, self.is_whole = True, not turn
+        left_out = ", ".join(map(repr, kinds_too_large(self._reservoirs, most_bytes)))
+        self.has_file, self.is_whole = True, not (turn or left_out)
+        if left_out:
+            self._complain(
+                f"Samples of {left_out} are too large to be saved, so the next job will neither replay nor "
+                "evaluate them: raise staging.carry_over_mb."
+            )
         if turn:
             self._complain("There was time to save only some samples: raise staging.carry_over_s.")
 

@@ -47,6 +47,10 @@ class StoredBlock:
     def nbytes(self) -> int:
         return len(self.columns.data) + BLOCK_OVERHEAD_BYTES
 
+    @property
+    def shape(self) -> tuple[str, bytes]:
+        return self.span.put.kind, self.columns.schema
+
 
 @dataclass(slots=True)
 class Draw:

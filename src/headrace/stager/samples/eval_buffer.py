@@ -18,7 +18,7 @@ from weakref import WeakKeyDictionary
 from msgspec.structs import replace
 
 from headrace.core.columns import Columns
-from headrace.core.eras import Steps, Use
+from headrace.core.eras import Steps, Use, place_of
 from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, WantEvalBatch
 from headrace.core.messages.samples import Death
 from headrace.core.records import Evaluated, HeldOut
@@ -127,7 +127,7 @@ class EvalBuffer:
         if not (draws := scored or self._next_trial()):
             return None
         self._lent[session] = version, draws, view.clock()
-        self._covered[session] = self.reservoir.steps()
+        self._covered[session] = self.steps_of(draws)
         return EvalBatch(version, BatchRef(NO_BATCH, *lay_out(draws, view.memory, schemas)))
 
     def note_death(self, session: TrainerSession) -> None:
@@ -161,6 +161,14 @@ class EvalBuffer:
     def draw(self, size: int) -> list[Draw]:
         """Up to this many samples, each with about the same chance, and none of them twice."""
         return self.reservoir.draw(size, MOST_PARTS, {})
+
+    def steps_of(self, draws: list[Draw]) -> tuple[Steps, ...]:
+        """What these stand for. A batch has one shape of each kind, which may leave out whole eras."""
+        reservoir, drawn = self.reservoir, {draw.block.era for draw in draws}
+        left_out = {era.number for era in reservoir.eras} - {
+            reservoir.eras[place_of(reservoir.eras, era)].number for era in drawn
+        }
+        return reservoir.steps(left_out if reservoir.reshaped_kinds else ())
 
 
 def _unsuspected(draws: list[Draw]) -> list[Draw]:

@@ -46,7 +46,7 @@ class ReplayBuffer:
         self._first_steps: dict[int, int] = {}  # by rank: the first that came here
         self.reservoir = Reservoir(Use.REPLAY, usual.reservoir_bytes, random)
         self.undone, self._reservoir_bytes = UndoneSamples(self.reservoir, MIX, random), usual.reservoir_bytes
-        self._replays_owed = 0.0  # for batches whose schemas the reservoir's samples did not fit
+        self._replays_owed = 0.0  # for batches that replays did not fit; negative after one of replays alone
         # The blocks that are being drawn from, with their sizes. They are few, so that few are half used.
         self._open: dict[StoredBlock, int] = {}
         self.ready = 0  # unseen samples that can be drawn
@@ -221,7 +221,11 @@ class ReplayBuffer:
         """
         schemas: dict[str, bytes] = {}
         share = self._config.training.replay_share
+        if draws := self._draw_former_shape(size, 1.0 if fill else share):
+            self._replays_owed -= 0 if fill else (1 - share) * _count(draws)
+            return draws
         due = self._rounded(max(0.0, size * share + self._replays_owed))
+        ahead = max(0.0, -size * share - self._replays_owed)
         replays = min(size, due)
         if replays == size > self.seen:  # a batch with nothing fresh must at least be whole
             replays -= 1
@@ -233,12 +237,26 @@ class ReplayBuffer:
         replayed = _count(draws) - fresh
         # While there is little to replay the batch is short, but not of one sample: BatchNorm refuses that.
         draws += self._draw_fresh(max(0, min(2, size) - _count(draws)), schemas)
+        if _count(draws) == replayed == 1 < size and not redone and self.reservoir.reshaped_kinds:
+            replayed = _count(draws := self.reservoir.draw_like(draws[0], 2, MIX))
         if replayed < min(replays, self.seen):
             # Its share is of what it has, not of `size`, or misfits could keep fresh samples out for ever.
             self._replays_owed = due - share * (size - _count(draws)) - replayed
         else:
-            self._replays_owed = max(0, due - size)
+            self._replays_owed = max(0, due - size) - ahead - max(0, replayed - replays) * (1 - share)
         return draws
+
+    def _draw_former_shape(self, size: int, odds: float) -> list[Draw]:
+        """Replays of a shape that no fresh sample has get batches of their own, as they fit no other."""
+        kinds = self.reservoir.reshaped_kinds
+        if not (kinds and size > 1 and self.reservoir.samples) or self._random.random() >= odds:
+            return []
+        self._open_more()
+        first = self.reservoir.pick()
+        if first.block.span.put.kind not in kinds or first.block.shape in {each.shape for each in self._open}:
+            return []
+        draws = self.reservoir.draw_like(first, size, MIX)
+        return draws if _count(draws) > 1 else []
 
     def _redone_in(self, replays: int) -> int:
         """Their share of what is held, but at least half, or the last of them would wait for long."""

@@ -9,8 +9,8 @@ The open era's stratum keeps the blocks with the lowest random keys, as they sti
 
 from array import array
 from bisect import bisect_right
-from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Container, Iterator, Sequence
 from dataclasses import replace
 from itertools import accumulate
 from random import Random
@@ -22,6 +22,7 @@ from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
 
 MOST_WEIGHED = 8192  # blocks that compete for one batch, which bounds the work
 MORE_SPARES = 64  # places that are tried if most have samples of another shape than the batch's
+MOST_TRIES = 32  # draws, to fill a batch with one shape
 FAIR_SHARE = 0.25  # of an even share of an era. A stager that has had less of it asks others for theirs.
 SMALL_ERA = 0.05  # of the run. That no sample of a smaller one is left may be chance, and is no loss.
 
@@ -104,6 +105,7 @@ class Reservoir:
         self.strata = [Stratum()]  # one for each era
         self._consumers = 1
         self.nbytes = self.samples = 0  # the strata's sums
+        self._shapes: defaultdict[str, set[bytes]] = defaultdict(set)  # the schemas that each kind has had
 
     def __contains__(self, block: StoredBlock) -> bool:
         return block in self.stratum(block.era)
@@ -138,7 +140,7 @@ class Reservoir:
             if block in self:  # what an earlier era saw of it stays there, as a block apart
                 self.remove(block)
                 self.add(replace(block, unseen=[], luck=self._random.random()))
-            self.nbytes += block.nbytes
+            self._count_in(block)
         block.era = era
         stratum.note_seen(block, lo, hi)
         stratum.stands_for += (hi - lo) * self._consumers
@@ -147,8 +149,17 @@ class Reservoir:
     def add(self, block: StoredBlock) -> None:
         """A block of a closed era, with its `seen` ranges. Call `shrink` afterwards."""
         self.stratum(block.era).add(block)
-        self.nbytes += block.nbytes
+        self._count_in(block)
         self.samples += sum(hi - lo for lo, hi in block.seen)
+
+    def _count_in(self, block: StoredBlock) -> None:
+        self.nbytes += block.nbytes
+        self._shapes[block.span.put.kind].add(block.columns.schema)
+
+    @property
+    def reshaped_kinds(self) -> list[str]:
+        """Those whose samples cannot all share a batch, as when a later job has another tile."""
+        return [kind for kind, schemas in self._shapes.items() if len(schemas) > 1]
 
     def remove(self, block: StoredBlock) -> None:
         self.stratum(block.era).remove(block)
@@ -186,6 +197,24 @@ class Reservoir:
             draws += self.strata[at].draw(count, each, MOST_WEIGHED * count // wanted, schemas, self._random)
         return draws
 
+    def pick(self) -> Draw:
+        """One sample, each of the run's as likely as any. There must be one."""
+        return self.draw(1, 1, {})[0]
+
+    def draw_like(self, first: Draw, wanted: int, parts: int) -> list[Draw]:
+        """Up to `wanted` different samples of the same kind and shape."""
+        (kind, schema), draws = first.block.shape, list[Draw]()
+        each = -(-wanted // parts)
+        for _ in range(MOST_TRIES):
+            taken = {draw.block for draw in draws}
+            found = self.draw(parts * each, parts, {kind: schema})
+            for draw in self._random.sample(found, len(found)):
+                if draw.block.span.put.kind == kind and draw.block not in taken:
+                    draws.append(replace(draw, hi=min(draw.hi, draw.lo + wanted)))
+                    if (wanted := wanted - (draw.hi - draw.lo)) <= 0:
+                        return draws
+        return draws or [first]
+
     def _share_out(self, wanted: int, each: int) -> Counter[int]:
         """How many samples each stratum gives: `each` for every one of some evenly spaced points."""
         counts: Counter[int] = Counter()
@@ -214,11 +243,11 @@ class Reservoir:
             if not stratum.samples and era.samples[self.use] > (small if stratum.stands_for else 0)
         )
 
-    def steps(self) -> tuple[Steps, ...]:
-        """The stretches of the run from which `draw` draws."""
+    def steps(self, without: Container[int] = ()) -> tuple[Steps, ...]:
+        """The stretches of the run from which `draw` draws, less the eras with these numbers."""
         lacks = self.lacks()
         return stretches(
-            (era.number not in lacks, spanning(era.steps, stratum.steps))
+            (era.number not in lacks and era.number not in without, spanning(era.steps, stratum.steps))
             for era, stratum in zip(self.eras, self.strata, strict=True)
             if era.samples[self.use] or stratum.samples or not any(era.forgotten)
         )

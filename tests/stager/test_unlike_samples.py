@@ -1,0 +1,63 @@
+"""What a stager says of samples that a save or an evaluation cannot hold."""
+
+from random import Random
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from headrace.core.columns import Columns, encode_schema
+from headrace.core.config import MB
+from headrace.core.eras import Era, Past, Use
+from headrace.core.run import Run
+from headrace.core.samples import PutId, Span
+from headrace.launch.rundir import create_run
+from headrace.stager.past.files import DiskTask, SampleFiles
+from headrace.stager.samples.blocks import StoredBlock
+from headrace.stager.samples.eval_buffer import EvalBuffer
+from headrace.stager.samples.reservoir import Reservoir
+from headrace.storage.sample_files import Folder
+
+
+@pytest.fixture
+def run(tmp_path):
+    create_run(tmp_path, {"staging": {"carry_over_mb": 1}})
+    return Run.open(tmp_path)
+
+
+def view_of(run):
+    host = SimpleNamespace(random=Random(0), now=lambda: 0.0)
+    return SimpleNamespace(config=run.config, host=host, me=1, budget=SimpleNamespace(held_out_bytes=MB))
+
+
+def keep(reservoir, step, kind, nbytes, era=0):
+    schema = encode_schema([("x", np.dtype("u1"), (nbytes,), False)])
+    span, columns = Span(PutId(0, 1, step, kind, 1), 0, 1), Columns(schema, 1, np.zeros(nbytes, np.uint8))
+    reservoir.note_seen(StoredBlock(span, columns, 0, 0.0, 0.0, Random(step).random(), []), 0, 1, era)
+
+
+@pytest.mark.parametrize("use", Use)
+@pytest.mark.parametrize("nbytes", [MB // 2, MB])
+def test_a_save_names_the_kind_that_is_too_large_for_it(run, use, nbytes):
+    reservoirs, said = tuple(Reservoir(each, 10 * MB, Random(0)) for each in Use), []
+    keep(reservoirs[use], 0, "probes", 100)
+    keep(reservoirs[use], 1, "mesh", nbytes)
+    files = SampleFiles(view_of(run), reservoirs, Folder(run), said.append)
+    DiskTask(files.save(Past(), 30.0), lambda call, done: done(call()), lambda: 0.0)
+    assert files.has_file and files.is_whole == (nbytes < MB)
+    assert ["Samples of 'mesh' are too large" in each for each in said] == [True] * (nbytes == MB)
+
+
+@pytest.mark.parametrize("later_bytes", [8, 16])
+def test_an_evaluation_claims_only_the_steps_whose_shape_it_has(run, later_bytes):
+    buffer = EvalBuffer(view_of(run))
+    buffer.reservoir.follow([Era(n, samples=(0, 10), steps=(10 * n, 10 * n + 9)) for n in (0, 1)], 1)
+    for step in range(20):
+        keep(buffer.reservoir, step, "mesh", later_bytes if step >= 10 else 8, era=step // 10)
+    seen = set()
+    for _ in range(20):
+        draws = buffer.draw(20)
+        steps = [draw.span.put.step for draw in draws]
+        assert buffer.steps_of(draws) == ((min(steps), max(steps)),)
+        seen.update(steps)
+    assert seen == set(range(20))
