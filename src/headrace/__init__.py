@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from headrace.trainer.optimizer.progress import ProgressLR
     from headrace.trainer.saved_samples import SavedSamples
     from headrace.trainer.state.normalization import RunningNorm
+    from headrace.trainer.team.mesh import team_mesh
     from headrace.watch.overview import overview
 
 # Accelerator and LightningStrategy are left out, since each needs a library that may not be installed.
@@ -41,6 +42,7 @@ __all__ = [
     "retrain",
     "status",
     "stop",
+    "team_mesh",
 ]
 
 _HOMES = {
@@ -61,6 +63,7 @@ _HOMES = {
     "retrain": "client.retrain",
     "status": "client.client",
     "stop": "client.client",
+    "team_mesh": "trainer.team.mesh",
 }
 
 

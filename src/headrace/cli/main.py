@@ -141,6 +141,7 @@ def run(
     ranks: Annotated[int, Option(min=1)] = 1,
     feeders: Annotated[int, Option(min=1)] = 1,
     trainers: Annotated[int, Option(min=1)] = 1,
+    team: Annotated[int, Option(min=1, help="Make each trainer a team of this many processes.")] = 1,
     stagers: Annotated[int, Option(min=1)] = 1,
     keepers: Annotated[int, Option(help="1, 3 or 5, unless run.toml exists and names them.")] = 1,
     # Off by default: see `restart_ranks` in launch/local.py for why.
@@ -167,6 +168,7 @@ def run(
             ranks=ranks,
             feeders=feeders,
             trainers=trainers,
+            team=team,
             stagers=stagers,
             keepers=keepers,
             restart_ranks=restart_ranks,

@@ -32,6 +32,7 @@ from headrace.launch.rundir import (
 )
 from headrace.launch.starts import claim_simulation
 from headrace.launch.supervisor import Child, FirstFailure
+from headrace.launch.team import team_command
 from headrace.launch.trainers import begin_with_own_command
 from headrace.storage.identity import check_formats
 from headrace.transport.keepers import ask
@@ -70,6 +71,7 @@ class LocalRun:
         feeders: How many simulation nodes to play.
         training: The command for one trainer.
         trainers: How many to start. They are spread over the stagers in blocks.
+        team: Make each of those trainers a team of this many processes, which start and end as one.
         stagers: How many training nodes to play.
         keepers: 1, 3 or 5. They take free ports, if `run.toml` is new.
         settings: What a new `run.toml` says, such as `{"staging": {"group_size": 4}}`.
@@ -92,6 +94,7 @@ class LocalRun:
         feeders: int = 1,
         training: Sequence[str] | None = None,
         trainers: int = 1,
+        team: int = 1,
         stagers: int = 1,
         keepers: int = 1,
         settings: Settings | None = None,
@@ -109,6 +112,8 @@ class LocalRun:
             raise ValueError("Give `at_once` as 1 or more, and more than 1 only with `members`.")
         if min(ranks, feeders, trainers, stagers, members) < 0 or keepers not in (1, 3, 5):
             raise ValueError("Give 1, 3 or 5 keepers, and no negative number of anything.")
+        if team < 1:
+            raise ValueError("Give a team of 1 or more.")
         self.directory = Path(run_dir).absolute()
         simulation, training = command_of(simulation), command_of(training)
         ranks, trainers = ranks if simulation else 0, trainers if training else 0
@@ -120,7 +125,8 @@ class LocalRun:
             env={variable: str(value) for variable, value in (env or {}).items()},
             wrap=wrap,
             simulation=simulation,
-            training=training,
+            training=team_command(team, training),
+            team=team,
             ranks=ranks,
             feeders=feeders,
             trainers=trainers,

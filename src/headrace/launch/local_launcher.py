@@ -47,6 +47,7 @@ class LocalSpec:
     ranks: int = 0
     feeders: int = 0
     trainers: int = 0
+    team: int = 1
     stagers: int = 0
     restart_ranks: bool = False
     mpi: bool = False
@@ -64,7 +65,7 @@ class LocalLauncher(Launcher):
         self.has_crashed = launch.phase is Phase.RUNNING
         self.begin(launch, rules, spec.members, simulates=spec.ranks > 0)
         everybody = spec.ranks * spec.at_once + sum(self._counts.values()) + self._keepers  # each has an etcd
-        threads = len(os.sched_getaffinity(0)) // everybody
+        threads = len(os.sched_getaffinity(0)) // (everybody + spec.trainers * (spec.team - 1))
         self._make = ChildFactory(self.run.directory, threads, spec.env, spec.wrap)
         self.supervisor = Supervisor(lambda: launch.phase)
         self._trainers = Trainers(self.run, self.supervisor, spec.wrap)

@@ -7,6 +7,7 @@ run without it imports this one late.
 
 import dis
 import math
+import warnings
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Container
 from contextlib import suppress
@@ -263,16 +264,22 @@ class Image:
 
 
 def image(state: Any) -> Image:
-    """The header is written here, since safetensors can only make a whole file, in memory of its own."""
     text, tensors = flatten(state, canonical=False)
     arrays = [_bytes_of(tensor) for tensor in tensors]
     hashes = hash_arrays(arrays)
+    header, order = header_of(text, tensors, hashes)
+    return Image(header, [arrays[n] for n in order], [hashes[n] for n in order])
+
+
+def header_of(text: bytes, tensors: list[Tensor], hashes: list[int]) -> tuple[bytes, list[int]]:
+    """And the order in which the tensors follow it. safetensors can only make a whole file, in its memory."""
     contents = _Contents(_checksum(text, tensors, hashes), msgspec.Raw(text))
     entries: dict[str, Any] = {"__metadata__": {METADATA_KEY: msgspec.json.encode(contents).decode()}}
     # With the widest elements first, every tensor is aligned.
     order, offset = sorted(range(len(tensors)), key=lambda number: -tensors[number].element_size()), 0
     for number in order:
-        tensor, start, offset = tensors[number], offset, offset + len(arrays[number])
+        tensor, start = tensors[number], offset
+        offset += tensor.numel() * tensor.element_size()
         entries[str(number)] = {
             "dtype": _name_of(tensor.dtype),
             "shape": [*tensor.shape],
@@ -280,9 +287,7 @@ def image(state: Any) -> Image:
         }
     header = msgspec.json.encode(entries)
     header += b" " * (-len(header) % 8)
-    return Image(
-        len(header).to_bytes(8, "little") + header, [arrays[n] for n in order], [hashes[n] for n in order]
-    )
+    return len(header).to_bytes(8, "little") + header, order
 
 
 def dumps(state: Any) -> bytes:
@@ -313,6 +318,23 @@ def loads(data: Bytes | bytes, like: Any = ABSENT) -> Any:
     except (torch.OutOfMemoryError, HeadraceError):
         raise
     except Exception as error:  # safetensors and PyTorch have no narrower class for bad input
+        raise ValueError(f"not a saved state: {error!r}") from None
+
+
+def views(data: Bytes | bytes, like: Any) -> Any:
+    """As `loads`, but the tensors lie in `data` and are neither read nor checked. Never write to them."""
+    try:
+        with warnings.catch_warnings(action="ignore"):  # PyTorch warns that it has no read-only tensors
+            whole = torch.frombuffer(data, dtype=torch.uint8)
+        first = 8 + int.from_bytes(bytes(data[:8]), "little")
+        header = msgspec.json.decode(bytes(data[8:first]))
+        contents = msgspec.json.decode(header.pop("__metadata__")[METADATA_KEY], type=_Contents)
+        tensors = []
+        for entry in (header[str(number)] for number in range(len(header))):
+            own = whole[first:][slice(*entry["data_offsets"])]
+            tensors.append(own.view(safetensors.torch._TYPES[entry["dtype"]]).view(entry["shape"]))
+        return unflatten(bytes(contents.tree), tensors, like)
+    except (ValueError, TypeError, LookupError, RuntimeError, msgspec.MsgspecError) as error:
         raise ValueError(f"not a saved state: {error!r}") from None
 
 
@@ -481,6 +503,8 @@ def _unnumbered_checksum(text: bytes, tensors: list[Tensor]) -> int:
 
 def _bytes_of(tensor: Tensor) -> Bytes:
     """In C order. They share the memory of a contiguous tensor on the CPU."""
+    if hasattr(tensor, "full_tensor"):  # a DTensor, whose other holders must do the same
+        tensor = tensor.full_tensor()
     try:
         return tensor.numpy(force=True).ravel().view(np.uint8)
     except TypeError:  # NumPy lacks the dtype, as it does bfloat16

@@ -80,6 +80,9 @@ class Connection:
             raise
         return arrived
 
+    def fileno(self) -> int:
+        return self._sock.fileno()
+
     def close(self) -> None:
         sockets.close(self._sock)
         self._inbox = Inbox()

@@ -75,17 +75,27 @@ class Gradients:
         place = self.places[number]
         return range(place.start // 2, -(-place.stop // 2)) if self.pairs else place
 
+    def elements_read(self, length: int) -> list[range]:
+        """Those of a mean that `install` looks at."""
+        return [range(length)]
+
+    def grad_of(self, number: int) -> Tensor | None:
+        return self.parameters[number].grad
+
     def dense(self, number: int) -> Tensor | None:
         """That parameter's gradient as it stands: dense, real, and in the precision of the sum."""
-        grad = self.parameters[number].grad
+        grad = self.grad_of(number)
         if grad is None or (grad.dtype == self._dtype and grad.layout is torch.strided):
             return grad
         # Widened before it is weighted: half precision would overflow in the product.
         return as_real(grad.detach().to_dense()).to(self._dtype)
 
     def write_flags(self, vector: NDArray[Any], samples: int) -> None:
-        """Write each parameter's flag, and clear the spare half of the last pair if there is one."""
         vector[self._flags_at : self.elements] = [0 if p.grad is None else samples for p in self.parameters]
+        self.clear_padding(vector)
+
+    def clear_padding(self, vector: NDArray[Any]) -> None:
+        """The spare half of the last pair, if there is one."""
         vector[: self.pairs].view(np.uint16)[self.count :] = 0
 
     def install(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool = False) -> None:

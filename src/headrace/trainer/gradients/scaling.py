@@ -23,15 +23,17 @@ from torch.optim import Optimizer
 from headrace.core.errors import HeadraceError
 from headrace.trainer.gradients.gradients import as_real
 from headrace.trainer.optimizer.optimizing import optimizers_in, parameters_of
+from headrace.trainer.team.tensors import is_distributed, local
 
 LEAST_SCALE = 2.0**-8
 
 
 class Scaling:
-    def __init__(self, scaler: Any, optimizer: Optimizer) -> None:
+    def __init__(self, scaler: Any, optimizer: Optimizer, in_any: Callable[[bool], bool] = bool) -> None:
+        """`in_any` says whether something is so in any trainer of the team, which has one scale."""
         if not isinstance(scaler, torch.amp.GradScaler):
             raise TypeError("Pass a torch.amp.GradScaler as the scaler, or None.")
-        self._scaler, self._optimizer = scaler, optimizer
+        self._scaler, self._optimizer, self._in_any = scaler, optimizer, in_any
         self._trained = [p for p in parameters_of(optimizer) if p.requires_grad]
         if scaler.is_enabled() and any(p.dtype == torch.float16 for p in self._trained):
             raise ValueError("A GradScaler needs float32 weights: leave float16 to torch.autocast.")
@@ -50,6 +52,10 @@ class Scaling:
             self._usual_scale = scale
         due = self._scale_for(batch)
         self._unscale_the_rest()
+        states = scaler._per_optimizer_states.values()
+        found = [flag for state in states for flag in state["found_inf_per_device"].values()]
+        if self._in_any(any(map(bool, found))):
+            found[0].fill_(1.0)
         scaler.update()
         updated = float(scaler.get_scale())
         first, _ = self._retries.pop(batch, (self._usual_scale, due))
@@ -119,13 +125,13 @@ class Scaling:
             ) from None
 
     def _optimizer_for(self, parameters: list[Tensor]) -> Any:
-        """A GradScaler cannot unscale complex numbers, so it is shown their parts."""
-        if not any(p.is_complex() for p in parameters):
+        """A GradScaler cannot unscale complex numbers, or DTensors among others. It is shown their parts."""
+        if not any(p.is_complex() or is_distributed(p) for p in parameters):
             return SimpleNamespace(param_groups=[{"params": parameters}])
         reals = []
         for parameter in parameters:
             assert parameter.grad is not None
             parameter.grad = parameter.grad.resolve_conj()
-            reals.append(as_real(parameter.detach()))
-            reals[-1].grad = as_real(parameter.grad)
+            reals.append(as_real(local(parameter).detach()))
+            reals[-1].grad = as_real(local(parameter.grad))
         return SimpleNamespace(param_groups=[{"params": reals}])

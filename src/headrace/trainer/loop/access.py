@@ -40,6 +40,11 @@ class Access:
         if self.is_closed:
             raise HeadraceError("This trainer has been closed: make a new one to train again.")
 
+    def ask_to_close(self, is_exiting: bool) -> bool:
+        """Returns whether it is closed now. A team may have to leave that to its next call."""
+        self.is_closed = True
+        return True
+
     def is_model_in_use(self) -> bool:
         """Whether another thread than the caller's may be computing on it."""
         loop = self.loop_thread

@@ -15,7 +15,7 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.measures import Measures
-from headrace.core.messages import Abandon, BatchRef, Message, Save, Written
+from headrace.core.messages import Abandon, BatchRef, Message, Save, Slot, Written
 from headrace.core.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
@@ -144,6 +144,11 @@ class ReplicaDriver(Generic[BatchT]):
 
     def on_message(self, message: Message, payload: Bytes) -> None:
         self._step(message)
+
+    def use_early(self, slot: Slot) -> None:
+        """Lets hooks write to a slot of which the machine has yet to be told."""
+        if self._draft and self._draft.number == slot.draft:
+            self._draft.vector = self._vector(slot.offset)
 
     def want(self, size: int, max_bytes: int = 0) -> None:
         self._step(ev.BatchesWanted(size, max_bytes))

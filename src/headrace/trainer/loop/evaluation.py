@@ -17,6 +17,7 @@ from headrace.core.config import TrainingSettings
 from headrace.trainer.batch import Batch
 from headrace.trainer.loop.driver import Evaluator
 from headrace.trainer.state import unsaved_buffers
+from headrace.trainer.team.tensors import number_in
 
 log = logging.getLogger(__name__)
 
@@ -47,7 +48,7 @@ def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> float:
             if module.training != training:
                 module.train(training)
     try:
-        return float(loss.detach() if isinstance(loss, torch.Tensor) else loss)
+        return number_in(loss)
     except (TypeError, ValueError, RuntimeError):
         raise TypeError("Have `evaluate` return one number: the mean loss over its batch.") from None
 

@@ -43,7 +43,7 @@ class Leaving:
         close_before_stop(self._parts.run, self.close)
 
     @contextmanager
-    def loop_call(self) -> Iterator[None]:
+    def loop_call(self, name: str = "another") -> Iterator[None]:
         """Surrounds each of the loop's calls. One in which the trainer is closed ends by leaving."""
         access = self._access
         if not access.lock.acquire(blocking=False):
@@ -54,7 +54,7 @@ class Leaving:
                 )
             self._await_other_thread()
         try:
-            with self._link.working():
+            with self._link.working(), self._parts.team.call(name, self.leave):
                 access.loop_thread, self._driver.hands_off = threading.current_thread(), False
                 yield
                 if access.is_closed:
@@ -63,11 +63,10 @@ class Leaving:
             access.lock.release()
 
     @outside_modes
-    def close(self) -> None:
+    def close(self, is_exiting: bool = False) -> None:
         access = self._access
-        if access.has_left or not access.is_own_process:
+        if access.has_left or not access.is_own_process or not access.ask_to_close(is_exiting):
             return
-        access.is_closed = True
         if not access.lock.acquire(blocking=False):
             self._await_other_thread()
         try:
@@ -93,7 +92,7 @@ class Leaving:
                 self._link.disconnect()
                 driver.leave()
                 if driver.committed < parts.version:
-                    driver.on_message(ending.news_on_disk(parts.run), NOTHING)
+                    driver.on_message(self._news_on_disk(), NOTHING)
                 ending.check_saved(parts.run, driver.machine.departure, "", driver.machine.has_version)
         except HeadraceError as error:
             self.failure = error
@@ -107,6 +106,7 @@ class Leaving:
         atexit.unregister(self._close_at_exit)
         self._finalizer.cancel()
         parts.replica.close()
+        parts.team.leave()
 
     @outside_modes
     def take_final_version(self) -> None:
@@ -127,6 +127,7 @@ class Leaving:
             raise HeadraceError(ending.MISSED_THE_END)
         self.has_final_version = True
         parts.own_weights.note(None, parts.version)
+        parts.team.leave()
 
     def _await_other_thread(self) -> None:
         """Takes the lock of a closed trainer. Whoever has it now leaves the run before letting go."""
@@ -143,7 +144,7 @@ class Leaving:
         try:
             while not access.has_left and access.is_own_process:
                 with suppress(SystemExit):  # a signal handler asks for what is being done already
-                    self.close()
+                    self.close(is_exiting=True)
                     access.calls.forget()  # if it has not left, an exception left a call without ending it
         except BaseException as error:
             log.error("Leaving the run failed: %s", error, exc_info=not isinstance(error, HeadraceError))
@@ -167,14 +168,17 @@ class Leaving:
                     break
                 refusal = error  # the replica has gone back to its copy, which can still be saved
                 link.disconnect()
-            if machine.lacks_only_the_answer and wait.gives_up_check(link.is_up):
+            if machine.lacks_only_the_answer and parts.team.agree(lambda: wait.gives_up_check(link.is_up)):
                 break
-            why = wait.why_give_up(machine.departure.version, has_stager=link.is_up)
+            why = parts.team.agree(lambda: wait.why_give_up(machine.departure.version, link.is_up))
         if why and self._is_next_a_move():
             why = "another thread is using the model: have it step or skip its batch, or stop."
         ending.check_saved(parts.run, machine.departure, why, machine.has_version)
         if refusal:
             raise refusal
+
+    def _news_on_disk(self) -> Committed:
+        return self._parts.team.agree(lambda: ending.news_on_disk(self._parts.run))
 
     def _is_next_a_move(self) -> bool:
         deferred = self._link.deferred
@@ -189,7 +193,7 @@ class Leaving:
         link = self._link
         if not link.is_up:
             if not link.dial():
-                self._driver.on_message(ending.news_on_disk(self._parts.run), NOTHING)
+                self._driver.on_message(self._news_on_disk(), NOTHING)
                 link.pause_before_dialling()
         elif not self._driver.hands_off:
             link.receive(LOOK_UP_S)

@@ -31,7 +31,7 @@ from headrace.core.messages import (
 from headrace.trainer.loop import signals
 from headrace.trainer.loop.ending import MISSED_THE_END
 from headrace.trainer.loop.parts import Parts
-from headrace.transport.blocking import Connection
+from headrace.trainer.team.alone import Line
 from headrace.transport.memory import ArenaView, private_view
 from headrace.transport.presence import Seat
 
@@ -47,7 +47,7 @@ class StagerLink:
         self._parts, self._access, self._driver = parts, parts.access, parts.driver
         self._device = parts.replica.device
         self._close_detector = CloseDetector(parts.run, f"`headrace stager` on node {parts.node}")
-        self._connection: Connection | None = None
+        self._connection: Line | None = None
         self.seat = Seat(parts.run, parts.node, self._close_in_child)
         self.deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
         self.on_silence: Callable[[], None] = lambda: None  # called after a wait that brought nothing
@@ -111,6 +111,10 @@ class StagerLink:
             return
         try:
             with self.working(), suppress(OSError):
+                if self._connection and (slots := self._parts.team.look_ahead()) is not None:
+                    for slot in slots:
+                        self._driver.use_early(slot)
+                    return
                 while self._connection and (received := self._connection.receive(0.0)):
                     if isinstance(received[0], urgent):
                         self._driver.on_message(*received)
@@ -132,12 +136,13 @@ class StagerLink:
         run, node = self._parts.run, self._parts.node
         for address in run.local_address("stager", node), run.spare_address("stager", node, int(time.time())):
             with suppress(OSError):
-                connection = self._connection = Connection(run, address, CONNECT_TIMEOUT_S)
+                connection = self._connection = self._parts.team.connect(run, address, CONNECT_TIMEOUT_S)
                 break
         else:
             return False
         self._close_detector.heard()
-        self.seat.take()
+        if self._parts.team.is_captain:
+            self.seat.take()
         assert connection.shared_fd is not None
         memory = ArenaView(connection.shared_fd).data
         self._device.share(memory)
@@ -197,13 +202,13 @@ class StagerLink:
             with suppress(OSError):
                 self._connection.send(message, *payload)
 
-    def _connect(self) -> Connection | None:
+    def _connect(self) -> Line | None:
         """None if the trainer is closed first."""
         look_at = time.monotonic() + LOOK_EVERY_S
         while not self._access.is_closed and not self.dial():
-            if time.monotonic() > look_at:
+            if self._parts.team.any(time.monotonic() > look_at):
                 look_at = time.monotonic() + LOOK_EVERY_S
-                if self._close_detector.missed_the_end():
+                if self._parts.team.agree(self._close_detector.missed_the_end):
                     raise HeadraceError(MISSED_THE_END)
             self.pause_before_dialling()
         return self._connection

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from headrace.core.measures import LARGEST_METRIC, LONGEST_METRIC_NAME, MOST_METRICS, Maxima, Measures
+from headrace.trainer.team.tensors import number_in
 
 
 def is_metric_name(name: object) -> bool:
@@ -30,6 +31,6 @@ def measures_of(metrics: Mapping[str, Any] | None, samples: int, maxima: Maxima)
 
 def _number(name: str, value: Any) -> float:
     try:
-        return float(value.detach() if hasattr(value, "detach") else value)
+        return number_in(value)
     except (TypeError, ValueError, RuntimeError):
         raise TypeError(f"Give one number for the metric {name!r}: its mean over the batch.") from None

@@ -11,6 +11,7 @@ from headrace.trainer.loop.outstanding import Outstanding
 from headrace.trainer.loop.own_weights import OwnWeights
 from headrace.trainer.loop.tracing import Tracer
 from headrace.trainer.state.replica import TorchReplica
+from headrace.trainer.team.alone import Team
 
 
 @dataclass(frozen=True)
@@ -24,6 +25,7 @@ class Parts:
     outstanding: Outstanding
     own_weights: OwnWeights
     tracer: Tracer
+    team: Team
 
     @property
     def version(self) -> int:

@@ -53,8 +53,11 @@ class BatchSupply:
                 f"{MOST_OUTSTANDING} batches are outstanding already: call trainer.step(loss, batch) or "
                 "trainer.skip(batch) for each batch, and fetch fewer ahead."
             )
-        with leaving.loop_call():
-            if (batch := self._next_batch(size, max_bytes, until)) is not None:
+        in_all = until and (lambda: not self._parts.team.any(not until()))
+        with leaving.loop_call(f"a batch of {size}"):
+            limits = (limit * self._parts.team.data_size for limit in (size, max_bytes))
+            size, max_bytes = map(min, limits, (LARGEST_BATCH, MOST_BYTES))
+            if (batch := self._next_batch(size, max_bytes, in_all)) is not None:
                 outstanding.batches.append(batch)
             elif self._driver.dismissed and not (self._access.is_closed or leaving.has_final_version):
                 leaving.take_final_version()

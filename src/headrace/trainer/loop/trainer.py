@@ -7,10 +7,10 @@ public calls. Below it, each using only those after it, are supply.py, leaving.p
 import functools
 import os
 import random
-import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, NoReturn
 
+import torch
 from torch import nn
 
 from headrace.client.exits import tell_launcher_of_name
@@ -23,7 +23,7 @@ from headrace.protocol.replica import Outcome
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.gradients.scaling import Scaling
 from headrace.trainer.loop import ending, signals
-from headrace.trainer.loop.access import OTHER_PROCESS, Access
+from headrace.trainer.loop.access import OTHER_PROCESS
 from headrace.trainer.loop.driver import Evaluator, ReplicaDriver
 from headrace.trainer.loop.evaluation import Evaluate, evaluator_for
 from headrace.trainer.loop.leaving import Leaving
@@ -35,8 +35,10 @@ from headrace.trainer.loop.own_weights import OwnWeights
 from headrace.trainer.loop.parts import Parts
 from headrace.trainer.loop.supply import BatchSupply, batch_limits
 from headrace.trainer.loop.tracing import Tracer, with_spans
-from headrace.trainer.state.replica import TorchReplica
+from headrace.trainer.optimizer.shadow import unfit
 from headrace.trainer.state.step_hooks import StepHook, StepHooks
+from headrace.trainer.team.alone import Team
+from headrace.trainer.team.tensors import number_in
 from headrace.transport.logs import offer_logging
 from headrace.transport.machine import machine_bytes
 
@@ -54,9 +56,10 @@ class Trainer:
     an optimizer that is not reproducible, and any `state_dict` that only pickling could save.
 
     Args:
-        model: A `torch.nn.Module`, already on its device, and not wrapped in DDP.
+        model: A `torch.nn.Module`, already on its device, and divided or wrapped only for a team.
         optimizer: Its optimizer. From now on, only `step` may step it.
         scheduler: A learning-rate scheduler, which is stepped with each version.
+        mesh: From `headrace.team_mesh`, if this trainer is one of a team that holds the model between them.
         clip_norm: Clip the mean gradient to this norm.
         ema_decay: Keep a moving average of the weights, with this decay: see `ema_state_dict`.
         averaged_buffers: The names of your own buffers that are statistics of the batches, as in
@@ -92,6 +95,7 @@ class Trainer:
         optimizer: Any,
         scheduler: Any = None,
         *,
+        mesh: Any = None,
         clip_norm: float | None = None,
         # A moving average of the weights, for `export --ema`. Its gain was not measured. It is off because it
         # is one more copy of the weights to hold and save: set it if you would in plain PyTorch. See
@@ -116,10 +120,13 @@ class Trainer:
     ) -> None:
         self._run, node = Run.open(run), node_name(node)
         check_settled(self._run)
-        self.id = new_id(random.SystemRandom())
+        if step_ahead and mesh is not None:
+            raise unfit("a team steps its weights where they are")
+        self._team = team = _team_on(mesh)
+        self.id, model = team.agree(lambda: new_id(random.SystemRandom())), team.module_of(model)
         config = self._run.config
         _check_room(self._run, model)
-        self._replica = replica = TorchReplica(
+        self._replica = replica = team.replica(
             model,
             optimizer,
             scheduler,
@@ -131,7 +138,7 @@ class Trainer:
             averaged_buffers,
             StepHooks(before_step, after_step),
         )
-        scaling = None if scaler is None else Scaling(scaler, optimizer)
+        scaling = None if scaler is None else Scaling(scaler, optimizer, team.any)
         placement = replica.device.placement if fetch_to_device else Placement
         name = str(name or os.environ.get("HEADRACE_NAME") or f"{node}/{os.getpid()}")[:LONGEST_NAME]
         tell_launcher_of_name(name)
@@ -143,17 +150,26 @@ class Trainer:
             self.id,
             name,
             with_spans(replica, tracer.recorder),
-            time.monotonic,
-            lambda ref, memory: Batch(ref, memory, config, placement()),
+            team.now,
+            lambda ref, memory: team.batch(ref, memory, config, placement()),
             on_version and functools.partial(self._call_on_version, on_version),
             evaluator and Evaluator(evaluator.every, functools.partial(self._score, evaluator)),
             self._poll,
         )
-        self._access, self._outstanding = Access(), Outstanding(replica, driver, scaling)
+        self._access, self._outstanding = team.access, Outstanding(replica, driver, scaling)
         own_weights = OwnWeights(self._run, model, optimizer, replica, replace_weights)
         driver.prepare_offer = own_weights.prepare_offer
         self._parts = parts = Parts(
-            self._run, node, replica, driver, scaling, self._access, self._outstanding, own_weights, tracer
+            self._run,
+            node,
+            replica,
+            driver,
+            scaling,
+            self._access,
+            self._outstanding,
+            own_weights,
+            tracer,
+            team,
         )
         self._link = StagerLink(parts)
         self._leaving = Leaving(parts, self._link, optimizer)
@@ -172,7 +188,11 @@ class Trainer:
     @property
     def is_main(self) -> bool:
         """Whether this is the one trainer that should log the version that it holds."""
-        return self._decision.main == self.id and not self._driver.machine.missed_the_end
+        return (
+            self._team.is_captain
+            and self._decision.main == self.id
+            and not self._driver.machine.missed_the_end
+        )
 
     @property
     def metrics(self) -> dict[str, float]:
@@ -200,10 +220,22 @@ class Trainer:
         let the bytes be the limit. A batch is also cut short if this trainer would otherwise finish more than
         a tenth later than the others, or if it would not fit in `staging.memory_mb`. What does not fit goes
         first in the next batch, so large samples are used as often as small ones.
+
+        In a team, the limits are for each trainer along the mesh's `"data"`, and each gets its own rows.
         """
         limits = batch_limits(size, max_bytes)
         self._access.check_open()
         return self._batches(*limits)
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def backward(self, loss: Any, batch: Batch | None = None, **options: Any) -> None:
+        """As `loss.backward(**options)`. In a team it first weights the loss by this trainer's rows.
+
+        Args:
+            loss: A mean over this trainer's rows. With a GradScaler, pass `scaler.scale(loss)`.
+            batch: As for `step`.
+        """
+        self._team.backward(loss, self._outstanding.resolve(batch, "backward(loss, batch)"), **options)
 
     @outside_modes
     @signals.held()
@@ -230,13 +262,14 @@ class Trainer:
             replica.require_gradient()
             replica.state.extras.refuse_change()
             batch._require_mask()
+            self._team.complete_gradient(batch)
         if replica.device.busy():
             with leaving.loop_call():
                 self._link.serve_device()
-        value = float(loss.detach() if hasattr(loss, "detach") else loss)
+        value = number_in(loss)
         measures = measures_of(metrics, len(batch), replica.state.buffers.new_records())
-        with leaving.loop_call():
-            self._outstanding.submit(batch, value, measures, could_count)
+        with leaving.loop_call("step"):
+            self._outstanding.submit(batch, *self._team.mean(batch, value, measures), could_count)
             outcome = self._await_outcome()
         if leaving.failure:  # a step hook's `close` could not raise it, and the loop may end here
             raise leaving.failure
@@ -248,7 +281,7 @@ class Trainer:
         """In place of `step`: clear the gradients, and have this batch's samples reported as `skipped`."""
         self._access.check_process()
         batch = self._outstanding.resolve(batch, "skip(batch)")
-        with self._leaving.loop_call():
+        with self._leaving.loop_call("skip"):
             if not (self._access.is_closed or self._replica.is_mid_gradient()):
                 self._replica.refuse_unshared_change()
             self._outstanding.put_down(batch, "skipped")
@@ -272,7 +305,8 @@ class Trainer:
     def _batches(self, size: int, max_bytes: int) -> Iterator[Batch]:
         self._supply.enter_loop()
         while (batch := self._supply.take(size, max_bytes)) is not None:
-            yield batch
+            with self._team.computing():
+                yield batch
 
     def _await_outcome(self) -> Outcome:
         """If the gradient was applied, this also waits until the model holds that version."""
@@ -307,7 +341,15 @@ class Trainer:
         with self._access.giving_way():
             loss = evaluator.score(batch)
         batch._require_mask()
-        return loss
+        return self._team.mean(batch, loss)[0]
+
+
+def _team_on(mesh: Any) -> Team:
+    if mesh is None:
+        return Team()
+    from headrace.trainer.team.teammate import Teammate  # importing FSDP takes a second
+
+    return Teammate(mesh)
 
 
 def _check_room(run: Run, model: Any) -> None:

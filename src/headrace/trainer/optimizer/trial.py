@@ -6,6 +6,7 @@ A replica that steps ahead (`ahead.py`) must get those bits a third time, tensor
 That says nothing of later steps, so only PyTorch's own optimizers are then stepped that way.
 """
 
+import mmap
 import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -26,6 +27,7 @@ from headrace.trainer.optimizer.shadow import unfit
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.optimizer.unsaved_state import UnsavedState
 from headrace.trainer.state.whole_state import WholeState
+from headrace.trainer.team.tensors import local
 
 TRIAL_STEPS = 3
 LOUD = 1 << 16  # times a known value, this still fits in half precision
@@ -113,9 +115,9 @@ class Trial:
         """The digest after known steps from known weights."""
         trained, known = self._gradients.parameters, self._known_values()
         for parameter in trained:
-            _fill(parameter, known)
+            _fill(parameter, _PATTERN)
         for value in optimizing.shaped_like_weights(self._optimizer):  # it may have started as a copy of them
-            _fill(value, np.abs(np.resize(_PATTERN, as_real(value).numel())))
+            _fill(value, np.abs(_PATTERN))
         self._stepping.clear_gradients()
         for step in range(1, TRIAL_STEPS + 1):
             if reload and step == TRIAL_STEPS:
@@ -158,9 +160,15 @@ class Trial:
 
     def _known_values(self) -> NDArray[Any]:
         length = self._gradients.elements + self._gradients.pairs + TRIAL_STEPS
-        return np.resize(_PATTERN, length).astype(self._gradients.dtype)
+        dtype = self._gradients.dtype
+        # Pages that are never touched cost nothing, so a teammate holds only its own boxes of this.
+        known = np.frombuffer(mmap.mmap(-1, length * dtype.itemsize, mmap.MAP_PRIVATE), dtype)
+        for read in self._gradients.elements_read(length):
+            part = known[read.start : read.stop + TRIAL_STEPS]
+            part[:] = np.resize(np.roll(_PATTERN, -read.start), len(part))
+        return known
 
 
-def _fill(tensor: Tensor, values: NDArray[Any]) -> None:
-    real = as_real(tensor.detach())
-    real.copy_(torch.from_numpy(values[: real.numel()]).view(real.shape))
+def _fill(tensor: Tensor, pattern: NDArray[Any]) -> None:
+    real = as_real(local(tensor).detach())
+    real.copy_(torch.from_numpy(np.resize(pattern, real.numel())).view(real.shape))

@@ -19,6 +19,7 @@ from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.state.average import WeightAverage
 from headrace.trainer.state.extra_state import ExtraStates
 from headrace.trainer.state.model_buffers import ModelBuffers
+from headrace.trainer.team.tensors import local
 
 SHARE_OF_FREE = 0.25  # of a GPU's unreserved memory: a later batch may need more than any so far
 
@@ -44,6 +45,7 @@ class TensorCopies:
 
     def keep(self, tensors: list[Tensor], knows_peak: bool) -> None:
         """`knows_peak` says that a gradient has been computed, so PyTorch has reserved what a pass needs."""
+        tensors = [*map(local, tensors)]
         forms = [*map(_Form.of, tensors)]
         if (forms, knows_peak) != (self._forms, self._knew_peak):
             self._forms, self._copies = [], []  # first, so that the old and the new are never held together
@@ -57,6 +59,7 @@ class TensorCopies:
 
     def put_back(self, tensors: list[Tensor]) -> list[Tensor]:
         """Writes the first copies over these tensors. Returns the others, each in memory of its own."""
+        tensors = [*map(local, tensors)]
         pairs = [*zip(self._copies, self._forms, strict=True)]
         for tensor, (kept, form) in zip(tensors, pairs, strict=False):
             if _Form.of(tensor) != form:

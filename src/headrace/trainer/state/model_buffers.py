@@ -21,6 +21,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.measures import Maxima
 from headrace.trainer.state.buffers import Buffer, Count, Extreme, Moment, Statistic
 from headrace.trainer.state.normalization import RunningNorm
+from headrace.trainer.team.tensors import is_distributed
 
 NORM_KEYS = ("running_mean", "running_var", "num_batches_tracked")
 SIGNS = {"minimum": -1, "maximum": 1}
@@ -40,13 +41,13 @@ class ModelBuffers:
         self._all: list[Buffer] = []
         self.statistics: list[Statistic] = []
         self._places: list[slice] = []
-        self.end = first_element
+        self._first = self.end = first_element
         for name, module, key, tensor in dense:
             if name in named or _is_known_statistic(module, key):
                 statistic = self._statistic(name, module, key, tensor, narrow)
                 self._all.append(statistic)
                 self.statistics.append(statistic)
-                self._places.append(slice(self.end, self.end + statistic.elements))
+                self._places.append(slice(at := self.end - first_element, at + statistic.elements))
                 self.end += statistic.elements
             else:
                 self._all.append(Buffer(name, module, key, tensor))
@@ -56,6 +57,10 @@ class ModelBuffers:
         self._sparse = [saved.get(id(b), b) for b in model.buffers() if b.layout is not torch.strided]
 
     def _statistic(self, name: str, module: nn.Module, key: str, tensor: Tensor, narrow: bool) -> Statistic:
+        if is_distributed(tensor):
+            raise HeadraceError(
+                f"The statistic {name} cannot be averaged as a DTensor: leave it a plain one."
+            )
         if not (isinstance(module, RunningNorm) and _is_known_statistic(module, key)):
             return Statistic(name, module, key, tensor, narrow)
         if key == "count":
@@ -74,10 +79,10 @@ class ModelBuffers:
         dense = [each.settled if isinstance(each, Statistic) else each.current for each in self._all]
         return [*dense, *(each.current if isinstance(each, Buffer) else each for each in self._sparse)]
 
-    def write(self, vector: NDArray[Any], samples: int) -> bool:
-        """Writes what this batch did to the statistics. Returns whether that can be summed."""
+    def write(self, part: NDArray[Any], samples: int) -> bool:
+        """Writes what this batch did into the statistics' part of a vector. False if it can't be summed."""
         placed = zip(self.statistics, self._places, strict=True)
-        return all(statistic.write(vector[place], samples) for statistic, place in placed)
+        return all(statistic.write(part[place], samples) for statistic, place in placed)
 
     def new_records(self) -> Maxima:
         """Of the model's running extremes, those that are no longer the version's."""
@@ -86,7 +91,7 @@ class ModelBuffers:
     def advance(self, mean: NDArray[Any], maxima: Maxima) -> None:
         """Moves the version's statistics on. The model has them after `revert`."""
         for statistic, place in zip(self.statistics, self._places, strict=True):
-            statistic.advance(mean[place])
+            statistic.advance(mean[self._first :][place])
         for extreme in self._extremes():
             extreme.take_records(maxima)
 

@@ -32,11 +32,6 @@ def check_arguments(model: nn.Module, optimizer: Optimizer, scheduler: Any, clip
         )
     if optimizing.needs_closure(optimizer):
         raise HeadraceError(optimizing.NEEDS_CLOSURE)
-    if _is_sharded(model):
-        raise HeadraceError(
-            "A model that is split over processes, as by FSDP or tensor parallelism, cannot work, since each "
-            "trainer must hold all of it to go on when another dies: pass the model as it was before that."
-        )
     if any(nn.parameter.is_lazy(t) or t.is_meta for t in (*model.parameters(), *model.buffers())):
         raise HeadraceError("The model has lazy or meta tensors: materialise it before making the Trainer.")
     if not any(parameter.requires_grad for parameter in optimizing.parameters_of(optimizer)):
@@ -47,12 +42,16 @@ def check_arguments(model: nn.Module, optimizer: Optimizer, scheduler: Any, clip
         raise HeadraceError("An embedding's max_norm changes weights in the forward pass: set it to None.")
 
 
-def _is_sharded(model: nn.Module) -> bool:
+def refuse_sharded(model: nn.Module) -> None:
     """By the classes' homes, since importing those is slow, and some builds of PyTorch lack them."""
     kinds = {kind for part in (*model.modules(), *model.parameters()) for kind in type(part).__mro__}
-    return any(
+    if any(
         kind.__module__.startswith(("torch.distributed.fsdp", "torch.distributed.tensor")) for kind in kinds
-    )
+    ):
+        raise HeadraceError(
+            "A model that is split over processes, as by FSDP or tensor parallelism, needs a team: split it "
+            "over headrace.team_mesh(), and pass that as Trainer(mesh=...)."
+        )
 
 
 class ModelForm:

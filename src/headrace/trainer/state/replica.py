@@ -26,8 +26,9 @@ from headrace.core.records import Decision
 from headrace.core.trace import Recorder
 from headrace.storage import snapshot
 from headrace.trainer.cuda.gpu import device_of
+from headrace.trainer.device import Device
 from headrace.trainer.gradients.streaming import GradientStream
-from headrace.trainer.interfaces import GradientSink
+from headrace.trainer.interfaces import GradientSink, Saving
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.ahead import AheadStepper, check_fitness
 from headrace.trainer.optimizer.progress import applying
@@ -36,7 +37,7 @@ from headrace.trainer.optimizer.shadow import unfit
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.state import unsaved_buffers
 from headrace.trainer.state.agreed_copy import AgreedCopy
-from headrace.trainer.state.model_checks import check_arguments
+from headrace.trainer.state.model_checks import check_arguments, refuse_sharded
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
 from headrace.trainer.state.whole_state import MOST_READS, WholeState
@@ -74,7 +75,7 @@ class TorchReplica:
         self._model, self._optimizer, self._scheduler, self._hooks = model, optimizer, scheduler, hooks
         optimized, inside = optimizing.parameters_of(optimizer), dict.fromkeys(model.parameters())
         self._parameters = [*inside, *(p for p in optimized if p not in inside)]
-        self.device = device_of(self._parameters)
+        self.device = self._find_device()
         trained = list(dict.fromkeys(p for p in optimized if p.requires_grad))
         sparse, halved = optimizing.wanting_sparse(optimizer), wire_dtype == "bfloat16"
         self._gradients = gradients = self.device.gradients(trained, sparse, halved)
@@ -174,8 +175,10 @@ class TorchReplica:
             self.state.form.check_entries()
             self._has_submitted = True
         with np.errstate(all="ignore"):
-            finite = self._stream.finish(vector, samples)
-            return finite and self.state.buffers.write(vector, samples)
+            return self._write_statistics(vector, samples, self._stream.finish(vector, samples))
+
+    def _write_statistics(self, vector: NDArray[Any], samples: int, is_finite: bool) -> bool:
+        return is_finite and self.state.buffers.write(vector[self._gradients.elements :], samples)
 
     def gradient_stands(self) -> bool:
         return self._stream.stands()
@@ -286,18 +289,25 @@ class TorchReplica:
         self.state.form.check_entries()
         return snapshot.dumps(self.state.tree())
 
-    def begin_save(self, share: Share, room: Bytes) -> ShareCopy:
+    def begin_save(self, share: Share, room: Bytes) -> Saving:
         self.state.form.check_entries()
         return ShareCopy(snapshot.image(self.state.tree(reads=MOST_READS)), share, room)
 
     def load(self, data: Bytes | bytes) -> None:
-        self.state.load(data, self._before_change)
+        self.state.load(data, self._read, self._before_change)
         if not self._stepping.hyperparameters.are_in_force:
             try:
                 self._settings.try_adopting()
             finally:
-                self.state.load(data, self._before_change)
+                self.state.load(data, self._read, self._before_change)
         _return_freed_memory()
+
+    def _find_device(self) -> Device:
+        refuse_sharded(self._model)
+        return device_of(self._parameters)
+
+    def _read(self, data: Bytes | bytes, like: Any) -> Any:
+        return snapshot.loads(data, like)
 
     def _before_change(self) -> None:
         """Drops all that was worked out from the present state."""

@@ -6,6 +6,7 @@ out only if the two agree (C1).
 """
 
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 
 import numpy as np
@@ -16,6 +17,13 @@ from headrace.core.hashing import CHUNK_BYTES, combine, hash_chunk
 from headrace.storage.snapshot import Image
 
 THREAD_FROM_BYTES = 4 << 20  # less is copied in about the time that starting a thread takes
+
+
+def run_beside(save: Callable[[], None], nbytes: int) -> None:
+    if nbytes >= THREAD_FROM_BYTES:
+        with suppress(RuntimeError):  # no thread can be started at exit, or beyond the system's limit
+            return threading.Thread(target=save, name="headrace-save", daemon=True).start()
+    save()
 
 
 class ShareCopy:
@@ -29,10 +37,7 @@ class ShareCopy:
         self._ended = threading.Event()  # not `Thread.join`, which Ctrl-C can leave believing that it ended
 
     def start(self) -> None:
-        if self.nbytes >= THREAD_FROM_BYTES:
-            with suppress(RuntimeError):  # no thread can be started at exit, or beyond the system's limit
-                return threading.Thread(target=self._run, name="headrace-save", daemon=True).start()
-        self._run()
+        run_beside(self._run, self.nbytes)
 
     def done(self) -> bool:
         return self._ended.is_set()

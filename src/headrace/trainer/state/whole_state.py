@@ -95,20 +95,22 @@ class WholeState:
             **self._saved_layouts,
         }
 
-    def load(self, data: Bytes | bytes, before_change: Callable[[], None]) -> None:
-        """Data that is refused changes nothing."""
+    def load(
+        self, data: Bytes | bytes, read: Callable[[Any, Any], Any], before_change: Callable[[], None]
+    ) -> None:
+        """`read` is like `snapshot.loads`. Data that is refused changes nothing."""
         self.form.check_trained()
         own = self.tree()
         # Weights are copied into place, so a GPU need not hold them twice.
         own["model"] = {name: v for name, v in own["model"].items() if not isinstance(v, nn.Parameter)}
         # The state may be of another scheduler, whose functions this script lacks.
         own["scheduler"] = snapshot.Lenient(None if self._scheduler is None else self._scheduler.state_dict())
-        state = snapshot.loads(data, like=own)
+        state = read(data, own)
         is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= {"layouts", "modules"}
         if not is_alike:
             raise ValueError("the saved state is of another model or optimizer")
         if self.structure.follow(state):  # `like` is looked up by the saved names
-            return self.load(data, before_change)
+            return self.load(data, read, before_change)
         self._stepping.check(state)
         before_change()
         self.revert()

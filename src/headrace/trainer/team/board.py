@@ -1,0 +1,83 @@
+"""Shows where each teammate is, even while it is stuck in a collective, and ends one whose team has broken.
+
+A trainer that waits for its team while another waits for it in a collective would wait for ever. No timer is
+needed to find that: each process group counts its collectives, and a thread shares those counts. If
+another's count is higher, it has begun a collective that the one who waits has left out.
+"""
+
+import logging
+import os
+import select
+import threading
+
+import numpy as np
+import torch.distributed as dist
+from torch.distributed.device_mesh import DeviceMesh
+
+from headrace.trainer.team.channel import ENDED, Channel, is_ready
+
+log = logging.getLogger(__name__)
+
+LOOK_EVERY_S = 0.1
+GRACE_LOOKS = 50  # a trainer that is not stuck has this long to find the break itself, and to raise
+CALLS, HAS_LEFT, COLLECTIVES = 0, 1, 2  # the columns, with one of the last kind for each process group
+
+
+class Board:
+    def __init__(self, channel: Channel, mesh: DeviceMesh) -> None:
+        self._channel = channel
+        groups = [dist.distributed_c10d._get_default_group(), *mesh.get_all_groups()]
+        self._groups = {group: dist.get_process_group_ranks(group) for group in groups}
+        nbytes = 8 * channel.size * (COLLECTIVES + len(self._groups))
+        self._rows = channel.shared_memory(nbytes).view(np.int64).reshape(channel.size, -1)
+        self._own = self._rows[channel.number]
+        self._stopped, self._counting = threading.Event(), threading.Lock()
+        self._watcher = threading.Thread(target=self._watch, name="headrace-team", daemon=True)
+        self._watcher.start()
+
+    def arrive(self) -> None:
+        """At the next call that the team makes together."""
+        self._count_collectives()
+        self._own[CALLS] += 1
+
+    def withdraw(self) -> None:
+        self._own[CALLS] -= 1
+
+    def have_all_arrived(self) -> bool:
+        return bool((self._rows[:, CALLS] >= self._own[CALLS]).all()) and not any(self._leads())
+
+    def is_awaited(self) -> bool:
+        """Whether a teammate has begun a collective that this trainer has not."""
+        return max(self._leads()) > 0
+
+    def has_lost_a_teammate(self) -> bool:
+        others = [0] if self._channel.number else range(1, self._channel.size)
+        links = zip(others, self._channel.sockets, strict=True)
+        return any(is_ready(sock, select.POLLRDHUP) and not self._rows[n, HAS_LEFT] for n, sock in links)
+
+    def leave(self) -> None:
+        self._own[HAS_LEFT] = not self._channel.why_broken
+        self._stopped.set()
+        self._watcher.join()
+        self._groups = {}
+
+    def _leads(self) -> list[int]:
+        """By how many collectives each trainer that shares a group with this one is ahead in it."""
+        columns = enumerate(self._groups.values(), COLLECTIVES)
+        return [int(self._rows[n, at] - self._own[at]) for at, numbers in columns for n in numbers]
+
+    def _count_collectives(self) -> None:
+        with self._counting:
+            self._own[COLLECTIVES:] = [
+                sum(group._get_backend(each)._get_sequence_number_for_group() for each in group._device_types)  # type: ignore[attr-defined]
+                for group in self._groups
+            ]
+
+    def _watch(self) -> None:
+        looks = 0
+        while not (self._stopped.wait(LOOK_EVERY_S) or self._channel.why_broken):
+            self._count_collectives()
+            looks += self.has_lost_a_teammate()
+            if looks > GRACE_LOOKS:  # NCCL may wait for a dead peer for ever, and cannot be interrupted
+                log.error(ENDED)
+                os._exit(1)

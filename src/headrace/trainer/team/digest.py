@@ -1,0 +1,85 @@
+"""A digest of a team's state that is the same however the state is divided, so any team can check any file.
+
+A tensor's *sum* is that of its words, of at most 32 bits, each times a key of its place in the whole tensor,
+modulo 2^64. So the sums of its boxes add up to the whole's. A key is the product of an odd random number for
+each axis. Any change to one word therefore changes the sum, and wider damage slips through with a chance of
+about 2^-32 at worst.
+"""
+
+import math
+from functools import lru_cache
+
+import msgspec
+import numpy as np
+import torch
+from torch import Tensor
+
+from headrace.core.columns import checksum
+from headrace.storage import snapshot
+from headrace.trainer.team.boxes import Box, box_of
+from headrace.trainer.team.lockstep import Lockstep
+from headrace.trainer.team.tensors import local
+
+CHUNK_WORDS = 1 << 24  # on a GPU, where a chunk needs 8 bytes a word
+MASK = (1 << 64) - 1
+_WORDS = {1: torch.uint8, 2: torch.int16}
+
+
+class TeamDigester:
+    def __init__(self, lockstep: Lockstep) -> None:
+        self._lockstep, self._disagreements = lockstep, 0
+
+    def digest(self, state: object) -> int:
+        """If two copies of anything differ, it never gives the same twice. So that state passes no check."""
+        text, tensors = snapshot.flatten(state, canonical=True)
+        rest = checksum(text, msgspec.json.encode([(str(each.dtype), [*each.shape]) for each in tensors]))
+        boxes = map(box_of, tensors)
+        own = [(box, keyed_sum(local(each), box)) for each, box in zip(tensors, boxes, strict=True)]
+        everyone = self._lockstep.exchange("a digest", (rest, own))
+        by_tensor = [set(sums) for sums in zip(*(sums for _, sums in everyone), strict=False)]
+        if any(each != rest for each, _ in everyone) or any(len(dict(s)) < len(s) for s in by_tensor):
+            self._disagreements += 1
+            return checksum(b"%d %r" % (self._disagreements, self._lockstep.now))
+        totals = [sum(value for _, value in sums) & MASK for sums in by_tensor]
+        return checksum(msgspec.json.encode([rest, totals]))
+
+
+def keyed_sum(values: Tensor, box: Box) -> int:
+    if not values.numel():
+        return 0
+    size = values.element_size()
+    words = (
+        values.detach().contiguous().as_strided((values.numel(),), (1,)).view(_WORDS.get(size, torch.int32))
+    )
+    row_keys, column_keys = _keys(box, max(size // 4, 1), words.device)
+    rows = words.view(len(row_keys), -1)
+    if rows.is_cpu:  # NumPy widens the words a few at a time, where PyTorch would copy them all
+        sums = np.einsum("ij,j->i", rows.numpy(), column_keys.numpy())
+        return int(np.dot(sums, row_keys.numpy())) & MASK
+    chunks = rows.split(max(1, CHUNK_WORDS // rows.shape[1]))  # type: ignore[no-untyped-call]
+    return int((torch.cat([(chunk * column_keys).sum(1) for chunk in chunks]) * row_keys).sum()) & MASK
+
+
+@lru_cache(maxsize=1024)
+def _keys(box: Box, words: int, device: torch.device) -> tuple[Tensor, Tensor]:
+    """Of the box seen as a matrix, which is as near to square as its axes allow, so that the keys are few."""
+    axes = [_axis_keys(axis, *side) for axis, side in enumerate((*box, (0, words)))]
+    sizes = [*map(len, axes)]
+    split = min(range(len(axes)), key=lambda at: 16 * math.prod(sizes[:at]) + math.prod(sizes[at:]))
+    sides = []
+    for some in axes[:split], axes[split:]:
+        keys = np.ones(1, np.uint64)
+        for each in some:
+            keys = np.multiply.outer(keys, each).ravel()
+        sides.append(torch.from_numpy(keys.view(np.int64)).to(device))
+    return sides[0], sides[1]
+
+
+def _axis_keys(axis: int, start: int, stop: int) -> np.ndarray:
+    """By SplitMix64. Checkpoints' digests depend on these, so they must never change."""
+    keys = (np.arange(start, stop, dtype=np.uint64) + np.uint64(axis + 1 << 48)) * np.uint64(
+        0x9E3779B97F4A7C15
+    )
+    for shift, odd in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1):
+        keys = (keys ^ keys >> np.uint64(shift)) * np.uint64(odd)
+    return keys | np.uint64(1)

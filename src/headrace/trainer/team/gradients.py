@@ -1,0 +1,164 @@
+"""A team's gradient in its one slot, in which each trainer writes and reads only its own boxes.
+
+The vector is that of a model whose parameters are the team's boxes, so each box is contiguous. Teams that
+train together have the same boxes, since those are in the fingerprint.
+"""
+
+import math
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+from torch.distributed.tensor import DTensor
+
+from headrace.core.errors import HeadraceError
+from headrace.trainer.cuda.writer import _norm as device_norm
+from headrace.trainer.gradients.gradients import Gradients, as_real
+from headrace.trainer.gradients.gradients import _norm as host_norm
+from headrace.trainer.gradients.writer import HostWriter
+from headrace.trainer.team.boxes import box_of, distributed_like, shape_of, writers_of
+from headrace.trainer.team.lockstep import Lockstep
+from headrace.trainer.team.tensors import local
+
+# Copies of one gradient may differ by so much of its size, and of the largest one's, as a GPU's sums do.
+OF_ITS_OWN, OF_THE_LARGEST = 1e-3, 1e-4
+SAMPLED_VALUES = 4096
+
+
+class TeamGradients(Gradients):
+    """Its `parameters` and their numbers are the model's. Those of `boxes` are stand-ins for the boxes."""
+
+    def __init__(self, lockstep: Lockstep, parameters: list[Tensor], wire: Any) -> None:
+        self._lockstep = lockstep
+        own = [*map(box_of, parameters)]
+        self.layout = lockstep.exchange("the boxes", own)
+        self.held: list[int] = []  # the number of this trainer's box of each parameter
+        self.written: dict[int, int] = {}  # the same, for those that it writes, by the parameter's number
+        self._copied: list[int] = []  # the parameters of which a teammate holds the same box
+        stand_ins: list[Tensor] = []
+        for number, (parameter, writers) in enumerate(zip(parameters, writers_of(self.layout), strict=True)):
+            self._copied += [number] * (len(writers) < len(self.layout))
+            for box, writer in writers.items():
+                if writer == lockstep.channel.number:
+                    self.written[number] = len(stand_ins)
+                if box == own[number]:
+                    self.held.append(len(stand_ins))
+                    stand_ins.append(local(parameter).detach())
+                else:
+                    stand_ins.append(torch.empty(shape_of(box), dtype=parameter.dtype, device="meta"))
+        super().__init__(stand_ins, set(), wire)
+        numbers = {box: number for number, box in self.written.items()}
+        self.boxes = _Boxes(stand_ins, wire, lambda box: self.own_part(numbers[box]))
+        self.parameters, self.places = parameters, [self.places[box] for box in self.held]
+
+    def own_part(self, number: int) -> Tensor | None:
+        grad = self.parameters[number].grad
+        return None if grad is None else local(grad)
+
+    def is_final(self, number: int) -> bool:
+        """In its hook. DDP has yet to average a plain tensor's, and a partial one has yet to be summed."""
+        parameter, grad = self.parameters[number], self.parameters[number].grad
+        is_distributed = isinstance(parameter, DTensor) and isinstance(grad, DTensor)
+        return is_distributed and parameter.placements == grad.placements  # type: ignore[attr-defined, union-attr]
+
+    def complete(self) -> None:
+        """A weight that has seen only a part of the domain has only a part of its gradient's sum."""
+        for parameter in self.parameters:
+            grad = parameter.grad
+            if isinstance(parameter, DTensor) and isinstance(grad, DTensor):
+                if grad.placements != parameter.placements:
+                    parameter.grad = grad = grad.redistribute(placements=parameter.placements)
+                if hasattr(local(grad), "wait"):  # the result of a collective, which may be under way
+                    parameter.grad = distributed_like(parameter, local(grad).wait())  # type: ignore[attr-defined]
+
+    def refuse_unequal_copies(self, names: dict[Tensor, str]) -> None:
+        """Only one copy of a box is sent, so each must be the team's mean already."""
+        own = {self.held[n]: (n, _size_of(self.own_part(n))) for n in self._copied}
+        copies: dict[int, list[float]] = {}
+        for each in (everyone := self._lockstep.exchange("the copies", own) if self._copied else []):
+            for box, (_, size) in each.items():
+                copies.setdefault(box, []).append(size)
+        if not all(math.isfinite(size) for sizes in copies.values() for size in sizes):
+            return
+        largest = max(map(max, copies.values()), default=0.0)
+        for box, sizes in copies.items():
+            if max(sizes) - min(sizes) > OF_ITS_OWN * max(sizes) + OF_THE_LARGEST * largest:
+                parameter = self.parameters[next(each[box][0] for each in everyone if box in each)]
+                raise HeadraceError(
+                    f"A team's trainers have different gradients for {names.get(parameter, 'a weight')}, "
+                    "of which they hold copies: put every trained weight under DistributedDataParallel or "
+                    "fully_shard, let the last backward pass synchronise, and seed trainers that get the "
+                    "same samples alike."
+                )
+
+    def write_flags(self, vector: NDArray[Any], samples: int) -> None:
+        flags = self.flags_in(vector)
+        for number, box in self.written.items():
+            flags[box] = 0 if self.parameters[number].grad is None else samples
+        self.clear_padding(vector)
+
+    def elements_read(self, length: int) -> list[range]:
+        return [*map(self.boxes.elements_of, self.held), range(self.pairs or self.count, length)]
+
+    def install(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool = False) -> None:
+        read, flags = self.boxes.reader(mean, read_only and clip_norm is None), self.flags_in(mean)
+        grads = {number: read(box) for number, box in enumerate(self.held) if flags[box]}
+        if clip_norm is not None:
+            own = math.fsum(norm_of(grads[number]) ** 2 for number in self.written if number in grads)
+            norm = math.sqrt(math.fsum(self._lockstep.exchange("the norm", own)))
+            for grad in grads.values() if (scale := clip_norm / (norm + 1e-6)) < 1 else ():
+                grad.mul_(scale)
+        for number, grad in grads.items():
+            self.parameters[number].grad = distributed_like(self.parameters[number], grad)
+
+
+def norm_of(grad: Tensor) -> float:
+    """With the same bits on every machine."""
+    values = as_real(grad).reshape(-1)
+    values = values.to(torch.promote_types(values.dtype, torch.float32))
+    return host_norm(values.numpy()) if values.is_cpu else device_norm(values)
+
+
+def _size_of(grad: Tensor | None) -> float:
+    """The norm of a sample of its values."""
+    if grad is None:
+        return 0.0
+    values = as_real(grad.detach().to_dense()).reshape(-1)
+    return float(values[:: len(values) // SAMPLED_VALUES | 1].double().norm())
+
+
+class TeamWriter(HostWriter):
+    """Is told of the model's parameters, and writes this trainer's boxes of them."""
+
+    def __init__(self, gradients: TeamGradients) -> None:
+        super().__init__(gradients.boxes)
+        self._team = gradients
+
+    def probe(self, number: int) -> None:
+        for box in self._final([number]):
+            super().probe(box)
+
+    def stream(self, numbers: Iterable[int], vector: NDArray[Any], samples: int) -> Iterator[range]:
+        return super().stream(self._final(numbers), vector, samples)
+
+    def finish(self, vector: NDArray[Any], samples: int) -> Iterator[range]:
+        return self._write(reversed(self._team.written.values()), vector, samples, remember=False)
+
+    def _final(self, numbers: Iterable[int]) -> list[int]:
+        team = self._team
+        return [
+            team.written[number] for number in numbers if number in team.written and team.is_final(number)
+        ]
+
+
+class _Boxes(Gradients):
+    """`part_of` gives the gradient of a box that this trainer writes."""
+
+    def __init__(self, stand_ins: list[Tensor], wire: Any, part_of: Callable[[int], Tensor | None]) -> None:
+        super().__init__(stand_ins, set(), wire)
+        self._part_of = part_of
+
+    def grad_of(self, number: int) -> Tensor | None:
+        return self._part_of(number)

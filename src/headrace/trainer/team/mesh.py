@@ -1,0 +1,72 @@
+"""`headrace.team_mesh`, and the checks of any mesh that a Trainer is given."""
+
+import math
+import os
+from numbers import Integral
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
+
+from headrace.core.errors import HeadraceError
+from headrace.launch.team import MEETING_VARIABLE
+
+
+def team_mesh(data: int | None = None, *, device: str | None = None, **others: int) -> DeviceMesh:
+    """A `DeviceMesh` of this node's team, for `fully_shard`, `parallelize_module` and `Trainer(mesh=...)`.
+
+    It starts PyTorch's default process group for the team, unless the script has, and chooses each trainer's
+    GPU by `LOCAL_RANK`. A script that was not started as a team is a team of one.
+
+    Args:
+        data: Among how many trainers a batch is divided: the size of the first dimension, `"data"`. The
+            default takes all that the other dimensions leave.
+        device: `"cuda"` or `"cpu"`. The default is a GPU, if there is one.
+        **others: The sizes of more dimensions, such as `model=2`. Trainers along these get the same samples.
+    """
+    given = others if data is None else {"data": data, **others}
+    if not all(isinstance(size, Integral) and size >= 1 for size in given.values()):
+        raise ValueError(f"Give team_mesh each dimension's size as a whole number, 1 or more, not {given}.")
+    device = device or ("cuda" if torch.cuda.is_available() else "cpu")
+    if device not in ("cpu", "cuda"):
+        raise ValueError(f'Give team_mesh device="cuda" or device="cpu", not {device!r}.')
+    if not dist.is_initialized():
+        _start_group(device)
+    size, across = dist.get_world_size(), math.prod(others.values())
+    if (data := data or size // across) * across != size:
+        raise HeadraceError(
+            f"A mesh of {given} does not fit a team of {size}: start as many trainers as its sizes' product, "
+            "with `headrace run --team N` or `torchrun --standalone --nproc-per-node N`."
+        )
+    return init_device_mesh(device, (data, *others.values()), mesh_dim_names=("data", *others))
+
+
+def _start_group(device: str) -> None:
+    """Of this node's processes alone, even if torchrun has started those of several."""
+    if device == "cuda":
+        torch.cuda.set_device(int(os.environ.get("LOCAL_RANK", 0)) % torch.cuda.device_count())
+    for variable in ("GLOO_SOCKET_IFNAME", "NCCL_SOCKET_IFNAME"):  # their links ask for no secret
+        os.environ.setdefault(variable, "lo")
+    backend = "cpu:gloo,cuda:nccl" if device == "cuda" else "gloo"
+    size = int(os.environ.get("LOCAL_WORLD_SIZE", 1))
+    store: dist.Store
+    if meeting := os.environ.get(MEETING_VARIABLE):
+        store, number = dist.FileStore(meeting, size), int(os.environ["RANK"])
+    elif size > 1:
+        prefix = f"team-{os.environ.get('GROUP_RANK')}-{os.environ.get('TORCHELASTIC_RESTART_COUNT')}"
+        store = dist.PrefixStore(prefix, next(dist.rendezvous("env://"))[0])
+        number = int(os.environ["LOCAL_RANK"])
+    else:
+        store, number = dist.HashStore(), 0
+    dist.init_process_group(backend, store=store, rank=number, world_size=size)
+
+
+def check_mesh(mesh: Any) -> None:
+    if not isinstance(mesh, DeviceMesh) or "data" not in (mesh.mesh_dim_names or ()):
+        raise TypeError('Pass as `mesh` headrace.team_mesh(), or a DeviceMesh with a dimension "data".')
+    if mesh.size() != dist.get_world_size():
+        raise HeadraceError(
+            f"This mesh has {mesh.size()} of the team's {dist.get_world_size()} trainers: pass the Trainer "
+            "the whole mesh, and not one of its dimensions."
+        )

@@ -1,0 +1,176 @@
+"""One teammate's part of a replica. Every teammate makes the same calls on it, in the same order."""
+
+import json
+from typing import Any
+
+import numpy as np
+import torch
+from msgspec.structs import replace
+from numpy.typing import NDArray
+from torch import Tensor, nn
+from torch.distributed.device_mesh import DeviceMesh
+from torch.distributed.fsdp import FSDPModule
+from torch.utils._pytree import tree_map_only
+
+from headrace.core.chunks import Share
+from headrace.core.columns import Bytes
+from headrace.core.layout import LONGEST_DESCRIPTION
+from headrace.storage import snapshot
+from headrace.trainer.batch import Placement
+from headrace.trainer.cuda.gpu import device_of
+from headrace.trainer.device import Device
+from headrace.trainer.gradients.gradients import Gradients
+from headrace.trainer.gradients.writer import GradientWriter
+from headrace.trainer.interfaces import Saving
+from headrace.trainer.optimizer import optimizing
+from headrace.trainer.state.replica import TorchReplica
+from headrace.trainer.state.whole_state import MOST_READS
+from headrace.trainer.team.boxes import box_of, distributed_like
+from headrace.trainer.team.channel import Channel
+from headrace.trainer.team.checks import ELEMENTWISE, check_division
+from headrace.trainer.team.digest import TeamDigester, keyed_sum
+from headrace.trainer.team.gradients import TeamGradients, TeamWriter
+from headrace.trainer.team.lockstep import Lockstep
+from headrace.trainer.team.saving import TeamSaving
+from headrace.trainer.team.tensors import is_distributed, local
+
+
+class TeamDevice(Device):
+    """Gradients and means take the CPU's way, by copying. Batches go as `own` takes them."""
+
+    team_gradients: TeamGradients
+
+    def __init__(self, lockstep: Lockstep, own: Device) -> None:
+        self._lockstep, self._own, self._digester = lockstep, own, TeamDigester(lockstep)
+
+    def gradients(self, parameters: list[Tensor], sparse: set[Tensor], halved: bool) -> Gradients:
+        self.team_gradients = TeamGradients(self._lockstep, parameters, halved)
+        return self.team_gradients
+
+    def writer(self, gradients: Gradients) -> GradientWriter:
+        return TeamWriter(self.team_gradients)
+
+    def digest(self, state: Any) -> int:
+        return self._digester.digest(state)
+
+    def placement(self) -> Placement:
+        return self._own.placement()
+
+
+class TeamReplica(TorchReplica):
+    device: TeamDevice
+
+    def __init__(
+        self, mesh: DeviceMesh, lockstep: Lockstep, saves: Channel, model: nn.Module, *arguments: Any
+    ) -> None:
+        self._mesh, self._lockstep, self._saves = mesh, lockstep, saves
+        modules = model.modules() if isinstance(model, nn.Module) else ()
+        self._gathering = [module for module in modules if isinstance(module, FSDPModule)]
+        self._others_bytes = 0  # what the last `save` left out
+        self.has_unweighted = False  # a backward pass of the script's own has added to the gradient
+        self.share = 0.0  # this trainer's weight in the team's mean, for the batch that is being stepped
+        self.reshard()
+        super().__init__(model, *arguments)
+        self._names: dict[Tensor, str] = {p: name for name, p in model.named_parameters()}
+        self.state_bytes = lockstep.exchange("the size", self.state_bytes + self._others_bytes)[0]
+        # Other boxes make another vector, and a fused step or a norm rounds by their sizes.
+        fingerprint = snapshot.digest([self.spec.fingerprint, self.device.team_gradients.layout])
+        sizes = dict(zip(mesh.mesh_dim_names or (), mesh.shape, strict=True))
+        text = json.dumps(json.loads(self.spec.hyperparameters) | {"team": sizes})
+        text = text if len(text) <= LONGEST_DESCRIPTION else self.spec.hyperparameters
+        self.spec = replace(self.spec, fingerprint=fingerprint, hyperparameters=text)
+
+    def reshard(self) -> None:
+        """After a forward pass with no backward, FSDP would go on with the weights that it had gathered."""
+        for module in self._gathering:
+            module.reshard()
+
+    def start(self) -> None:
+        self.reshard()
+        self._make_copies_alike()
+        super().start()
+
+    def is_mid_gradient(self) -> bool:
+        return any(self._lockstep.exchange("a pass", super().is_mid_gradient()))
+
+    def write_gradient(self, vector: NDArray[Any], samples: int) -> bool:
+        self.device.team_gradients.refuse_unequal_copies(self._names)
+        return super().write_gradient(vector, samples)
+
+    def gradient_stands(self) -> bool:
+        return all(self._lockstep.exchange("a gradient's check", super().gradient_stands()))
+
+    def save(self) -> bytes:
+        """Of this trainer's boxes alone, which is all that the trial needs."""
+        tree = self.state.tree()
+        tensors = snapshot.flatten(tree, canonical=False)[1]
+        self._others_bytes = sum((t.numel() - local(t).numel()) * t.element_size() for t in tensors)
+        return snapshot.dumps(tree_map_only(Tensor, local, tree))
+
+    def begin_save(self, share: Share, room: Bytes) -> Saving:
+        self.state.form.check_entries()
+        return TeamSaving(self._lockstep, self._saves, self.state.tree(reads=MOST_READS), share, room)
+
+    def _find_device(self) -> Device:
+        check_division(self._model, self._optimizer, self._mesh, self._lockstep)
+        self._make_copies_alike()
+        return TeamDevice(self._lockstep, device_of(self._parameters))
+
+    def _write_statistics(self, vector: NDArray[Any], samples: int, is_finite: bool) -> bool:
+        """Each trainer has seen other rows, so the captain writes the sum of their changes."""
+        first = self._gradients.elements
+        own = np.zeros(len(vector) - first, vector.dtype)
+        is_finite = is_finite and self.state.buffers.write(own, samples)
+        everyone = self._lockstep.exchange("a gradient", (is_finite, own * self.share))
+        if not self._lockstep.channel.number:
+            vector[first:] = sum(change for _, change in everyone)
+        return all(each for each, _ in everyone)
+
+    def _read(self, data: Bytes | bytes, like: Any) -> Any:
+        """A whole file, or one from `save`. Weights and moments are copied as they are loaded, by boxes."""
+        state = snapshot.views(data, like)
+        if not isinstance(state, dict) or state.get("structure") != self.state.structure.saved_digest:
+            return state  # which is refused, or read again
+        own = self.state.structure.as_saved(self._model.state_dict(keep_vars=True))
+        weights = {
+            name: distributed_like(value, state["model"].pop(name))
+            for name, value in own.items()
+            if isinstance(value, nn.Parameter) or is_distributed(value)
+        }
+        moments = state["optimizer"].pop("state") if type(self._optimizer) in ELEMENTWISE else None
+        text, rest = snapshot.flatten(state, canonical=False)
+        state = snapshot.unflatten(text, [each.clone() for each in rest], like)
+        state["model"] |= weights
+        state["outside"] = [*map(distributed_like, like["outside"], state["outside"])]
+        if average := self.state.average:
+            state["average"]["means"] = [*map(distributed_like, average.means, state["average"]["means"])]
+        if moments is not None:
+            optimized = optimizing.parameters_of(self._optimizer)
+            state["optimizer"]["state"] = {
+                number: {key: _moment(optimized[number], key, value) for key, value in entries.items()}
+                for number, entries in moments.items()
+            }
+        return state
+
+    def _clear_gradients(self) -> None:
+        self.has_unweighted = False
+        self.reshard()
+        super()._clear_gradients()
+
+    @torch.no_grad()
+    def _make_copies_alike(self) -> None:
+        """All start from one trainer's weights, so a box that several hold becomes that of the first."""
+        entries = [*self._parameters, *self._model.state_dict(keep_vars=True).values()]
+        tensors = [*dict.fromkeys(t for t in entries if isinstance(t, Tensor) and t.layout is torch.strided)]
+        own = [(box_of(each), keyed_sum(local(each), box_of(each))) for each in tensors]
+        everyone = self._lockstep.exchange("the first weights", own)
+        for tensor, held in zip(tensors, zip(*everyone, strict=True), strict=True):
+            if len(set(held)) > len(dict(held)):
+                first = [box for box, _ in held].index(box_of(tensor))
+                data = snapshot.dumps(local(tensor)) if first == self._lockstep.channel.number else b""
+                local(tensor).copy_(snapshot.loads(self._lockstep.exchange("a first weight", data)[first]))
+
+
+def _moment(parameter: Tensor, key: str, value: Any) -> Any:
+    is_like_it = isinstance(value, Tensor) and key not in ("step", "mu_product")
+    return distributed_like(parameter, value) if is_like_it else value

@@ -1,0 +1,143 @@
+"""A trainer's part in a team: the answers to alone.py's questions."""
+
+import os
+from collections.abc import Callable
+from contextlib import AbstractContextManager
+from typing import Any, TypeVar
+from weakref import WeakKeyDictionary, WeakSet
+
+from torch import Tensor
+from torch.distributed.device_mesh import DeviceMesh
+from torch.nn.parallel import DistributedDataParallel
+from torch.utils.hooks import RemovableHandle
+
+from headrace.core.columns import Bytes
+from headrace.core.config import Config
+from headrace.core.errors import HeadraceError
+from headrace.core.measures import Measures, pool
+from headrace.core.messages import BatchRef, Slot
+from headrace.core.run import Run
+from headrace.protocol.replica.batches import samples_in
+from headrace.trainer.batch import Batch, Placement
+from headrace.trainer.loop import signals
+from headrace.trainer.team.alone import Line, Team
+from headrace.trainer.team.channel import Channel
+from headrace.trainer.team.lockstep import Lockstep
+from headrace.trainer.team.mesh import check_mesh
+from headrace.trainer.team.relay import Relay
+from headrace.trainer.team.replica import TeamReplica
+from headrace.trainer.team.rows import rows_of
+
+T = TypeVar("T")
+
+UNWEIGHTED = (
+    "A team's trainers may get unequal parts of a batch, so each loss must be weighted before they average: "
+    "call trainer.backward(loss) in place of every loss.backward()."
+)
+
+
+class Teammate(Team):
+    access: Lockstep
+
+    def __init__(self, mesh: DeviceMesh) -> None:
+        check_mesh(mesh)
+        self._mesh, self.access, self._saves = mesh, Lockstep(mesh), Channel()
+        self.is_captain = not self._saves.number
+        self._place, self.data_size = mesh.get_local_rank("data"), mesh["data"].size()
+        self._relay: Relay | None = None
+        self._shares: WeakKeyDictionary[Batch, float] = WeakKeyDictionary()  # of the team's rows
+        self._weighted: WeakSet[Batch] = WeakSet()
+        self._is_in_backward = False
+        self._hooks: list[RemovableHandle] = []
+        _teammates.add(self)
+
+    def now(self) -> float:
+        return self.access.now
+
+    def agree(self, find: Callable[[], T]) -> T:
+        return self.access.agree("a decision", find)
+
+    def any(self, is_so: bool) -> bool:
+        return any(self.access.exchange("a question", is_so))
+
+    def call(self, name: str, leave: Callable[[], None]) -> AbstractContextManager[None]:
+        return self.access.call(name, leave)
+
+    def computing(self) -> AbstractContextManager[None]:
+        """A handler that raised between two collectives would leave the others waiting in the second."""
+        return signals.held()
+
+    def leave(self) -> None:
+        while self._hooks:
+            self._hooks.pop().remove()
+        self.access.part()
+        self._saves.close()
+
+    def connect(self, run: Run, address: str, timeout_s: float) -> Line:
+        self._relay = Relay(self.access, self._replica.spec.elements, run, address, timeout_s)
+        return self._relay
+
+    def look_ahead(self) -> list[Slot]:
+        return self._relay.look_ahead() if self._relay else []
+
+    def module_of(self, model: Any) -> Any:
+        uncompiled = getattr(model, "_orig_mod", model)
+        return uncompiled.module if isinstance(uncompiled, DistributedDataParallel) else model
+
+    def replica(self, model: Any, *arguments: Any) -> TeamReplica:
+        try:
+            self._replica = TeamReplica(self._mesh, self.access, self._saves, model, *arguments)
+        except BaseException:
+            self.leave()
+            raise
+        for parameter in self._replica.device.team_gradients.parameters:
+            self._hooks.append(parameter.register_post_accumulate_grad_hook(self._note_gradient))  # type: ignore[no-untyped-call]
+        return self._replica
+
+    def batch(self, ref: BatchRef, memory: Bytes, config: Config, place: Placement) -> Batch:
+        own, rows = rows_of(ref, memory, self._place, self.data_size)
+        batch = Batch(own, memory, config, place)
+        self._shares[batch] = rows / samples_in(ref)
+        return batch
+
+    def backward(self, loss: Tensor, batch: Batch, **options: Any) -> None:
+        """DDP and FSDP take a plain mean over the trainers."""
+        try:
+            self._is_in_backward = True
+            super().backward(loss * (self._shares[batch] * self.data_size), batch, **options)
+        finally:
+            self._is_in_backward = False
+        self._weighted.add(batch)
+
+    def complete_gradient(self, batch: Batch) -> None:
+        if batch not in self._weighted or self._replica.has_unweighted:
+            raise HeadraceError(UNWEIGHTED)
+        self._replica.device.team_gradients.complete()
+
+    def mean(
+        self, batch: Batch, loss: float, measures: Measures | None = None
+    ) -> tuple[float, Measures | None]:
+        share = self._shares[batch]
+        self._replica.share = share * self.data_size / self._mesh.size()
+        self._replica.reshard()
+        everyone = self.access.exchange("a loss", (self._place, (share, loss, measures)))
+        parts = [part for part in dict(everyone).values() if part[0]]
+        return sum(share * loss for share, loss, _ in parts), pool(each for _, _, each in parts)
+
+    def close_in_child(self) -> None:
+        """A forked child's copies of the sockets would hide this process's death from its team."""
+        self.access.channel.close()
+        self._saves.close()
+
+    def _note_gradient(self, _: Tensor) -> None:
+        if not self._is_in_backward:
+            self._replica.has_unweighted = True
+
+
+def _close_in_child() -> None:
+    for teammate in _teammates:
+        teammate.close_in_child()
+
+
+_teammates: WeakSet[Teammate] = WeakSet()
+os.register_at_fork(after_in_child=_close_in_child)

@@ -1,0 +1,20 @@
+"""Tells a DTensor from a plain tensor with no import, which is slow and which some builds of PyTorch lack."""
+
+from typing import Any
+
+from torch import Tensor
+
+
+def is_distributed(value: Any) -> bool:
+    return hasattr(value, "_local_tensor")
+
+
+def local(tensor: Tensor) -> Tensor:
+    """The part that this process holds, in the same memory."""
+    return getattr(tensor, "_local_tensor", tensor)
+
+
+def number_in(value: Any) -> float:
+    """Of a loss or a metric. Each process may hold only a part of a DTensor's sum."""
+    value = value.detach() if hasattr(value, "detach") else value
+    return float(value.full_tensor() if is_distributed(value) else value)
