@@ -92,7 +92,7 @@ class Model(nn.Module):
     def forward(self, x, level):
         if self.training and level is not None:
             self.level += 0.1 * (level - self.level)
-        return self.head(self.blocks(x))
+        return self.head(self.blocks(x)).clone()  # FSDP warns of a view
 
 
 def samples_of(keys):

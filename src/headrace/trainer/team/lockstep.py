@@ -80,7 +80,7 @@ class Lockstep(Access):
         if not (self.is_closed or self.calls.at_work or self._has_parted.is_set()):
             with suppress(TeamBroken), signals.held():
                 self._meet_to_close(is_exiting)
-        self.is_closed |= bool(self.channel.why_broken)
+        self.is_closed |= bool(self.channel.why_broken) or self._has_parted.is_set()
         return self.is_closed
 
     def part(self) -> None:
