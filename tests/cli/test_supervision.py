@@ -99,15 +99,21 @@ def test_a_killed_process_always_comes_back_unless_held_or_a_rank(tmp_path):
         assert not run.closed
 
 
-def test_only_a_keepers_first_start_resumes(tmp_path):
+@pytest.mark.parametrize("had_closed", [False, True])
+def test_no_start_of_a_keeper_may_open_a_close_that_came_after_the_launch(tmp_path, had_closed):
     def echo(name, argv):
         return ["sh", "-c", 'echo "$@"; exec sleep 300', "sh", *argv]
 
+    if had_closed:
+        with headrace.LocalRun(tmp_path):
+            headrace.stop(tmp_path, 0)
+        (tmp_path / "logs/keeper-0.log").unlink()
     with headrace.LocalRun(tmp_path, wrap=echo) as run:
         until(lambda: run.log_tail("keeper-0"))
         os.kill(run.pid("keeper-0"), signal.SIGKILL)
         until(lambda: "\n" in run.log_tail("keeper-0"))
-        assert ["--resume=1" in line for line in run.log_tail("keeper-0").splitlines()] == [True, True]
+        told = [word for word in run.log_tail("keeper-0").split() if word.startswith("--resume")]
+        assert told == ["--resume=1"] * 2 * had_closed
 
 
 def test_a_crash_loop_ends_the_wait_with_the_logs_tail(tmp_path):

@@ -102,11 +102,14 @@ class Restores:
             self._replica_seen_at = now.awake
         gone = not donors and now.awake - self._replica_seen_at > self._wait_for_replicas_s(statuses)
         has_copies = any(ballot.may_go_back for status in statuses for ballot in status.ballots)
-        if gone and ruined and commit and not (best or has_copies):
-            self.error = self.ruin = (
+        self._commits.is_state_lost = gone and ruined and not (best or has_copies)
+        if commit and self._commits.is_state_lost:
+            self.ruin = (
                 f"Checkpoint {commit.file.name} is damaged or missing on every keeper and "
-                "no trainer has its state: put a good copy back in a keeper's checkpoint directory."
+                "no trainer has its state: put a good copy back in a keeper's checkpoint directory, or go "
+                "back to an earlier one with `headrace retrain --from`."
             )
+            self.error = "" if self._commits.pauses_rounds else self.ruin
             return []
         self._is_dismissing &= any(status.active for status in statuses)
         self.error = EVENLY_SPLIT if self._is_dismissing else ""
@@ -140,10 +143,14 @@ class Restores:
 
     def _wait_for_replicas_s(self, statuses: list[Status]) -> float:
         """A restore throws work away, so first give a paused or lagging replica its chance."""
-        everyone_blank = len(statuses) == len(self._membership.seen) and all(
-            status.blank == status.trainers and not (status.lacks or status.behind) for status in statuses
-        )
-        return NO_STATE_ANYWHERE_S if everyone_blank else NO_REPLICA_SHARE * self._config.run.lost_after_s
+        is_hopeless = len(statuses) == len(self._membership.seen) and not any(map(self._may_revive, statuses))
+        return NO_STATE_ANYWHERE_S if is_hopeless else NO_REPLICA_SHARE * self._config.run.lost_after_s
+
+    def _may_revive(self, status: Status) -> bool:
+        """Whether a trainer on this node may yet reach the current version."""
+        if 0 < len(status.leavers) == status.trainers:  # they go no further than they leave with
+            return bool(status.lacks) or status.leaving >= self._commit_log.version
+        return status.blank != status.trainers or bool(status.lacks or status.behind)
 
     def _worth_salvaging(self, statuses: list[Status]) -> tuple[int, Status] | None:
         """The latest version that an active trainer or a stager still holds, if it is not saved, and where.
