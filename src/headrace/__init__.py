@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from headrace.producer.producer import Producer
     from headrace.trainer.frameworks.accelerate import Accelerator as Accelerator
     from headrace.trainer.frameworks.lightning import LightningStrategy as LightningStrategy
+    from headrace.trainer.frameworks.lightning_team import LightningTeamStrategy as LightningTeamStrategy
     from headrace.trainer.loop.loader import Loader
     from headrace.trainer.loop.trainer import Trainer
     from headrace.trainer.optimizer.progress import ProgressLR
@@ -25,7 +26,7 @@ if TYPE_CHECKING:
     from headrace.trainer.team.mesh import team_mesh
     from headrace.watch.overview import overview
 
-# Accelerator and LightningStrategy are left out, since each needs a library that may not be installed.
+# Accelerator and Lightning's strategies are left out, since each needs a library that may not be installed.
 __all__ = [
     "HeadraceError",
     "Ledger",
@@ -50,6 +51,7 @@ _HOMES = {
     "HeadraceError": "core.errors",
     "Ledger": "ledger.ledger",
     "LightningStrategy": "trainer.frameworks.lightning",
+    "LightningTeamStrategy": "trainer.frameworks.lightning_team",
     "Loader": "trainer.loop.loader",
     "LocalRun": "launch.local",
     "Producer": "producer.producer",

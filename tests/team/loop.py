@@ -23,7 +23,7 @@ class Script:
         self.folder, self.mix, self.kind, size = folder, mix, layout[:-1], int(layout[-1])
         self.mesh = mesh = headrace.team_mesh(model={"tp": size, "domain": size, "both": 2}.get(self.kind, 1))
         self.is_last = dist.get_rank() == size - 1
-        model = mix.model(dist.get_rank() if self.kind in ("ddp", "tp") else 0)
+        model = mix.model(dist.get_rank() if self.kind in ("ddp", "tp", "plain") else 0)
         for block in model.blocks if self.kind in ("tp", "both") else ():
             parallelize_module(block, mesh["model"], {"up": ColwiseParallel(), "down": RowwiseParallel()})
         for module in (*model.blocks, model) if self.kind in ("fsdp", "both") else ():
@@ -58,7 +58,7 @@ class Script:
         for size in self.mix.sizes * 1000:
             limit = int((size - 0.3) * (POINTS * WIDTH * 8 + 32))
             for count, batch in enumerate(self.trainer.batches(size, limit)):
-                note_batch(self.folder, self.trainer, batch)
+                self.note_batch(batch)
                 yield batch
                 if count == 2:
                     break
@@ -73,6 +73,9 @@ class Script:
             loss = self.loss(batch, counts=number == self.mix.passes - 1)
             self.trainer.backward(loss / self.mix.passes)
         self.note_outcome(self.trainer.step(loss, metrics={"mean": batch["x"].mean()}))
+
+    def note_batch(self, batch):
+        note_batch(self.folder, self.trainer, batch)
 
     def note_outcome(self, outcome):
         note(self.folder, applied=outcome.version, version=self.trainer.version, metrics=self.trainer.metrics)

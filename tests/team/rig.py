@@ -3,7 +3,6 @@
 import json
 import multiprocessing
 import os
-import subprocess
 import sys
 import time
 from contextlib import contextmanager
@@ -12,6 +11,7 @@ from pathlib import Path
 import torch
 
 import headrace
+from headrace.cli import main as cli
 from headrace.launch.team import MEETING_VARIABLE
 from tests.team import loop
 from tests.team.mixes import POINTS, WIDTH, samples_of, train_plainly
@@ -28,6 +28,11 @@ def _teammate(folder, mix, layout, main, env):
     os.dup2(os.open(folder / f"{env['HEADRACE_NAME']}.{env['RANK']}.log", os.O_WRONLY | os.O_CREAT), 2)
     torch.set_num_threads(1)
     main(loop.Script(folder, mix, layout))
+
+
+def _command(*arguments):
+    sys.argv[1:] = map(str, arguments)
+    cli.main()
 
 
 class Team:
@@ -75,7 +80,7 @@ class Rig:
 
     @contextmanager
     def running(self, **options):
-        """One launch. Unless the block fails, the run is then drained and closed."""
+        """One launch of the run."""
         self._first_step += 10_000
         program = [ROOT / "tests/team/simulation.py", self.folder, self._first_step, POINTS, WIDTH]
         try:
@@ -97,7 +102,11 @@ class Rig:
         return self.teams[-1]
 
     def finish(self, *teams):
+        """What is staged is not trained on, which could take long."""
+        for team in teams:
+            team.trains(1)
         (self.folder / f"finish-{self._first_step}").touch()
+        headrace.stop(self.directory, patience_s=0.5, wait=False)
         for team in teams:
             assert not any(team.ends()), "\n".join(team.logs())
         self.run.wait(PATIENCE_S)
@@ -122,8 +131,11 @@ class Rig:
 
     def export(self, *options):
         path = self.folder / f"model{len(options)}.pt"
-        command = [sys.executable, "-m", "headrace", "export", self.directory, "-o", path, *options]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        (
+            command := _forks.Process(target=_command, args=("export", self.directory, "-o", path, *options))
+        ).start()
+        command.join()
+        assert command.exitcode == 0
         return torch.load(path, weights_only=True)
 
     def check_against_plain_pytorch(self, tolerance=1e-8):
@@ -145,7 +157,7 @@ class Rig:
                 assert abs(means[version.version] - samples_of(batch).mean()) < 1e-6
             batches += [batch] * bool(batch)
         weights, average = train_plainly(self.mix, batches)
-        exported = self.export()
+        exported = {name.removeprefix("net."): value for name, value in self.export().items()}
         torch.testing.assert_close(exported, weights, rtol=0, atol=tolerance)
         if self.mix.ema_decay:
             torch.testing.assert_close(self.export("--ema"), average, rtol=0, atol=tolerance)

@@ -15,7 +15,7 @@ from tests.team.rig import Rig
 @pytest.mark.parametrize("seed", range(int(os.environ.get("HEADRACE_TEAM_MIXES", 3))))
 def test_a_mix_trains_as_plain_pytorch_does(tmp_path, seed, record_property):
     draw = random.Random(seed)
-    first = LAYOUTS[(5 + 3 * seed) % len(LAYOUTS)]
+    first = LAYOUTS[(5 + 4 * seed) % len(LAYOUTS)]
     second = draw.choice([layout for layout in LAYOUTS if layout[-1] != first[-1]])
     rig = Rig(tmp_path, Mix.drawn(draw), stagers=draw.choice([1, 2]), checkpoint_every_s=1)
     with rig.running():

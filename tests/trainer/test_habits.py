@@ -211,7 +211,7 @@ def test_fsdp_is_refused_with_the_reason(generation):
                 model = FullyShardedDataParallel(nn.Linear(2, 2), device_id=torch.device("cpu"))
             else:
                 model = fully_shard(nn.Linear(2, 2), mesh=init_device_mesh("cpu", (1,)))
-        with pytest.raises(HeadraceError, match="FSDP or tensor parallelism, cannot work, since"):
+        with pytest.raises(HeadraceError, match="FSDP or tensor parallelism, needs a team"):
             TorchReplica(model, optim.SGD(model.parameters(), 0.1))
     finally:
         dist.destroy_process_group()

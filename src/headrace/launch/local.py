@@ -126,7 +126,6 @@ class LocalRun:
             wrap=wrap,
             simulation=simulation,
             training=team_command(team, training),
-            team=team,
             ranks=ranks,
             feeders=feeders,
             trainers=trainers,

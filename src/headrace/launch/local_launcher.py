@@ -25,6 +25,7 @@ from headrace.launch.mistakes import shared_mistake
 from headrace.launch.reaper import reap
 from headrace.launch.record import Launch
 from headrace.launch.supervisor import STRIKES, TICK_S, Child, Supervisor
+from headrace.launch.team import team_size
 from headrace.launch.trainers import Trainers
 from headrace.ring.endings import bytes_left_behind
 from headrace.transport.keepers import ask
@@ -47,7 +48,6 @@ class LocalSpec:
     ranks: int = 0
     feeders: int = 0
     trainers: int = 0
-    team: int = 1
     stagers: int = 0
     restart_ranks: bool = False
     mpi: bool = False
@@ -65,7 +65,7 @@ class LocalLauncher(Launcher):
         self.has_crashed = launch.phase is Phase.RUNNING
         self.begin(launch, rules, spec.members, simulates=spec.ranks > 0)
         everybody = spec.ranks * spec.at_once + sum(self._counts.values()) + self._keepers  # each has an etcd
-        threads = len(os.sched_getaffinity(0)) // (everybody + spec.trainers * (spec.team - 1))
+        threads = len(os.sched_getaffinity(0)) // (everybody + spec.trainers * (team_size(spec.training) - 1))
         self._make = ChildFactory(self.run.directory, threads, spec.env, spec.wrap)
         self.supervisor = Supervisor(lambda: launch.phase)
         self._trainers = Trainers(self.run, self.supervisor, spec.wrap)

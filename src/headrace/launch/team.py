@@ -14,6 +14,7 @@ from contextlib import suppress
 from headrace.launch import parent_death
 
 MEETING_VARIABLE = "HEADRACE_TEAM_MEETING"  # the file at which a team starts its process group
+OPTIONS = ["-P", "-m", "headrace.launch.team"]
 PASSED_ON = [signal.Signals[f"SIG{name}"] for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2")]
 GRACE_S = 2.0  # for the others to print their own errors
 
@@ -21,7 +22,11 @@ GRACE_S = 2.0  # for the others to print their own errors
 def team_command(size: int, command: list[str]) -> list[str]:
     if size == 1 or not command:
         return command
-    return [sys.executable, "-P", "-m", "headrace.launch.team", str(size), *command]
+    return [sys.executable, *OPTIONS, str(size), *command]
+
+
+def team_size(command: list[str]) -> int:
+    return int(command[1 + len(OPTIONS)]) if command[1 : 1 + len(OPTIONS)] == OPTIONS else 1
 
 
 def run_team(size: int, command: list[str]) -> int:

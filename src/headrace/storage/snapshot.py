@@ -332,7 +332,7 @@ def views(data: Bytes | bytes, like: Any) -> Any:
         tensors = []
         for entry in (header[str(number)] for number in range(len(header))):
             own = whole[first:][slice(*entry["data_offsets"])]
-            tensors.append(own.view(safetensors.torch._TYPES[entry["dtype"]]).view(entry["shape"]))
+            tensors.append(own.view(safetensors.torch._getdtype(entry["dtype"])).view(entry["shape"]))
         return unflatten(bytes(contents.tree), tensors, like)
     except (ValueError, TypeError, LookupError, RuntimeError, msgspec.MsgspecError) as error:
         raise ValueError(f"not a saved state: {error!r}") from None

@@ -26,6 +26,7 @@ from headrace.launch.record import phase_since
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.placement import NodeRoles
 from headrace.launch.supervisor import STRIKES, Child, Supervisor
+from headrace.launch.team import team_size
 from headrace.launch.trainers import Trainers
 
 SILENCE_S = 3.0
@@ -200,8 +201,9 @@ def this_node() -> str:
 def _children(run: Run, spec: NodeSpec, node: str) -> list[Child]:
     placement, label = spec.placement, node + spec.suffix
     cores = len(os.sched_getaffinity(0))
+    trainers = spec.trainers_per_node * team_size(spec.training)
     # Where the simulation shares the node, half is left to it.
-    share = cores // (2 if node in placement.feeders else 1) // (spec.trainers_per_node + 1)
+    share = cores // (2 if node in placement.feeders else 1) // (trainers + 1)
     make = ChildFactory(run.directory, share, job=os.environ.get("SLURM_JOB_ID", ""))
     children = [
         make.keeper(index, spec.earlier_close, node)

@@ -84,6 +84,7 @@ def slurm(
     ] = 0,
     trainer_nodes: Annotated[int, Option(min=1, help="The other nodes simulate.")] = 1,
     trainers_per_node: Annotated[int, Option(min=1, help="They share out the node's GPUs.")] = 1,
+    team: Annotated[int, Option(min=1, help="Make each trainer a team of this many processes.")] = 1,
     # A spare lets the simulation go on after a node's failure with no wait in the queue. The gain was not
     # measured. There is none by default because it idles: have one where the queue is long. See
     # journal/slurm.md.
@@ -131,6 +132,7 @@ def slurm(
     from headrace.launch.slurm.joining_job import join_job
     from headrace.launch.slurm.shell import Options
     from headrace.launch.slurm.simulation_job import run_simulation_job
+    from headrace.launch.team import team_command
 
     if warn not in ("", "USR1", "USR2"):
         raise HeadraceError("Give --warn as USR1 or USR2: srun passes on no other signal.")
@@ -149,12 +151,13 @@ def slurm(
     # Slurm sends it to every step as well, so there is nobody left to commit with.
     signal.signal(signal.SIGTERM, lambda number, frame: sys.exit(128 + number))
     run_dir = directory_to_train(run_dir, Allocation().script)
+    trainer = team_command(team, command_of(training))
     if join:
-        return join_job(run_dir, command_of(training), trainers_per_node)
+        return join_job(run_dir, trainer, trainers_per_node)
     options = Options(
         simulation=command_of(simulation) if simulates else [],
         srun=shlex.split(srun),
-        training=command_of(training) if trains else [],
+        training=trainer if trains else [],
         ranks_per_node=ranks_per_node,
         members=members,
         trainer_nodes=trainer_nodes,

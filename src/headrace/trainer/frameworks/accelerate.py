@@ -17,6 +17,7 @@ import torch
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from headrace.core.errors import HeadraceError
+from headrace.launch.team import MEETING_VARIABLE
 from headrace.trainer.frameworks import origin
 from headrace.trainer.frameworks.turns import taking_turns
 from headrace.trainer.loop.loader import Loader
@@ -68,6 +69,10 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
     ) -> None:
         self.trainer: Trainer | None = None
         self._trainer_options = dict(trainer_options or {})
+        if "mesh" in self._trainer_options or MEETING_VARIABLE in os.environ:
+            raise HeadraceError(
+                "A team cannot train under Accelerate: use a plain loop or Lightning, or start lone trainers."
+            )
         self._loss: Any = 0.0  # of the present batch
         self._has_left_gradient = False  # of the last `backward`
         self._is_plateau_owed = False  # a step was applied, and the script has not stepped its plateau since

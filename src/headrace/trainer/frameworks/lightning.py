@@ -58,6 +58,8 @@ class LightningStrategy(SingleDeviceStrategy):
     is_distributed = True  # or Lightning would ignore `sync_dist`, which must be refused
 
     def __init__(self, **options: Any) -> None:
+        if "mesh" in options:
+            raise HeadraceError("For a team, use headrace.LightningTeamStrategy(mesh).")
         super().__init__()
         self.cluster_environment = (
             LightningEnvironment()
@@ -272,6 +274,10 @@ class LightningStrategy(SingleDeviceStrategy):
             self._lists.publish(version)
         elif self._lists:
             self._lists.adopt()
+        self._agree_on_lists()
+
+    def _agree_on_lists(self) -> None:
+        """For a team to do."""
 
     def _ensure_trainer(self) -> Trainer:
         lightning = self._module.trainer
@@ -463,9 +469,11 @@ class _Hooks(pl.Callback):
         if self._strategy._batch is not None:
             self._strategy._skip_unstepped()
         self._strategy._refresh_lists()
+        self._strategy._agree_on_lists()
 
     def on_train_epoch_end(self, lightning: pl.Trainer, *_: Any) -> None:
         """Lightning does not validate an epoch that the stream's end cuts short, yet saves by the score."""
+        self._strategy._agree_on_lists()
         loop = lightning.fit_loop.epoch_loop
         is_unscored = self._strategy._is_over and self._validated_at != lightning.global_step
         if is_unscored and loop._should_check_val_epoch():
@@ -477,6 +485,7 @@ class _Hooks(pl.Callback):
         if not lightning.sanity_checking:
             self._validated_at = lightning.global_step
         self._strategy._refresh_lists()
+        self._strategy._agree_on_lists()
 
 
 def _is_number(value: Any) -> bool:

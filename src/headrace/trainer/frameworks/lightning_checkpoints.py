@@ -38,7 +38,7 @@ class CheckpointLists:
             for each in callbacks
             if isinstance(each, ModelCheckpoint)
         }
-        self._at_first = self._states()
+        self._at_first = self.states()
         self._known: tuple[int, int] | None = None  # the stamp of the file that the callbacks agree with
         self._lock: int | None = None
         if self._callbacks:
@@ -61,7 +61,7 @@ class CheckpointLists:
         if version < written_at:
             self.adopt()
         elif self._callbacks:
-            lists = version, states | self._states(), self._owner
+            lists = version, states | self.states(), self._owner
             torch.save(lists, draft := self._folder / f"{self._id}.draft")
             os.replace(draft, self._path)
             self._known = self._stamp()
@@ -73,7 +73,9 @@ class CheckpointLists:
 
     def adopt(self) -> None:
         self._known = self._stamp()
-        states = copy.deepcopy(self._at_first) | self._read()[1]
+        self.take(copy.deepcopy(self._at_first) | self._read()[1])
+
+    def take(self, states: dict[str, Any]) -> None:
         for key, callback in self._callbacks.items():
             ModelCheckpoint.load_state_dict(callback, copy.deepcopy(self._at_first[key]))
             ModelCheckpoint.load_state_dict(callback, states[key])  # of another folder, only the best file
@@ -102,7 +104,7 @@ class CheckpointLists:
             return None
         return status.st_ino, status.st_mtime_ns
 
-    def _states(self) -> dict[str, Any]:
+    def states(self) -> dict[str, Any]:
         states = {key: ModelCheckpoint.state_dict(callback) for key, callback in self._callbacks.items()}
         return copy.deepcopy(states)
 

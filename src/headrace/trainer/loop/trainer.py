@@ -19,6 +19,7 @@ from headrace.core.host import new_id
 from headrace.core.memory_budget import Models, divide_trainer_node
 from headrace.core.records import Decision
 from headrace.core.run import Run, check_settled, node_name
+from headrace.launch.team import MEETING_VARIABLE
 from headrace.protocol.replica import Outcome
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.gradients.scaling import Scaling
@@ -235,7 +236,8 @@ class Trainer:
             loss: A mean over this trainer's rows. With a GradScaler, pass `scaler.scale(loss)`.
             batch: As for `step`.
         """
-        self._team.backward(loss, self._outstanding.resolve(batch, "backward(loss, batch)"), **options)
+        with self._team.weighted(loss, self._outstanding.resolve(batch, "backward(loss, batch)")) as weighted:
+            weighted.backward(**options)
 
     @outside_modes
     @signals.held()
@@ -345,6 +347,8 @@ class Trainer:
 
 
 def _team_on(mesh: Any) -> Team:
+    if mesh is None and MEETING_VARIABLE in os.environ:
+        raise HeadraceError("This script was started as a team: pass the Trainer mesh=headrace.team_mesh().")
     if mesh is None:
         return Team()
     from headrace.trainer.team.teammate import Teammate  # importing FSDP takes a second

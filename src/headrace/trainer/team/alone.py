@@ -77,8 +77,9 @@ class Team:
     def batch(self, ref: BatchRef, memory: Bytes, config: Config, place: Placement) -> Batch:
         return Batch(ref, memory, config, place)
 
-    def backward(self, loss: Tensor, batch: Batch, **options: Any) -> None:
-        loss.backward(**options)  # type: ignore[no-untyped-call]
+    def weighted(self, loss: Tensor, batch: Batch) -> AbstractContextManager[Any]:
+        """Surrounds a backward pass, and gives the loss to begin it from."""
+        return nullcontext(loss)
 
     def complete_gradient(self, batch: Batch) -> None:
         """Before its step. Raises unless it came from `backward`, if it has to."""

@@ -7,11 +7,13 @@ import torch
 from torch import Tensor
 from torch.distributed.tensor import DTensor
 
+from headrace.trainer.optimizer.optimizing import parameters_of
 from headrace.trainer.team.tensors import local
 
 Box = tuple[tuple[int, int], ...]
 
-_known: dict[Any, Box] = {}  # by mesh, placements and shape, since working one out takes 50 us or more
+SCALARS = ("step", "mu_product")  # of what PyTorch's optimizers keep for a weight
+_known: dict[Any, Box] = {}  # by mesh, placements and shape, since working one out is slow
 
 
 def box_of(tensor: Tensor) -> Box:
@@ -63,3 +65,15 @@ def distributed_like(model: Tensor, values: Tensor) -> Tensor:
     return DTensor.from_local(
         own, model.device_mesh, model.placements, shape=model.shape, stride=model.stride()
     )
+
+
+def distributed_moments(optimizer: Any, moments: dict[int, dict[str, Any]]) -> dict[int, dict[str, Any]]:
+    """The "state" of an elementwise optimizer's `state_dict`, with each moment like its weight."""
+    weights = parameters_of(optimizer)
+    return {
+        number: {
+            key: distributed_like(weights[number], v) if isinstance(v, Tensor) and key not in SCALARS else v
+            for key, v in entries.items()
+        }
+        for number, entries in moments.items()
+    }

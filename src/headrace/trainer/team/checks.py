@@ -2,8 +2,7 @@
 
 from typing import Any
 
-import torch
-from torch import Tensor, nn
+from torch import nn
 from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.fsdp import FSDPModule, FullyShardedDataParallel
 from torch.distributed.tensor import DTensor
@@ -13,6 +12,7 @@ from headrace.storage import snapshot
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.team.boxes import box_of, do_tile, shape_of
 from headrace.trainer.team.lockstep import Lockstep
+from headrace.trainer.team.reduction import spans_rows
 from headrace.trainer.team.tensors import local
 
 ELEMENTWISE = optimizing.READ_ONLY_OPTIMIZERS
@@ -52,15 +52,8 @@ def check_division(model: nn.Module, optimizer: Any, mesh: DeviceMesh, lockstep:
                 f"A team cannot hold {name} as it is divided: make it real and contiguous, and shard or "
                 "replicate it so that each trainer has one block of it."
             )
-        if tensor.requires_grad and tensor not in gathered and _spans_rows(tensor, mesh):
+        if tensor.requires_grad and tensor not in gathered and spans_rows(tensor, mesh):
             raise HeadraceError(
                 f'{name} is distributed along the mesh\'s "data", whose trainers get different samples: use '
                 "only fully_shard along that, and give team_mesh another dimension, such as model=2."
             )
-
-
-def _spans_rows(tensor: DTensor, mesh: DeviceMesh) -> bool:
-    """Whether its holders get different rows of a batch."""
-    by_place: Tensor = mesh.mesh.movedim((mesh.mesh_dim_names or ()).index("data"), 0)
-    holds = torch.isin(by_place.reshape(len(by_place), -1), tensor.device_mesh.mesh)
-    return int(holds.any(1).sum()) > 1

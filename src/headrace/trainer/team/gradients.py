@@ -63,16 +63,6 @@ class TeamGradients(Gradients):
         is_distributed = isinstance(parameter, DTensor) and isinstance(grad, DTensor)
         return is_distributed and parameter.placements == grad.placements  # type: ignore[attr-defined, union-attr]
 
-    def complete(self) -> None:
-        """A weight that has seen only a part of the domain has only a part of its gradient's sum."""
-        for parameter in self.parameters:
-            grad = parameter.grad
-            if isinstance(parameter, DTensor) and isinstance(grad, DTensor):
-                if grad.placements != parameter.placements:
-                    parameter.grad = grad = grad.redistribute(placements=parameter.placements)
-                if hasattr(local(grad), "wait"):  # the result of a collective, which may be under way
-                    parameter.grad = distributed_like(parameter, local(grad).wait())  # type: ignore[attr-defined]
-
     def refuse_unequal_copies(self, names: dict[Tensor, str]) -> None:
         """Only one copy of a box is sent, so each must be the team's mean already."""
         own = {self.held[n]: (n, _size_of(self.own_part(n))) for n in self._copied}
@@ -88,9 +78,8 @@ class TeamGradients(Gradients):
                 parameter = self.parameters[next(each[box][0] for each in everyone if box in each)]
                 raise HeadraceError(
                     f"A team's trainers have different gradients for {names.get(parameter, 'a weight')}, "
-                    "of which they hold copies: put every trained weight under DistributedDataParallel or "
-                    "fully_shard, let the last backward pass synchronise, and seed trainers that get the "
-                    "same samples alike."
+                    "of which they hold copies: let the last backward pass synchronise, seed trainers that "
+                    "get the same samples alike, and make it a DTensor if each sees a part of the domain."
                 )
 
     def write_flags(self, vector: NDArray[Any], samples: int) -> None:

@@ -7,7 +7,9 @@ from typing import Any
 
 import torch
 import torch.distributed as dist
+from torch._C._distributed_c10d import FileStore, HashStore, PrefixStore, Store
 from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
+from torch.distributed.rendezvous import rendezvous
 
 from headrace.core.errors import HeadraceError
 from headrace.launch.team import MEETING_VARIABLE
@@ -50,15 +52,15 @@ def _start_group(device: str) -> None:
         os.environ.setdefault(variable, "lo")
     backend = "cpu:gloo,cuda:nccl" if device == "cuda" else "gloo"
     size = int(os.environ.get("LOCAL_WORLD_SIZE", 1))
-    store: dist.Store
+    store: Store
     if meeting := os.environ.get(MEETING_VARIABLE):
-        store, number = dist.FileStore(meeting, size), int(os.environ["RANK"])
+        store, number = FileStore(meeting, size), int(os.environ["RANK"])
     elif size > 1:
         prefix = f"team-{os.environ.get('GROUP_RANK')}-{os.environ.get('TORCHELASTIC_RESTART_COUNT')}"
-        store = dist.PrefixStore(prefix, next(dist.rendezvous("env://"))[0])
+        store = PrefixStore(prefix, next(rendezvous("env://"))[0])
         number = int(os.environ["LOCAL_RANK"])
     else:
-        store, number = dist.HashStore(), 0
+        store, number = HashStore(), 0
     dist.init_process_group(backend, store=store, rank=number, world_size=size)
 
 

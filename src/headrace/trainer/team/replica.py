@@ -22,10 +22,9 @@ from headrace.trainer.device import Device
 from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.gradients.writer import GradientWriter
 from headrace.trainer.interfaces import Saving
-from headrace.trainer.optimizer import optimizing
 from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.state.whole_state import MOST_READS
-from headrace.trainer.team.boxes import box_of, distributed_like
+from headrace.trainer.team.boxes import box_of, distributed_like, distributed_moments
 from headrace.trainer.team.channel import Channel
 from headrace.trainer.team.checks import ELEMENTWISE, check_division
 from headrace.trainer.team.digest import TeamDigester, keyed_sum
@@ -145,11 +144,7 @@ class TeamReplica(TorchReplica):
         if average := self.state.average:
             state["average"]["means"] = [*map(distributed_like, average.means, state["average"]["means"])]
         if moments is not None:
-            optimized = optimizing.parameters_of(self._optimizer)
-            state["optimizer"]["state"] = {
-                number: {key: _moment(optimized[number], key, value) for key, value in entries.items()}
-                for number, entries in moments.items()
-            }
+            state["optimizer"]["state"] = distributed_moments(self._optimizer, moments)
         return state
 
     def _clear_gradients(self) -> None:
@@ -169,8 +164,3 @@ class TeamReplica(TorchReplica):
                 first = [box for box, _ in held].index(box_of(tensor))
                 data = snapshot.dumps(local(tensor)) if first == self._lockstep.channel.number else b""
                 local(tensor).copy_(snapshot.loads(self._lockstep.exchange("a first weight", data)[first]))
-
-
-def _moment(parameter: Tensor, key: str, value: Any) -> Any:
-    is_like_it = isinstance(value, Tensor) and key not in ("step", "mu_product")
-    return distributed_like(parameter, value) if is_like_it else value

@@ -1,8 +1,8 @@
 """A trainer's part in a team: the answers to alone.py's questions."""
 
 import os
-from collections.abc import Callable
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary, WeakSet
 
@@ -24,6 +24,7 @@ from headrace.trainer.team.alone import Line, Team
 from headrace.trainer.team.channel import Channel
 from headrace.trainer.team.lockstep import Lockstep
 from headrace.trainer.team.mesh import check_mesh
+from headrace.trainer.team.reduction import average, complete, spans_rows
 from headrace.trainer.team.relay import Relay
 from headrace.trainer.team.replica import TeamReplica
 from headrace.trainer.team.rows import rows_of
@@ -49,6 +50,8 @@ class Teammate(Team):
         self._weighted: WeakSet[Batch] = WeakSet()
         self._is_in_backward = False
         self._hooks: list[RemovableHandle] = []
+        self._under_ddp: set[Tensor] = set()
+        self._unaveraged: list[Tensor] = []  # the trained weights that neither DDP nor FSDP sees to
         _teammates.add(self)
 
     def now(self) -> float:
@@ -82,7 +85,10 @@ class Teammate(Team):
 
     def module_of(self, model: Any) -> Any:
         uncompiled = getattr(model, "_orig_mod", model)
-        return uncompiled.module if isinstance(uncompiled, DistributedDataParallel) else model
+        if not isinstance(uncompiled, DistributedDataParallel):
+            return model
+        self._under_ddp = set(uncompiled._module_parameters)
+        return uncompiled.module
 
     def replica(self, model: Any, *arguments: Any) -> TeamReplica:
         try:
@@ -92,6 +98,8 @@ class Teammate(Team):
             raise
         for parameter in self._replica.device.team_gradients.parameters:
             self._hooks.append(parameter.register_post_accumulate_grad_hook(self._note_gradient))  # type: ignore[no-untyped-call]
+            if self.data_size > 1 and not (parameter in self._under_ddp or spans_rows(parameter, self._mesh)):
+                self._unaveraged.append(parameter)
         return self._replica
 
     def batch(self, ref: BatchRef, memory: Bytes, config: Config, place: Placement) -> Batch:
@@ -100,11 +108,12 @@ class Teammate(Team):
         self._shares[batch] = rows / samples_in(ref)
         return batch
 
-    def backward(self, loss: Tensor, batch: Batch, **options: Any) -> None:
+    @contextmanager
+    def weighted(self, loss: Tensor, batch: Batch) -> Iterator[Any]:
         """DDP and FSDP take a plain mean over the trainers."""
         try:
             self._is_in_backward = True
-            super().backward(loss * (self._shares[batch] * self.data_size), batch, **options)
+            yield loss * (self._shares[batch] * self.data_size)
         finally:
             self._is_in_backward = False
         self._weighted.add(batch)
@@ -112,7 +121,8 @@ class Teammate(Team):
     def complete_gradient(self, batch: Batch) -> None:
         if batch not in self._weighted or self._replica.has_unweighted:
             raise HeadraceError(UNWEIGHTED)
-        self._replica.device.team_gradients.complete()
+        complete(self._replica.device.team_gradients.parameters)
+        average(self._unaveraged, self._mesh)
 
     def mean(
         self, batch: Batch, loss: float, measures: Measures | None = None

@@ -1,0 +1,78 @@
+"""`headrace.LightningTeamStrategy`: as `LightningStrategy`, for a team that holds the module between them.
+
+Within a team, Lightning's own expectation holds: every process sees every step. So its callbacks' decisions
+are shared there, as under DDP. Its checkpoints have whole tensors, and are the same as a lone trainer's.
+"""
+
+import copy
+from collections.abc import Mapping
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch.distributed.device_mesh import DeviceMesh
+from torch.distributed.tensor import DTensor
+
+from headrace.trainer.frameworks import origin
+from headrace.trainer.frameworks.lightning import LightningStrategy
+from headrace.trainer.team.boxes import distributed_like, distributed_moments
+from headrace.trainer.team.mesh import check_mesh
+
+
+class LightningTeamStrategy(LightningStrategy):
+    """Makes a Lightning `Trainer` one of a team: pass it as `strategy`.
+
+    `mesh` is from `headrace.team_mesh`. Shard the module over it in `configure_model`, or leave it whole.
+    `options` are those of `headrace.Trainer`.
+    """
+
+    def __init__(self, mesh: DeviceMesh, **options: Any) -> None:
+        check_mesh(mesh)
+        super().__init__(**options)
+        self._options["mesh"] = mesh
+
+    def backward(self, closure_loss: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
+        assert self.trainer is not None and self._batch is not None
+        with self.trainer._team.weighted(closure_loss, self._batch) as weighted:
+            super().backward(weighted, *arguments, **options)
+        self.pre_backward(closure_loss)
+        return closure_loss
+
+    def broadcast(self, obj: Any, src: int = 0) -> Any:
+        dist.broadcast_object_list(sent := [obj], src)
+        return sent[0]
+
+    def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:
+        """The captain's, since it is the one that writes checkpoints."""
+        return bool(self.broadcast(bool(decision)))
+
+    def save_checkpoint(self, checkpoint: dict[str, Any], *arguments: Any, **options: Any) -> None:
+        """The tensors come together one at a time, and only in the team whose captain writes them."""
+        if self.broadcast(self.is_global_zero):
+            checkpoint = self._whole(checkpoint)
+        super().save_checkpoint(checkpoint, *arguments, **options)
+
+    def load_model_state_dict(self, checkpoint: Mapping[str, Any], strict: bool = True) -> None:
+        own, saved = self._module.state_dict(), checkpoint["state_dict"]
+        saved.update({name: distributed_like(own[name], saved[name]) for name in saved.keys() & own.keys()})
+        super().load_model_state_dict(checkpoint, strict)
+
+    def load_optimizer_state_dict(self, checkpoint: Mapping[str, Any]) -> None:
+        for optimizer, saved in zip(self.optimizers, checkpoint["optimizer_states"], strict=False):
+            optimizer.load_state_dict(saved | {"state": distributed_moments(optimizer, saved["state"])})
+
+    def _whole(self, state: Any) -> Any:
+        if isinstance(state, DTensor):
+            whole = state.full_tensor()
+            return whole.cpu() if self.is_global_zero else None
+        if type(state) is list:
+            return [*map(self._whole, state)]
+        if isinstance(state, dict):
+            state = copy.copy(state)  # with the modules' versions, which are an attribute
+            dict.update(state, {key: self._whole(value) for key, value in state.items()})
+        return state
+
+    def _agree_on_lists(self) -> None:
+        """Each has read the run's lists at another moment, and all must decide alike whether to save."""
+        if self._lists and self.trainer:
+            self._lists.take(self.broadcast(origin.kept(self._lists.states())))

@@ -1,0 +1,94 @@
+"""Teammates' loops that go beyond the plain one, or that make a mistake."""
+
+import signal
+import sys
+
+import pytest
+import torch
+from torch import nn
+from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_module
+
+import headrace
+from tests.team.loop import note
+
+
+def ends_by_itself(script):
+    """Whichever trainer is told to, and no other, leaves in that way."""
+    trainer = script.join()
+    signal.signal(signal.SIGTERM, lambda *_: trainer.close())
+    signal.signal(signal.SIGINT, lambda *_: sys.exit(7))
+    for batch in trainer.batches(2):
+        script.note_batch(batch)
+        if script.is_due("raise"):
+            raise ZeroDivisionError
+        if script.is_due("skip"):
+            trainer.skip()
+        if script.is_due("hang"):  # as in a collective of NCCL's, which never notices a death
+            signal.pause()
+        script.step(batch)
+        if script.is_due("break"):
+            break
+    trainer.close()
+
+
+def makes_mistakes(script):
+    def refused(sentence):
+        return pytest.raises(headrace.HeadraceError, match=sentence)
+
+    model, mesh = script.model, script.mesh
+    with refused("needs a team|was started as a team"):
+        headrace.Trainer(model, script.optimizer)
+    with refused("Adafactor cannot step"):
+        headrace.Trainer(model, torch.optim.Adafactor(model.parameters()), mesh=mesh)
+    with refused("different models or optimizers"):
+        headrace.Trainer(model, torch.optim.SGD(model.parameters(), 1 + script.is_last), mesh=mesh)
+    with refused("does not fit a team of 2"):
+        headrace.team_mesh(model=3)
+    with refused("distributed along the mesh's"):
+        layer = parallelize_module(nn.Linear(4, 4), mesh["data"], ColwiseParallel())
+        headrace.Trainer(layer, torch.optim.SGD(layer.parameters()), mesh=mesh)
+
+    trainer = script.join()
+    for count, batch in enumerate(trainer.batches(2)):
+        script.note_batch(batch)
+        if count > 2:
+            script.step(batch)
+            with torch.no_grad():  # after which FSDP holds on to the weights that it has gathered
+                script.loss(batch, counts=False)
+            continue
+        if count:
+            trainer.backward(script.loss(batch))
+        if count < 2:
+            script.loss(batch).backward()
+        with refused("different calls" if count == 2 else "trainer.backward"):
+            trainer.skip() if count == 2 and script.is_last else trainer.step(1.0)
+        trainer.skip()
+
+
+def forgets_to_synchronise(script):
+    for batch in script.join().batches(2):
+        with script.model.no_sync():
+            script.step(batch)
+
+
+def scales_and_compiles(script):
+    """The first scale overflows, and one overflow is in only one trainer's shard."""
+    for block in script.model.blocks:
+        block.compile(backend="aot_eager")
+    scaler = torch.amp.GradScaler("cpu", init_scale=2.0**22)
+    trainer = script.join(scaler=scaler)
+    for batch in headrace.Loader(2, lambda batch: batch, trainer=trainer):
+        script.note_batch(batch)
+        with torch.autocast("cpu", torch.float16):
+            loss = script.loss(batch)
+        trainer.backward(scaler.scale(loss))
+        if script.is_due("overflow"):
+            script.weight.grad.to_local()[0, 0] = torch.inf
+        script.note_outcome(outcome := trainer.step(loss))
+        note(script.folder, step=outcome.number, scale=scaler.get_scale())
+
+
+def fits(script):
+    from tests.team.fit import fit  # importing Lightning takes seconds
+
+    fit(script)

@@ -1,0 +1,101 @@
+"""A team fails, pauses and leaves as one, and what it has trained is still plain PyTorch's."""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+import headrace
+from tests.team import habits
+from tests.team.mixes import HIDDEN, Mix
+from tests.team.rig import Rig
+
+
+def local_links_of(pid):
+    """The inodes of its Unix sockets."""
+    unix = {f"socket:[{line.split()[6]}]" for line in Path("/proc/net/unix").read_text().splitlines()[1:]}
+    return unix & {os.path.basename(os.path.realpath(fd)) for fd in Path(f"/proc/{pid}/fd").iterdir()}
+
+
+def test_a_pause_holds_up_no_other_team_and_an_orphan_keeps_its_slot(tmp_path):
+    rig = Rig(tmp_path, Mix(hidden=100 * HIDDEN))
+    with rig.running() as run:
+        paused, other = rig.start("fsdp2"), rig.start("fsdp2")
+        captain, mate = paused.processes
+        for team in other, paused:
+            team.trains(3)
+        paused.suffers("STOP-in-backward", 1)
+        other.trains(5)
+        os.kill(mate.pid, signal.SIGCONT)
+        paused.trains(3)
+
+        paused.suffers("STOP-in-backward", 1)
+        links = local_links_of(run.pid("stager-0"))
+        captain.kill()
+        captain.join()
+        other.trains(5)
+        assert links <= local_links_of(run.pid("stager-0"))
+        os.kill(mate.pid, signal.SIGCONT)  # its hooks now write on
+        assert all(paused.ends())
+        rig.until(lambda: links - local_links_of(run.pid("stager-0")))
+        other.trains(3)
+        rig.finish(other)
+    rig.check_against_plain_pytorch()
+
+
+def test_one_trainer_that_leaves_has_its_whole_team_commit_and_leave(tmp_path):
+    rig = Rig(tmp_path, Mix(), checkpoint_every_s=1000)
+    with rig.running():
+        for way, number, codes in (
+            ("break", 1, [0, 0]),
+            ("TERM-in-backward", 0, [0, 0]),
+            ("INT-in-backward", 1, [0, 7]),
+        ):
+            (team := rig.start("fsdp2", habits.ends_by_itself)).trains(3)
+            team.suffers(way, number)
+            assert team.ends() == codes, team.logs()
+            assert headrace.Ledger.open(rig.directory).committed >= max(rig.applied(team.name))
+        rig.finish(rig.start("ddp3"))
+    assert all(version.survives for version in headrace.Ledger.open(rig.directory).versions())
+    rig.check_against_plain_pytorch()
+
+
+def test_no_trainer_waits_for_ever_for_a_teammate_that_has_gone_another_way(tmp_path):
+    rig = Rig(tmp_path, Mix())
+    with rig.running():
+        for way, sentence in (
+            ("raise", "ZeroDivision"),
+            ("skip", "left out a forward"),
+            ("flip", "memory is faulty"),
+        ):
+            (team := rig.start("fsdp2", habits.ends_by_itself)).trains(2)
+            team.suffers(way, 1)
+            assert team.ends() == [1, 1] and sentence in team.logs()[1]
+        (team := rig.start("fsdp2", habits.ends_by_itself)).suffers("hang", 0)
+        team.processes[1].kill()
+        assert team.ends() == [1, -9] and "A teammate has ended" in team.logs()[0]
+        rig.finish(rig.start("fsdp2"))
+    rig.check_against_plain_pytorch()
+
+
+def test_a_launcher_restarts_a_team_as_one_and_torchrun_resumes_it(tmp_path):
+    rig = Rig(tmp_path, Mix())
+    script = ["-m", "tests.team.loop", tmp_path]
+
+    def pids():
+        return {row["pid"] for row in rig.notes() if "pid" in row}
+
+    with rig.running(training=[sys.executable, *script, "fsdp2"], team=2):
+        rig.trains("trainer-0", 3)
+        first = pids()
+        os.kill(max(first), signal.SIGKILL)
+        rig.until(lambda: len(pids()) == 4)
+        assert not any(os.path.exists(f"/proc/{pid}") for pid in first)
+        rig.finish()
+    torchrun = ["-m", "torch.distributed.run", "--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0"]
+    with rig.running(
+        training=[sys.executable, *torchrun, "--local-addr=127.0.0.1", "--nproc-per-node=2", *script, "tp2"]
+    ):
+        rig.trains("trainer-0", 3)
+        rig.finish()
+    rig.check_against_plain_pytorch()
