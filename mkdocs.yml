@@ -18,6 +18,7 @@ nav:
           - Metrics, schedules, resuming: guides/habits.md
           - Held-out error: guides/evaluation.md
           - GPUs: guides/gpus.md
+          - One model on several GPUs: guides/teams.md
       - Running:
           - Sizing a run: guides/sizing.md
           - Slurm: guides/slurm.md

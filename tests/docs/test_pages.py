@@ -125,6 +125,12 @@ def lightning(here):
     assert run(here, PAIRS, TRANSFORM + FRAMEWORKS.block_with("LightningModule"))[1] == PAIRS_USED
 
 
+def teams(here):
+    page = Page("docs/guides/teams.md")
+    assert run(here, PAIRS, page.block_with("fully_shard"), page.block_with("--team 2"))[1] == PAIRS_USED
+    assert (here / "model.pt").exists()
+
+
 def accelerate(here):
     (diff,) = FRAMEWORKS.blocks("diff")
     after = "".join(line[1:] for line in diff.splitlines(keepends=True) if line[0] != "-")
@@ -187,7 +193,7 @@ def sizing(here):
 # The longest come first.
 WALKS = [
     *(tutorial_and_its_results, tutorials_drill, evaluation, python_guide, lightning, accelerate, readme),
-    *(separate_machines, bridge, python_guides_rollouts, loader, habits, sizing),
+    *(teams, separate_machines, bridge, python_guides_rollouts, loader, habits, sizing),
 ]
 
 

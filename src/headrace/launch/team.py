@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 
 from headrace.launch import parent_death
@@ -25,8 +26,8 @@ def team_command(size: int, command: list[str]) -> list[str]:
     return [sys.executable, *OPTIONS, str(size), *command]
 
 
-def team_size(command: list[str]) -> int:
-    return int(command[1 + len(OPTIONS)]) if command[1 : 1 + len(OPTIONS)] == OPTIONS else 1
+def team_size(command: Sequence[str]) -> int:
+    return int(command[1 + len(OPTIONS)]) if [*command[1 : 1 + len(OPTIONS)]] == OPTIONS else 1
 
 
 def run_team(size: int, command: list[str]) -> int:

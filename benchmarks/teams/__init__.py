@@ -1,0 +1,1 @@
+"""Teams under FSDP2, against PyTorch's hybrid sharding."""
