@@ -101,7 +101,7 @@ def run_peer(case: Case, links: int) -> dict[str, Any]:
 def run_headrace(
     case: Case, links: int, system: str = "team", commit_every_s: float = NEVER_S
 ) -> dict[str, Any]:
-    training = {"wire_dtype": case.wire, "checkpoint_every_s": commit_every_s, "checkpoint_history_mb": 1}
+    training = {"wire_dtype": case.wire, "checkpoint_every_s": commit_every_s, "checkpoint_history_mb": 0}
     staging = {"memory_mb": 2000 + case.parameters * 60e-6, "unseen_mb": 64, "reservoir_mb": 64}
     with (
         watching(case) as watch,

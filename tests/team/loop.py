@@ -15,19 +15,26 @@ from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, 
 from torch.nn.parallel import DistributedDataParallel
 
 import headrace
+from headrace.launch.team import MEETING_VARIABLE
 from tests.team.mixes import POINTS, WIDTH, Mix, loss_of, samples_of
 
 
 class Script:
     def __init__(self, folder, mix, layout):
         self.folder, self.mix, self.kind, size = folder, mix, layout[:-1], int(layout[-1])
-        self.mesh = mesh = headrace.team_mesh(model={"tp": size, "domain": size, "both": 2}.get(self.kind, 1))
+        mesh = headrace.team_mesh(model={"tp": size, "domain": size, "both": 2}.get(self.kind, 1))
+        self.mesh = mesh
+        if self.kind == "alone":
+            self.mesh = None
+            del os.environ[MEETING_VARIABLE]
         self.is_last = dist.get_rank() == size - 1
         model = mix.model(dist.get_rank() if self.kind in ("ddp", "tp", "plain") else 0)
         for block in model.blocks if self.kind in ("tp", "both") else ():
             parallelize_module(block, mesh["model"], {"up": ColwiseParallel(), "down": RowwiseParallel()})
         for module in (*model.blocks, model) if self.kind in ("fsdp", "both") else ():
             fully_shard(module, mesh=mesh["data"])
+        for module in (*model.blocks, model) if self.kind == "hybrid" else ():
+            fully_shard(module, mesh=mesh._unflatten(0, (2, 2), ("copies", "shards"))["copies", "shards"])
         for module in (model.blocks, model.head) if self.kind == "domain" else ():
             distribute_module(module, mesh["model"])
         self.model = DistributedDataParallel(model) if self.kind == "ddp" else model

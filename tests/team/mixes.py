@@ -9,7 +9,21 @@ from torch import nn
 from torch.optim import lr_scheduler
 
 WIDTH, HIDDEN, POINTS = 10, 28, 12  # neither width divides by 3, so shards are uneven
-LAYOUTS = ["ddp1", "ddp2", "ddp3", "fsdp1", "fsdp2", "fsdp3", "tp2", "domain2", "domain3", "both4", "plain3"]
+LAYOUTS = [
+    "ddp1",
+    "ddp2",
+    "ddp3",
+    "fsdp1",
+    "fsdp2",
+    "fsdp3",
+    "tp2",
+    "domain2",
+    "domain3",
+    "both4",
+    "plain3",
+    "alone1",
+    "hybrid4",
+]
 OPTIMIZERS = [
     ("SGD", {"lr": 0.05}),
     ("SGD", {"lr": 0.02, "momentum": 0.9, "nesterov": True, "weight_decay": 0.01}),

@@ -11,12 +11,15 @@ import pytest
 from tests.team.mixes import LAYOUTS, Mix
 from tests.team.rig import Rig
 
+FIRST_FEW = [("fsdp3", "alone1"), ("alone1", "both4"), ("ddp2", "domain3")]
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("HEADRACE_TEAM_MIXES", 3))))
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("HEADRACE_TEAM_MIXES", len(FIRST_FEW)))))
 def test_a_mix_trains_as_plain_pytorch_does(tmp_path, seed, record_property):
     draw = random.Random(seed)
-    first = LAYOUTS[(5 + 4 * seed) % len(LAYOUTS)]
+    first = draw.choice(LAYOUTS)
     second = draw.choice([layout for layout in LAYOUTS if layout[-1] != first[-1]])
+    first, second = FIRST_FEW[seed] if seed < len(FIRST_FEW) else (first, second)
     rig = Rig(tmp_path, Mix.drawn(draw), stagers=draw.choice([1, 2]), checkpoint_every_s=1)
     with rig.running():
         victim, *others = teams = [rig.start(first) for _ in range(rig.stagers)]

@@ -55,7 +55,7 @@ def test_one_trainer_that_leaves_has_its_whole_team_commit_and_leave(tmp_path):
             team.suffers(way, number)
             assert team.ends() == codes, team.logs()
             assert headrace.Ledger.open(rig.directory).committed >= max(rig.applied(team.name))
-        rig.finish(rig.start("ddp3"))
+        rig.finish(rig.start("fsdp2"))
     assert all(version.survives for version in headrace.Ledger.open(rig.directory).versions())
     rig.check_against_plain_pytorch()
 
@@ -64,7 +64,7 @@ def test_no_trainer_waits_for_ever_for_a_teammate_that_has_gone_another_way(tmp_
     rig = Rig(tmp_path, Mix())
     with rig.running():
         for way, sentence in (
-            ("raise", "ZeroDivision"),
+            ("raise", "left out a forward"),
             ("skip", "left out a forward"),
             ("flip", "memory is faulty"),
         ):
@@ -78,7 +78,7 @@ def test_no_trainer_waits_for_ever_for_a_teammate_that_has_gone_another_way(tmp_
     rig.check_against_plain_pytorch()
 
 
-def test_a_launcher_restarts_a_team_as_one_and_torchrun_resumes_it(tmp_path):
+def test_a_launcher_restarts_and_retrains_a_team_as_one_and_torchrun_resumes_it(tmp_path):
     rig = Rig(tmp_path, Mix())
     script = ["-m", "tests.team.loop", tmp_path]
 
@@ -91,6 +91,8 @@ def test_a_launcher_restarts_a_team_as_one_and_torchrun_resumes_it(tmp_path):
         os.kill(max(first), signal.SIGKILL)
         rig.until(lambda: len(pids()) == 4)
         assert not any(os.path.exists(f"/proc/{pid}") for pid in first)
+        headrace.retrain(rig.directory, training=[sys.executable, *script, "ddp2"])
+        rig.trains("trainer-0", 3)
         rig.finish()
     torchrun = ["-m", "torch.distributed.run", "--rdzv-backend=c10d", "--rdzv-endpoint=127.0.0.1:0"]
     with rig.running(

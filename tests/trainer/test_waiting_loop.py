@@ -18,6 +18,7 @@ from headrace.trainer.loop.outstanding import Outstanding
 from headrace.trainer.loop.parts import Parts
 from headrace.trainer.loop.supply import BatchSupply
 from headrace.trainer.loop.tracing import Tracer
+from headrace.trainer.team.alone import Team
 
 VERSION, STATE, POLLS_TO_SAVE = 3, 7, 5
 
@@ -54,7 +55,7 @@ def test_a_save_is_answered_while_the_loop_waits(waits_for, holds_a_batch):
     driver.on_message(Keep(VERSION, STATE), b"")
     driver.want(1)
     outstanding, tracer = Outstanding(replica, driver, None), Tracer(lambda: VERSION)
-    parts = Parts(MagicMock(), "node", replica, driver, None, Access(), outstanding, Mock(), tracer)
+    parts = Parts(MagicMock(), "node", replica, driver, None, Access(), outstanding, Mock(), tracer, Team())
     link = StagerLink(parts)  # with no run behind it
     link._connection = stager
     supply = BatchSupply(parts, link, Mock())

@@ -27,7 +27,9 @@ def team_command(size: int, command: list[str]) -> list[str]:
 
 
 def team_size(command: Sequence[str]) -> int:
-    return int(command[1 + len(OPTIONS)]) if [*command[1 : 1 + len(OPTIONS)]] == OPTIONS else 1
+    """Of a command from `team_command`, which may have been wrapped since."""
+    places = range(len(OPTIONS), len(command))
+    return next((int(command[at]) for at in places if [*command[at - len(OPTIONS) : at]] == OPTIONS), 1)
 
 
 def run_team(size: int, command: list[str]) -> int:

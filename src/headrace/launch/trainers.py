@@ -24,6 +24,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.launch.supervisor import Child, Supervisor
+from headrace.launch.team import team_command, team_size
 
 log = logging.getLogger(__name__)
 
@@ -32,7 +33,12 @@ def begin_with_own_command(run: Run, training: Sequence[str]) -> None:
     """For a launch that the user has just made. A job that is requeued goes on with the latest order's."""
     with suppress(HeadraceError):
         order, _ = _standing_orders(run)
-        if order and order.argv and training and order.argv != tuple(training):
+        if (
+            order
+            and order.argv
+            and training
+            and team_command(team_size(training), [*order.argv]) != [*training]
+        ):
             last, now = shlex.join(order.argv), shlex.join(training)
             log.warning("The run was last retrained with `%s`, and this launch runs `%s`.", last, now)
     forget_orders(run)
@@ -109,7 +115,8 @@ class Trainers:
     def _following(self, name: str, order: TrainingOrder | None) -> Child:
         child = replace(self._originals[name], may_restart=lambda: self._is_undisputed(order))
         if order:
-            child.argv = list(self._wrap(name, list(order.argv))) if order.argv else child.argv
+            if order.argv:
+                child.argv = list(self._wrap(name, team_command(team_size(child.argv), list(order.argv))))
             child.env, child.cwd, child.mark = child.env | order.env, order.cwd, f"{name}.{order.id}"
             child.log = child.log.with_name(f"{name}.retrain-{order.number}.log")
         return child

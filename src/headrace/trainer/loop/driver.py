@@ -15,7 +15,7 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.measures import Measures
-from headrace.core.messages import Abandon, BatchRef, Message, Save, Slot, Written
+from headrace.core.messages import Abandon, BatchRef, Load, Message, Save, Slot, Written
 from headrace.core.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
@@ -86,6 +86,7 @@ class ReplicaDriver(Generic[BatchT]):
         self.weights, self.joins = FirstWeights(), False  # see Attach
         # Called before first weights are saved, with the checkpoint that they are to be made of, if any.
         self.prepare_offer: Callable[[FileRef | None], None] = lambda source: None
+        self.goes_by: Callable[[int], bool] = lambda digest: False  # see state/other_digests.py
         self._copies: dict[int, BatchT] = {}  # by the batch's number
         self._draft: Draft | None = None
         self._saving: Saving | None = None
@@ -262,7 +263,10 @@ class ReplicaDriver(Generic[BatchT]):
             case ev.ReadDigest(message):
                 if isinstance(message, Save):
                     self.prepare_offer(message.source)
-                return ev.DigestRead(message, replica.digest())
+                state = replica.digest()
+                if isinstance(message, Load) and state != message.state and self.goes_by(message.state):
+                    state = replica.digest()
+                return ev.DigestRead(message, state)
             case ev.StartSave(request, wait):
                 room = self._memory[request.offset : request.offset + request.room]
                 self._saving = replica.begin_save(request.share, room)

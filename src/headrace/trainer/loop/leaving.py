@@ -59,6 +59,8 @@ class Leaving:
                 yield
                 if access.is_closed:
                     self.leave()
+                elif self.has_final_version and not self._parts.outstanding.batches:
+                    self._parts.team.leave()  # each may now end in its own time
         finally:
             access.lock.release()
 
@@ -120,6 +122,8 @@ class Leaving:
                     parts.run, parts.version, final, driver.machine.may_be_undone
                 )
                 parts.replica.load(data)
+                if parts.replica.digest() != state:
+                    parts.replica.goes_by(state)
                 driver.on_message(Keep(version, state), NOTHING)
             elif final[0] != parts.version or not driver.machine.has_version:  # it restores what is held here
                 driver.on_message(Keep(*final), NOTHING)
@@ -127,7 +131,6 @@ class Leaving:
             raise HeadraceError(ending.MISSED_THE_END)
         self.has_final_version = True
         parts.own_weights.note(None, parts.version)
-        parts.team.leave()
 
     def _await_other_thread(self) -> None:
         """Takes the lock of a closed trainer. Whoever has it now leaves the run before letting go."""

@@ -38,6 +38,7 @@ from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.state import unsaved_buffers
 from headrace.trainer.state.agreed_copy import AgreedCopy
 from headrace.trainer.state.model_checks import check_arguments, refuse_sharded
+from headrace.trainer.state.other_digests import digests_of
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
 from headrace.trainer.state.whole_state import MOST_READS, WholeState
@@ -85,6 +86,7 @@ class TorchReplica:
         )
         self.state = WholeState(model, self._stepping, averaged_buffers, clip_norm, ema_decay)
         self._copy: AgreedCopy | None = None
+        self._aliases: dict[int, int] = {}  # see `goes_by`
         self.update_under_way: Decision | None = None
         self._cleared_at, self._has_submitted, self.state_bytes = _autograd_position(), False, 0
         self.ahead = AheadStepper(optimizer, gradients) if step_ahead else None
@@ -111,8 +113,8 @@ class TorchReplica:
     def digest(self) -> int:
         """The first one after `apply` may use hashes from the step, so take it before the loop runs again."""
         if self.ahead:
-            return self.ahead.digest(self.state.digested, trusting=False) or 1
-        return self.device.digest(self.state.digested()) or 1
+            return self._named(self.ahead.digest(self.state.digested, trusting=False))
+        return self._named(self.device.digest(self.state.digested()))
 
     def check_digest(self) -> int:
         """Good enough to submit a gradient or to `apply`, but not to save.
@@ -121,8 +123,18 @@ class TorchReplica:
         but that change is then either undone by `apply`, or makes it raise `StateChanged`.
         """
         if self.ahead:
-            return self.ahead.digest(self.state.digested, trusting=True) or 1
+            return self._named(self.ahead.digest(self.state.digested, trusting=True))
         return self.digest()
+
+    def goes_by(self, digest: int) -> bool:
+        """Whether a trainer of another kind has that digest for this state. If so, this one now has too."""
+        if is_same := digest in digests_of(self.state.digested()):
+            self._aliases = {}
+            self._aliases = {self.digest(): digest}
+        return is_same
+
+    def _named(self, digest: int) -> int:
+        return self._aliases.get(digest, digest) or 1
 
     def refuse_scripts_change(self) -> NoReturn:
         """A digest cannot tell a script's change from a flipped bit, so both raise."""

@@ -7,7 +7,10 @@ about 2^-32 at worst.
 """
 
 import math
+import os
+from collections.abc import Callable
 from functools import lru_cache
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -17,7 +20,6 @@ from torch import Tensor
 from headrace.core.columns import checksum
 from headrace.storage import snapshot
 from headrace.trainer.team.boxes import Box, box_of
-from headrace.trainer.team.lockstep import Lockstep
 from headrace.trainer.team.tensors import local
 
 CHUNK_WORDS = 1 << 24  # on a GPU, where a chunk needs 8 bytes a word
@@ -25,23 +27,18 @@ MASK = (1 << 64) - 1
 _WORDS = {1: torch.uint8, 2: torch.int16}
 
 
-class TeamDigester:
-    def __init__(self, lockstep: Lockstep) -> None:
-        self._lockstep, self._disagreements = lockstep, 0
-
-    def digest(self, state: object) -> int:
-        """If two copies of anything differ, it never gives the same twice. So that state passes no check."""
-        text, tensors = snapshot.flatten(state, canonical=True)
-        rest = checksum(text, msgspec.json.encode([(str(each.dtype), [*each.shape]) for each in tensors]))
-        boxes = map(box_of, tensors)
-        own = [(box, keyed_sum(local(each), box)) for each, box in zip(tensors, boxes, strict=True)]
-        everyone = self._lockstep.exchange("a digest", (rest, own))
-        by_tensor = [set(sums) for sums in zip(*(sums for _, sums in everyone), strict=False)]
-        if any(each != rest for each, _ in everyone) or any(len(dict(s)) < len(s) for s in by_tensor):
-            self._disagreements += 1
-            return checksum(b"%d %r" % (self._disagreements, self._lockstep.now))
-        totals = [sum(value for _, value in sums) & MASK for sums in by_tensor]
-        return checksum(msgspec.json.encode([rest, totals]))
+def team_digest(state: object, exchange: Callable[[str, Any], list[Any]]) -> int:
+    """If two copies of anything differ, it never gives the same twice. So that state passes no check."""
+    text, tensors = snapshot.flatten(state, canonical=True)
+    rest = checksum(text, msgspec.json.encode([(str(each.dtype), [*each.shape]) for each in tensors]))
+    boxes = map(box_of, tensors)
+    own = [(box, keyed_sum(local(each), box)) for each, box in zip(tensors, boxes, strict=True)]
+    everyone = exchange("a digest", (rest, own, os.urandom(8)))
+    by_tensor = [set(sums) for sums in zip(*(sums for _, sums, _ in everyone), strict=False)]
+    if any(each != rest for each, _, _ in everyone) or any(len(dict(s)) < len(s) for s in by_tensor):
+        return checksum(everyone[0][2])
+    totals = [sum(value for _, value in sums) & MASK for sums in by_tensor]
+    return checksum(msgspec.json.encode([rest, totals]))
 
 
 def keyed_sum(values: Tensor, box: Box) -> int:

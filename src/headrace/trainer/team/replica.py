@@ -27,7 +27,7 @@ from headrace.trainer.state.whole_state import MOST_READS
 from headrace.trainer.team.boxes import box_of, distributed_like, distributed_moments
 from headrace.trainer.team.channel import Channel
 from headrace.trainer.team.checks import ELEMENTWISE, check_division
-from headrace.trainer.team.digest import TeamDigester, keyed_sum
+from headrace.trainer.team.digest import keyed_sum, team_digest
 from headrace.trainer.team.gradients import TeamGradients, TeamWriter
 from headrace.trainer.team.lockstep import Lockstep
 from headrace.trainer.team.saving import TeamSaving
@@ -40,7 +40,7 @@ class TeamDevice(Device):
     team_gradients: TeamGradients
 
     def __init__(self, lockstep: Lockstep, own: Device) -> None:
-        self._lockstep, self._own, self._digester = lockstep, own, TeamDigester(lockstep)
+        self._lockstep, self._own = lockstep, own
 
     def gradients(self, parameters: list[Tensor], sparse: set[Tensor], halved: bool) -> Gradients:
         self.team_gradients = TeamGradients(self._lockstep, parameters, halved)
@@ -50,7 +50,7 @@ class TeamDevice(Device):
         return TeamWriter(self.team_gradients)
 
     def digest(self, state: Any) -> int:
-        return self._digester.digest(state)
+        return team_digest(state, self._lockstep.exchange)
 
     def placement(self) -> Placement:
         return self._own.placement()

@@ -14,7 +14,11 @@ def local(tensor: Tensor) -> Tensor:
     return getattr(tensor, "_local_tensor", tensor)
 
 
+def whole(value: Any) -> Any:
+    """A DTensor as a plain one. Its other holders must ask for it too."""
+    return value.full_tensor() if is_distributed(value) else value
+
+
 def number_in(value: Any) -> float:
     """Of a loss or a metric. Each process may hold only a part of a DTensor's sum."""
-    value = value.detach() if hasattr(value, "detach") else value
-    return float(value.full_tensor() if is_distributed(value) else value)
+    return float(whole(value.detach() if hasattr(value, "detach") else value))
