@@ -15,31 +15,32 @@ from collections import deque
 from collections.abc import Container
 from dataclasses import dataclass
 from enum import Enum, auto
+from itertools import count
 from random import Random
 from statistics import median_low
 
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import Plan, Status
-from headrace.core.records import Decision, PartialSum
+from headrace.core.records import Decision, PartialSum, Phase
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import RecordDigest
 from headrace.protocol.round.annotation import annotate
-from headrace.protocol.round.pacing import Majority, choose_batch_s
+from headrace.protocol.round.pacing import choose_batch_s
 from headrace.protocol.round.round import (
     Event,
     GradientVoided,
     PlanFailed,
-    Planned,
     Reported,
     Round,
-    RoundHistory,
     RoundPhase,
-    Surveyed,
 )
-from headrace.protocol.round.stalls import Stalls, earliest_stage, gaps_in
+from headrace.protocol.round.slow_nodes import SlowNodes
+from headrace.protocol.round.stalls import earliest_stage, gaps_in
+from headrace.protocol.round.survey import Planned, Surveyed
 from headrace.protocol.round.vote import Turnout, Vote, Voters
+from headrace.protocol.round.waiting import Waiting
 from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine
 
 LONGEST_BATCH_S = 1e6
@@ -155,19 +156,18 @@ class Coordinator:
     ) -> None:
         """The other two machines are only read. `now` is by the membership's clock."""
         self._commit_log, self._membership, self._config = commit_log, membership, config
-        # Every stager must derive the same routes, so these two stand still while an attempt is planned.
+        # Every stager must derive the same routes, so these stand still while an attempt is planned.
         self.layout, self.suspected = Layout(), set[int]()  # the quarantined count as suspected here
+        self.relieved: set[int] = set()
         self.routes: Routes | None = None
+        self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
         self.decided_at = now
         self.batch_s = 0.0  # see Assignment
         self._cycles_s: deque[float] = deque(maxlen=9)
         self._overheads_s: deque[float] = deque(maxlen=9)  # what recent rounds took beyond that
         self._quarantine = Quarantine(random)
-        self._history = RoundHistory(commit_log.pointer.term)
-        self._stalls = Stalls()
-        self._summings_s = deque([0.0], maxlen=2)  # the lesser counts, so that one pause does not
-        self._summing_since = 0.0
+        self._attempts, self._waiting = count(1), Waiting(config.training.grace_ms / 1000)
         self._wake_at = float("inf")
         self._turnout: Turnout | None = None  # of the version that was last proposed
         self._open()
@@ -250,8 +250,7 @@ class Coordinator:
     def _open(self) -> None:
         self.phase, self.vote = CoordinatorPhase.OPEN, Vote(self.version, self._turnout)
         self.vote.state = self._commit_log.pointer.state  # I3: a digest on record is never voted on again
-        self.round = Round(self.version, self._history, self._config.training.grace_ms / 1000)
-        self._majority = Majority(min(self._summings_s))
+        self.round = Round(self.version, self._commit_log.pointer.term, self._attempts, self._waiting)
         self._digest_sent = False  # to the commit log, for the version that this round builds on
 
     def _step_round(
@@ -259,8 +258,6 @@ class Coordinator:
     ) -> list[CoordinatorEffect]:
         """`why` is for the trace, if the plan is dropped."""
         phase, planned = self.round.phase, self.round.planned
-        if phase is not RoundPhase.SUMMING:
-            self._summing_since = now
         asked = self.round.step(event, now)
         effects = self._trace(phase, planned, why)
         for effect in asked:
@@ -277,7 +274,6 @@ class Coordinator:
                     assert self.round.planned is not None
                     effects.append(Soon(ReceiptsDue(self.round.planned.attempt, partials)))
                 case Propose(decision, partials):
-                    self._summings_s.append(now - self._summing_since)
                     self.phase = CoordinatorPhase.UPDATING
                     self._turnout = self._count_turnout(partials)
                     effects.append(Propose(*self._annotated(decision, partials)))
@@ -320,12 +316,13 @@ class Coordinator:
             return []
         if commit_log.congested and self.round.phase is not RoundPhase.SUMMING:
             return []
-        if self.round.planned is None and self._majority.is_behind(membership.answering(now), now):
+        if self.round.planned is None and self._waiting.holds_back(membership.answering(now), now):
             return []
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
         silent = membership.silent(now)
+        statuses = [status for status in self.statuses() if status.stager not in silent]
         survey = Surveyed(
-            [status for status in self.statuses() if status.stager not in silent],
+            self._without_the_sidelined(statuses),
             self.routes,
             membership.members,
             self.vote.state,
@@ -333,8 +330,21 @@ class Coordinator:
             membership.answer_s,
             alone=len(membership.seen) - len(self.suspected | silent) <= 1,
             rows_are_whole=not self._quarantine.lately(now),
+            with_replicas=[status.stager for status in statuses if status.node.replicas],
         )
         return self._step_round(survey, now)
+
+    def _without_the_sidelined(self, statuses: list[Status]) -> list[Status]:
+        """They count after all if nobody else has a gradient, or if a drain waits for their samples."""
+        if not (sidelined := self.slow_nodes.sidelined):
+            return statuses
+        is_running = self._commit_log.log_state.phase is Phase.RUNNING
+        rest = [s for s in statuses if s.stager not in sidelined or (s.samples.unseen and not is_running)]
+        return (
+            rest
+            if any(s.gradients.working or s.gradients.announced or s.gradients.partials for s in rest)
+            else statuses
+        )
 
     def _count_vote(self, now: float, is_awaited: bool = False) -> None:
         if self.vote.state or self.vote.version != self.version:
@@ -342,7 +352,7 @@ class Coordinator:
         membership = self._membership
         answering, members = membership.answering(now), membership.members
         is_awaited = is_awaited or any(
-            status.partials or any(each.submitted for each in status.announced)
+            status.gradients.partials or any(each.submitted for each in status.gradients.announced)
             for status in answering
             if status.version == self.version
         )
@@ -382,6 +392,11 @@ class Coordinator:
 
     def _review(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
         effects: list[CoordinatorEffect] = []
+        membership = self._membership
+        silent = {stager for stager in membership.silent(now) if membership.seen[stager].status}
+        self.slow_nodes.note_silent(
+            silent, len(membership.seen), membership.patience_s + membership.heartbeat_s
+        )
         if planned := self.round.planned:
             effects = self._fail_plan("frozen", now) if frozen else self._check_plan(planned, now)
         if self.round.can_be_rerouted(now):
@@ -399,7 +414,7 @@ class Coordinator:
         ):  # until then, it may only be waiting for backward passes
             return []
         statuses, patience_s = self.statuses(), membership.patience_s + membership.heartbeat_s
-        if not self._stalls.is_stuck(planned.attempt, statuses, patience_s, now):
+        if not self._waiting.is_stuck(planned, statuses, patience_s, now):
             return []
         # Everybody answers, yet nothing moves: some link is cut.
         assert self.routes is not None
@@ -411,7 +426,7 @@ class Coordinator:
         return [Notice(logging.WARNING, text), *self._fail_plan(why, now)]
 
     def _fail_plan(self, why: str, now: float) -> list[CoordinatorEffect]:
-        self._stalls.note_failure()
+        self._waiting.note_failure()
         return self._step_round(PlanFailed(), now, why)
 
     def _newer_layout(self) -> Layout | None:
@@ -423,10 +438,12 @@ class Coordinator:
         membership, layout = self._membership, self._newer_layout()
         self._quarantined = self._quarantine.at(now, self.version, membership)
         suspected = membership.suspected(now) | self._quarantined
-        if layout is None and suspected == self.suspected:
+        relieved = self.slow_nodes.relieved
+        if layout is None and (suspected, relieved) == (self.suspected, self.relieved):
             return []
-        self.layout, self.suspected = layout or self.layout, suspected
-        self.routes = Routes(self.layout, suspected) if self.layout.model and self.layout.groups else None
+        self.layout, self.suspected, self.relieved = layout or self.layout, suspected, relieved
+        has_grid = self.layout.model and self.layout.groups
+        self.routes = Routes(self.layout, suspected, relieved) if has_grid else None
         return [*self._step_round(PlanFailed(), now, "the routes changed"), Broadcast()]
 
     # From one version to the next.
@@ -440,17 +457,29 @@ class Coordinator:
 
     def _on_decided(self, now: float) -> list[CoordinatorEffect]:
         restored = [Restored()] if self.phase is CoordinatorPhase.RESTORING else []
-        full_s = [status.batch_s for status in self.statuses() if status.batch_s > 0]
+        full_s = [status.gradients.batch_s for status in self.statuses() if status.gradients.batch_s > 0]
         self._cycles_s.append(now - self.decided_at)
         self._overheads_s.append(max(0.0, now - self.decided_at - (self.batch_s or max(full_s, default=0.0))))
         self.batch_s = min(choose_batch_s(full_s, median_low(self._overheads_s)), LONGEST_BATCH_S)
         self.decided_at = now
-        self._stalls.note_decision()
         self._open()
         effects: list[CoordinatorEffect] = [TraceMark("swapped", base=self.version - 1)]
-        effects.append(TracePhase(self.round.phase.name))
+        effects += [TracePhase(self.round.phase.name), *self._judge_speeds(now)]
         if layout := self._newer_layout():
             effects += [AdoptLayout(layout), Then(Reroute())]
         else:
             effects += self._reroute(now)
         return [*effects, *restored, Broadcast()]
+
+    def _judge_speeds(self, now: float) -> list[Notice]:
+        slow, seen = self.slow_nodes, self._membership.seen
+        relieved, sidelined = slow.relieved, slow.sidelined
+        slow.judge(self.statuses(), seen, self.cycle_s, now)
+        news = dict.fromkeys(slow.relieved - relieved, "owns no slices")
+        news |= dict.fromkeys(slow.sidelined - sidelined, "is left out of rounds")
+        return [
+            Notice(
+                logging.WARNING, f"Stager {seen[stager].member.name} {what} for now, as {slow.why(stager)}"
+            )
+            for stager, what in news.items()
+        ]

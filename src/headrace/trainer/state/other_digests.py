@@ -1,4 +1,4 @@
-"""A state has three digests: a CPU's, a GPU's and a team's. Its version has that of the trainers that made it.
+"""A state has three digests: a CPU's, a GPU's and a team's. Its version has that of those who made it.
 
 A resume may be on another of those. The loaded state is then checked against the version's own kind of digest
 (C2), and goes by that one for as long as it is unchanged.
