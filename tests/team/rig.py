@@ -1,5 +1,6 @@
 """A real run whose teams are forked from a server that has imported PyTorch, so that each starts at once."""
 
+import faulthandler
 import json
 import multiprocessing
 import os
@@ -27,6 +28,7 @@ def _teammate(folder, mix, layout, main, env):
     os.environ.update(env)
     os.dup2(os.open(folder / f"{env['HEADRACE_NAME']}.{env['RANK']}.log", os.O_WRONLY | os.O_CREAT), 2)
     torch.set_num_threads(1)
+    faulthandler.dump_traceback_later(PATIENCE_S - 10)  # so that the log of one that hangs says where
     main(loop.Script(folder, mix, layout))
 
 

@@ -55,6 +55,7 @@ class LightningStrategy(SingleDeviceStrategy):
     """
 
     strategy_name = "headrace"
+    _number_in_team = 0
     is_distributed = True  # or Lightning would ignore `sync_dist`, which must be refused
 
     def __init__(self, **options: Any) -> None:
@@ -283,7 +284,7 @@ class LightningStrategy(SingleDeviceStrategy):
         lightning = self._module.trainer
         self.trainer = self.trainer or self._make_trainer()
         self._lists = self._lists or CheckpointLists(
-            self.trainer._run, lightning.checkpoint_callbacks, self.trainer.id
+            self.trainer._run, lightning.checkpoint_callbacks, self.trainer.id + self._number_in_team
         )
         self._run_id = origin.id_of(self.trainer._run)
         self._count_versions()
