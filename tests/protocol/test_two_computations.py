@@ -198,6 +198,21 @@ def test_an_even_split_suspends_training_at_the_version_before():
         run.close_and_audit()
 
 
+@pytest.mark.parametrize("faulty", ["trainer-0", "trainer-1"])
+@pytest.mark.parametrize("restarted", [KEEPERS, ["stager-1"]])
+def test_a_restart_during_an_even_split_does_not_let_either_side_win(restarted, faulty):
+    with story(homes=(0, 1)) as run:
+        run.train(2)
+        swap, split = run.catch_decision(), run.version + 1
+        run.loop(faulty).replica.bias = 0.5
+        swap.release()
+        run.wait(1)
+        run.restart(*restarted)
+        run.until("both are dismissed", lambda: len(run.errors) == 2, 15)
+        run.until("it has gone back", lambda: run.restores == [split - 1])
+        run.errors.clear()
+
+
 def test_one_of_three_that_is_always_wrong_stops_nothing():
     with story() as run:
         run.train(2)

@@ -20,7 +20,7 @@ def twice(state: int) -> Ballot:
 def count(*nodes: list[Ballot], vote: Vote | None = None, is_awaited: bool = True, now: float = 0.0) -> Vote:
     """A node with no ballot has a replica that is yet to vote."""
     statuses = [status(n, ballots=each, yet_to_vote=int(not each), holds=0) for n, each in enumerate(nodes)]
-    vote = vote or Vote(0)
+    vote = vote or Vote(0, Turnout(len(nodes), len(nodes), len(nodes)))
     vote.count(Voters({str(s.stager): s for s in statuses}, statuses, len(nodes)), is_awaited, 0.1, now)
     return vote
 
@@ -65,6 +65,17 @@ def test_one_side_of_a_split_does_not_win_once_the_other_has_gone_back():
     vote = count([twice(A)], [twice(B)])
     vote.is_abandoned = True
     assert count([twice(A)], [], vote=vote).state == 0
+
+
+def test_nor_once_the_other_has_died_unless_a_second_node_agrees():
+    vote = count([twice(A)], [twice(B)])
+    assert count([twice(A)], vote=vote).state == 0 and vote.is_stuck
+    assert count([twice(A)], [once(A)], vote=vote).state == A
+
+
+def test_a_new_leader_takes_one_nodes_word_only_after_a_moment():
+    vote = Vote(0)
+    assert [count([twice(A)], [], vote=vote, now=now).state for now in (5.0, 5.3, 5.6)] == [0, 0, A]
 
 
 @pytest.mark.parametrize(

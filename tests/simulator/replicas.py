@@ -26,6 +26,7 @@ def _check_restore(truth: Truth, version: int, checkpoint: int, alive: dict[str,
     sound = dict(_sound(truth, version, alive))
     nodes = {alive[name].machine for name, held in sound.items() if held == version}
     is_on_record = any(each.state and each.decision.version == version for each in truth.pointers)
+    _check_gone_back(truth, version, [alive[name] for name, held in sound.items() if held == version - 1])
     for name, held in sound.items():
         if held == version and len(nodes) == 1 and not is_on_record:
             copy = alive[name].replica.copy
@@ -36,6 +37,15 @@ def _check_restore(truth: Truth, version: int, checkpoint: int, alive: dict[str,
                 held = version - 1
         if held > checkpoint:
             raise Broken("P4", f"version {held} was undone, though {name} was alive and held it")
+
+
+def _check_gone_back(truth: Truth, version: int, loops: list[TrainingLoop]) -> None:
+    """Replicas put their copies back before the restore, so what they hold does not show what it undoes."""
+    repeats = [(loop.machine, loop.driver.machine._moves.repeats) for loop in loops if not loop.failures]
+    nodes = {node for node, each in repeats if each.can_repeat(version)}
+    is_confirmed = len(nodes) > 1 or any(each.is_repeated(version) for _, each in repeats)
+    if is_confirmed and len(truth.computed.get(version, ())) == 1:
+        raise Broken("P4", f"version {version} was undone, though two computations agreed and none differed")
 
 
 def _restored_at(truth: Truth, version: int) -> int:

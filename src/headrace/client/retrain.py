@@ -19,6 +19,7 @@ from headrace.core.run import Run
 from headrace.transport.keepers import ask
 
 POLL_S = 0.2
+TELL_EVERY_S = 30.0
 
 
 def retrain(
@@ -92,6 +93,7 @@ def _request(
 def _await_takeover(run: Run, request: RetrainRequest, failure: Callable[[], str]) -> int:
     """`failure` says how the new script ended, once it has."""
     question = Ask(keep_checkpoint=request.source if isinstance(request.source, int) else None)
+    tell_at = time.monotonic() + TELL_EVERY_S
     while True:
         failed, answer = failure(), _ask_leader(run, question)
         if (commit := answer.pointer.commit) and answer.pointer.retrains >= request.number:
@@ -101,6 +103,9 @@ def _await_takeover(run: Run, request: RetrainRequest, failure: Callable[[], str
         if failed:
             raise HeadraceError(f"The new training failed to start, so the old one goes on. {failed}")
         _require_open(answer.pointer)
+        if (awaited := answer.status.get("waiting_for")) and time.monotonic() >= tell_at:
+            print(f"The run is waiting for {awaited}.", file=sys.stderr, flush=True)
+            tell_at = time.monotonic() + TELL_EVERY_S
         time.sleep(POLL_S)
 
 

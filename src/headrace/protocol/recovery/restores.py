@@ -30,7 +30,7 @@ NO_REPLICA_SHARE = 0.6  # of `lost_after_s`: the wait before a restore, if some 
 
 EVENLY_SPLIT = (
     "The optimizer's step is not reproducible from one trainer to another, and as many got each result, so "
-    "training is suspended at the version before: give all the same code, PyTorch build, kind of processor "
+    "training is suspended, and that step undone: give all the same code, PyTorch build, kind of processor "
     "and number of threads, or else replace the faulty machine, and start the trainers again."
 )
 

@@ -20,6 +20,7 @@ from headrace.core.messages.assignment import VoteTerms
 # Replicas keep no copy only where a second computation is all but certain: when a version has gradients from
 # this many nodes, whose trainers are waiting for its update, and the run has more than so many.
 WELL_ATTENDED_NODES, SMALL_RUN_NODES = 3, 4
+ROLL_CALL_S = 0.5  # for a new leader to hear the other nodes, before it takes one node's word
 
 
 class Voters(NamedTuple):
@@ -60,7 +61,7 @@ class Vote:
         self.is_stuck = self.is_abandoned = False
         self.is_split = False  # two digests have each been computed twice, by as many replicas
         self.awaited_since: float | None = None  # something has been waiting for the digest since then
-        self._wants_repeats = False
+        self._wants_repeats = self._was_split = False
 
     @property
     def terms(self) -> VoteTerms:
@@ -82,7 +83,8 @@ class Vote:
         tallies = self._tally(voters)
         if is_awaited and tallies and self.awaited_since is None:
             self.awaited_since = now
-        self._wants_repeats |= self.awaited_since is not None and now - self.awaited_since > patience_s
+        awaited_s = 0.0 if self.awaited_since is None else now - self.awaited_since
+        self._wants_repeats |= awaited_s > patience_s
         by_two = {s for s, each in tallies.items() if _are_two(each.replicas, len(each.nodes), voters.nodes)}
         twice = [
             state
@@ -92,14 +94,19 @@ class Vote:
         best = max(twice, key=lambda state: tallies[state].weight, default=0)
         rivals = [s for s in tallies if best and s != best and tallies[s].weight >= tallies[best].weight]
         self.is_split = any(state in twice for state in rivals)
+        self._was_split |= self.is_split
+        is_alone = bool(best) and best not in by_two
+        is_early = is_alone and self._turnout is None and voters.nodes > 1 and awaited_s < ROLL_CALL_S
         if best and not (
             self.is_split  # I3: neither side of an even split is trusted
             or any(tallies[state].may_be_repeated for state in rivals)  # I3: nor the first to repeat its step
-            or (best not in by_two and self.awaited_since is None and self._is_a_peer_near(voters))
+            or (is_alone and self._was_split)  # I3: nor a side whose rival has merely gone
+            or is_early  # I3: nor the first node that a new leader hears
+            or (is_alone and self.awaited_since is None and self._is_a_peer_near(voters))
         ):
             self.state = best
         may_grow = any(self._may_add_a_computation(status) for status in voters.answering)
-        self.is_stuck = bool(tallies) and not (self.state or may_grow)
+        self.is_stuck = bool(tallies) and not (self.state or may_grow or is_early)
 
     def _tally(self, voters: Voters) -> dict[int, _Computations]:
         tallies: defaultdict[int, _Computations] = defaultdict(_Computations)
