@@ -25,7 +25,7 @@ from headrace.trainer.loop.parts import Parts
 log = logging.getLogger(__name__)
 
 
-class Leaving:
+class Closer:
     def __init__(self, parts: Parts, link: StagerLink, optimizer: Optimizer) -> None:
         self._parts, self._access, self._driver, self._link = parts, parts.access, parts.driver, link
         self._timeout_s = parts.run.config.training.leave_timeout_s
