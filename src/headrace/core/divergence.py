@@ -33,7 +33,7 @@ class LossWatch(Struct):
 
     recent: list[float] = field(default_factory=list)
     ranges: dict[int, tuple[float, float]] = field(default_factory=dict)  # by field: see core/measures.py
-    allowance: float = 1.0  # the square of their recent growth
+    allowances: dict[int, float] = field(default_factory=dict)  # by field: the square of its recent growth
     worst: float = 0.0
     best: float = 0.0
     usual: float = 0.0
@@ -43,6 +43,11 @@ class LossWatch(Struct):
     @property
     def level(self) -> float:
         return median_low(self.recent)
+
+    @property
+    def allowance(self) -> float:
+        """The largest, and not their product: fields that grow together raise the loss only once."""
+        return max([1.0, *self.allowances.values()])
 
     def divergence(self, gradients_are_refused: bool) -> Onset | None:
         """A loss may overflow in fewer versions than the level takes to follow, and then no more are made."""
@@ -67,15 +72,19 @@ class LossWatch(Struct):
             self.recent, self.last_good, self.onset = [], decision.version, None
 
     def _allow_for(self, decision: Decision) -> None:
-        growth = 1.0
+        self._fade(FADING)
         for name, low, high in decision.ranges:
             least, most = self.ranges.pop(name, (low, low))
             low, high = self.ranges[name] = min(low, least), max(high, most)
             if high > low and self.worst:
-                growth = max(growth, (high - low) / (most - least) if most > least else NEW_FIELD_GROWTH)
+                growth = (high - low) / (most - least) if most > least else NEW_FIELD_GROWTH
+                self.allowances[name] = min(HUGE, self.allowances.get(name, 1.0) * growth * growth)
         while len(self.ranges) > MOST_FIELDS:
             del self.ranges[next(iter(self.ranges))]
-        self.allowance = min(HUGE, max(1.0, FADING * self.allowance) * growth * growth)
+
+    def _fade(self, factor: float) -> None:
+        faded = {name: each * factor for name, each in self.allowances.items() if name in self.ranges}
+        self.allowances = {name: each for name, each in faded.items() if each > 1}
 
     def _judge(self, version: int, loss: float) -> None:
         if not self.worst:
@@ -95,6 +104,6 @@ class LossWatch(Struct):
         if self.worst < level <= self.allowance * self.worst:
             # The rise uses the allowance up, or a loss that explodes by steps would lift its own ceiling.
             ceiling, self.worst = self._ceiling, level
-            self.allowance *= ceiling / self._ceiling
+            self._fade(ceiling / self._ceiling)
         self.best = min(self.best, abs(level))
         self.usual = min(level, self.usual + (USUAL_RISE - 1) * abs(self.usual))
