@@ -48,6 +48,8 @@ The loss on old samples alone would be the best, but a loop gives one loss for a
 
 **The first rule missed the turbulence example** at 300 times its rate, though its loss went from 0.016 to 2e9. The fields had just grown, each step of the explosion was within the allowance, and so each became the new worst.
 A rise of the worst now uses the allowance up.
+One seed in three was still missed, as several fields' growths had multiplied to an allowance of 3e8. Each field now has its own, and the largest counts, which was 53 there.
+That changes one figure in the table: from seed 1000, 2 runs that begin trained get a false alarm.
 
 **Losses that are not squares are mostly missed,** which is bug 860. They grow too little to pass 300 times the best, and a likelihood hides its error in its variance. Without that floor, runs that begin trained get false alarms.
 A second trigger, for a level that goes on climbing once it is above the worst, found at most 2 more of 77, and gave 1 to 10 false alarms in 141 such runs.

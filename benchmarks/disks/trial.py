@@ -56,8 +56,13 @@ class Refusal(Exception):
 
 
 class Trial:
-    def __init__(self, case: Case, original: Original, stranger: Path, directory: Path) -> None:
-        """`stranger` is another run, from which a lone keeper gets its foreign copies."""
+    def __init__(
+        self, case: Case, original: Original, stranger: Path, directory: Path, close: int = 0
+    ) -> None:
+        """`stranger` is another run, from which a lone keeper gets its foreign copies.
+
+        The keepers are told to open `close`, or else the latest.
+        """
         self._case, self._original, self._stranger = case, original, stranger
         self._rng, self._rig = random.Random(str(case[:5])), Rig(directory)
         self._directory, self._victim = self._rig.directory, self._rng.randrange(case.keepers)
@@ -65,7 +70,7 @@ class Trial:
         self._keepers = [f"keeper-{index}" for index in range(case.keepers)]
         pointer = latest_pointer(Run.open(original.directory))
         assert pointer and pointer.commit
-        self._commit, self._closes = pointer.commit, pointer.closes
+        self._commit, self._closes = pointer.commit, close or pointer.closes
         self._may_refuse = (case.keepers == 1 and case.kind != SAMPLES) or case.kind in SHARED
 
     def perform(self) -> dict[str, str]:

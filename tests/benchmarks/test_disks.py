@@ -15,10 +15,10 @@ def short_delays(monkeypatch):
     monkeypatch.setattr(trial, "DELAYS_S", (0, 0.3))
 
 
-def perform(case, runs, directory):
+def perform(case, runs, directory, close=0):
     (directory := directory / case.replace(":", "-")).mkdir()
     case = parse_case(case)
-    return trial.Trial(case, runs[case.end], directory / "no other run", directory).perform()
+    return trial.Trial(case, runs[case.end], directory / "no other run", directory, close).perform()
 
 
 def test_three_keepers_resume_whatever_befalls_one(tmp_path):
@@ -40,7 +40,7 @@ def test_a_lone_keeper_resumes_or_refuses_and_the_sweep_sees_one_that_goes_back(
             result = perform(case, runs, tmp_path)
             assert result["outcome"] == outcome, result
         (runs["closed"].directory / "reached-0.json").unlink()
-        result = perform("1:closed:directory:old:1:0", runs, tmp_path)
+        result = perform("1:closed:directory:old:1:0", runs, tmp_path, close=1)  # the one on the old disk
         assert result["outcome"] == "violation" and "went on from" in result["said"], result
 
 
