@@ -44,7 +44,25 @@ Samples from an earlier job's files have no one owner: two stagers read each fil
 "fresh at most once", but `--from scratch` in a later job then lost all of the earlier jobs for good. An owner chosen by hash would seldom be a holder. So
 each holder serves them. The ledger gives each one fate, and the running totals say that they are least values.
 
+## What it gains
+
+`python -m benchmarks recover --seeds 2 3 4`, on 4 cores of a busy machine, with about 2,000 versions a run. Left alone, the diverged run ends at a loss of 20.
+
+| | Seed 2 | 3 | 4 | Target |
+|---|---|---|---|---|
+| Held-out loss in the worst third, over a sound run's | 1.00 | 0.97 | 1.00 | 1.15 |
+| The same in the last third | 1.16 | 1.20 | 1.08 | |
+| Seconds with no version | 0.75 | 0.55 | 0.66 | 5 |
+| Versions until the verdict | 16 | 14 | 14 | 50 |
+| Versions undone | 321 | 324 | 164 | |
+| Longest block, in ms | 27 | 19 | 26 | 500 |
+
+The worst third is the first, which was trained on before the mistake, so that ratio flatters. The last third is probably worse because the schedule goes
+back with the checkpoint, and has not finished decaying when the stream ends. `best` went back up to 215 versions before the mistake, further than it had to:
+it goes by single evaluations, which are noisy.
+
 ## What the tests found
 
 - Simulator seed 1600023: a snapshot that a stager was fetching for an old trainer went to a new one just after the swap, which was then dismissed as old.
 - `tests/protocol/test_retrain.py` kills the leader, the stagers, the old trainers, the new, or all, at each of nine steps. It found nothing.
+- The benchmark found two faults in [the verdict](diverging.md). Six retrains in two runs of the check from outside found none.
