@@ -17,14 +17,16 @@ if TYPE_CHECKING:
     from headrace.producer.producer import Producer
     from headrace.trainer.frameworks.accelerate import Accelerator as Accelerator
     from headrace.trainer.frameworks.lightning import LightningStrategy as LightningStrategy
+    from headrace.trainer.frameworks.lightning_team import LightningTeamStrategy as LightningTeamStrategy
     from headrace.trainer.loop.loader import Loader
     from headrace.trainer.loop.trainer import Trainer
     from headrace.trainer.optimizer.progress import ProgressLR
     from headrace.trainer.saved_samples import SavedSamples
     from headrace.trainer.state.normalization import RunningNorm
+    from headrace.trainer.team.mesh import team_mesh
     from headrace.watch.overview import overview
 
-# Accelerator and LightningStrategy are left out, since each needs a library that may not be installed.
+# Accelerator and Lightning's strategies are left out, since each needs a library that may not be installed.
 __all__ = [
     "HeadraceError",
     "Ledger",
@@ -41,6 +43,7 @@ __all__ = [
     "retrain",
     "status",
     "stop",
+    "team_mesh",
 ]
 
 _HOMES = {
@@ -48,6 +51,7 @@ _HOMES = {
     "HeadraceError": "core.errors",
     "Ledger": "ledger.ledger",
     "LightningStrategy": "trainer.frameworks.lightning",
+    "LightningTeamStrategy": "trainer.frameworks.lightning_team",
     "Loader": "trainer.loop.loader",
     "LocalRun": "launch.local",
     "Producer": "producer.producer",
@@ -61,6 +65,7 @@ _HOMES = {
     "retrain": "client.retrain",
     "status": "client.client",
     "stop": "client.client",
+    "team_mesh": "trainer.team.mesh",
 }
 
 

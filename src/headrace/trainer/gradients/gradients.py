@@ -2,9 +2,9 @@
 
 A flag is the number of samples that gave the parameter a gradient. If its mean is 0, no trainer used
 the parameter, and the optimizer sees None, as it would on one machine. On a bfloat16 wire the gradients
-are packed two to an element, and on an int8 wire in blocks (`core/int8.py`); the flags never are. So a *value*
-is one number of a gradient, and an *element* is one entry of the vector. No block spans two parameters, whose
-gradients may differ greatly in size, so there each parameter's values are followed by zeros up to a block.
+are packed two to an element, and on an int8 wire in blocks (`core/int8.py`); the flags never are. So a
+*value* is one number of a gradient, and an *element* is one entry of the vector. No block spans two
+parameters, whose gradients may differ greatly in size: zeros fill up each one's last block.
 
 This module has the layout, and hands a mean to the optimizer. `writer.py` fills the vector.
 """
@@ -107,17 +107,27 @@ class Gradients:
             return range(first * int8.ELEMENTS, stop * int8.ELEMENTS)
         return range(values.start // 2, -(-values.stop // 2)) if self.pairs else values
 
+    def elements_read(self, length: int) -> list[range]:
+        """Those of a mean that `install` looks at."""
+        return [range(length)]
+
+    def grad_of(self, number: int) -> Tensor | None:
+        return self.parameters[number].grad
+
     def dense(self, number: int) -> Tensor | None:
         """That parameter's gradient as it stands: dense, real, and in the precision of the sum."""
-        grad = self.parameters[number].grad
+        grad = self.grad_of(number)
         if grad is None or (grad.dtype == self._dtype and grad.layout is torch.strided):
             return grad
         # Widened before it is weighted: half precision would overflow in the product.
         return as_real(grad.detach().to_dense()).to(self._dtype)
 
     def write_flags(self, vector: NDArray[Any], samples: int) -> None:
-        """Write each parameter's flag, and clear the spare half of the last pair if there is one."""
         vector[self._flags_at : self.elements] = [0 if p.grad is None else samples for p in self.parameters]
+        self.clear_padding(vector)
+
+    def clear_padding(self, vector: NDArray[Any]) -> None:
+        """The spare half of the last pair, if there is one."""
         vector[: self.pairs].view(np.uint16)[self.count :] = 0
 
     def install(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool = False) -> None:
