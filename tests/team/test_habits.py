@@ -1,5 +1,6 @@
 """What scripts do works in a team, or is refused."""
 
+import pytest
 import torch
 
 import headrace
