@@ -16,7 +16,7 @@ def rounding(ev: Evidence, e: Event) -> float:
 
     A gradient alone in its block is exact. A node, a row and the root may each be off by a step.
     """
-    shares = [share for _, share in e["mean"]]
+    shares: list[float] = [share for _, share in e["mean"]]
     if not ev.mix["int8"] or not shares:
         return 0.0
     is_guarded = min(shares) < max(shares) / 100  # then the largest values have coarser steps

@@ -118,9 +118,9 @@ class TrainingSettings(Section, frozen=True):
     # "bfloat16" halves the bytes: with 32 trainers and 64 MB, a round took 207 ms in place of 295. It is off
     # because it rounds gradients, and on one machine it made no more versions (1.00 of float32's). Turn it on
     # if a step is mostly exchange. See journal/bf16.md.
-    # "int8" sends 0.26 of the bytes: at 25 M parameters and 1 Gbit/s, a version takes GAIN of the time. It is
-    # off because it rounds more coarsely, and gains nothing where links are fast. Turn it on when `plan` or
-    # `status` advises it. See journal/int8.md.
+    # "int8" sends 0.26 of the bytes. It is off because it rounds more coarsely, which cost up to 0.3% of
+    # held-out loss. Turn it on when the links limit the round, as `plan` and `status` tell.
+    # See journal/int8.md.
     wire_dtype: Literal["float32", "bfloat16", "int8"] = "float32"
     # This, and `held_out_members`, give a loss on samples that were never trained on. That is no gain that
     # could be measured. They are off because those samples are lost to training, and the script needs an

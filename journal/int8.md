@@ -1,0 +1,46 @@
+# Eight bits on the wire
+
+## The problem
+
+At 25 M parameters, 500 ms of compute and 1 Gbit/s (`weather`'s `thin`), each of 8 nodes sends 176 MB of float32 a version, which takes 1.4 s. Nothing but fewer bytes helps.
+With bfloat16, trainers computed for 0.443 to 0.456 of the time in six runs of 15 s, which is less than under DDP's 16-bit hook. Eight bits make it 45 MB, or 0.36 s: about the length of the backward pass.
+
+## The format
+
+A prototype had settled three things. A scale for each 128 values, with stochastic rounding, gave 0.999 to 1.002 of float32's held-out loss on the example; four bits gave 1.004 to 1.011.
+Error feedback is out, since it puts one gradient in several versions, which breaks P5. And one value in each block that is 10,000 times the others raised the loss 3.6 to 4.2 times, so a guard is needed.
+
+| Guard | For | Against |
+|---|---|---|
+| The prototype's: the block goes as bfloat16 | 1.000 with those outliers | A block has two sizes, and which one is known only after each sum. Slots, results, the log of updates, frames that are read in place and a GPU's copies all rely on fixed places. Each would need room for the worst case, and a compacting pass. The prototype had this guard only in its study of the loss, never on its wire. |
+| **The same 128 bytes, read as small floats** | One size, so the protocol does not know of int8, except that slices end at blocks. It costs no bytes, so it can act early. | A guarded value keeps 2 to 4 bits of mantissa, not 7 |
+
+- The guard acts when an eighth of the nonzero values are under one step. The prototype's waited for half.
+- No block spans two parameters, so a bias is never rounded by its neighbour's scale.
+- A sum's noise is a hash of its block's values and its place. A seed from the version or the attempt would have had to travel, and a repaired row would have had other bits.
+  A trainer adds a new seed for each gradient, or one that never changes would always be rounded the same way.
+- Flags and the statistics of buffers follow the blocks in float32.
+
+## Held-out loss
+
+`python -m benchmarks rounding`: eight trainers, 1,000 versions of Adam, the real writer and sums. Int8's loss over float32's:
+
+| Model | Seeds 0, 1, 2 | Mean (target: 1.005 or less) |
+|---|---|---|
+| The example | 0.9995, 0.9999, 0.9998 | 0.9998 |
+| An FNO on Burgers' equation | 1.0033, **1.0059**, 1.0012 | 1.0034 |
+| A transformer on the same | **1.0051**, 0.9984, 1.0034 | 1.0023 |
+
+These models have under 100,000 parameters. Nothing larger was trained.
+
+## The kernels
+
+Nanoseconds of one core for a value, over 16 M values, on an AMD EPYC with AVX-512. Writing a float32 gradient into its slot takes 0.3.
+
+| | Pack | Sum of four | Widen |
+|---|---|---|---|
+| C | 0.31 | 0.46 | 0.24 |
+| C, every block guarded | 0.39 | 0.79 | 0.18 |
+| NumPy | 11 | 15 to 18 | 1.5 |
+
+So in C packing costs what the copy did. NumPy is right, and too slow to gain much: 0.28 s to pack 25 M values.
