@@ -29,6 +29,7 @@ SPELLINGS = [
             "drops": {"policy": "weighted", **WEIGHTS},
         }
     ),
+    "\ufeff# As Notepad saves it\r\nrun.seed = 7",
     "simulation = { memory_mb = 200, ring_mb = 0 }",
     "simulation = { memory_mb = 2e3, ring_mb = 100 }",
     "run.seed = 0xff_ff\r\nsimulation = { 'ring_mb' = +1_0e-1, deadline_ms = 450 }\r\n",

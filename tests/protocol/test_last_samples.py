@@ -27,6 +27,13 @@ def test_they_are_on_a_stager_with_no_trainer_whose_neighbours_have_cut_their_ba
     assert Handovers().update(statuses, Stocks(statuses), laggards=set(), now=0.0) == {1: [2]}
 
 
+def test_they_have_all_gone_to_the_first_of_several_trainers_to_come_back():
+    statuses = {1: status(1, unseen=1000, stock=1e6, intake=1e4), 2: status(2), 3: status(3)}
+    handovers, stocks = Handovers(), Stocks(statuses)
+    handovers.update(statuses, stocks, laggards=set(), now=0.0)
+    assert handovers.update(statuses, stocks, laggards=set(), now=1.0) == {1: [2, 3]}
+
+
 def test_they_are_held_by_a_loop_that_fetches_ahead_and_has_just_missed():
     """Seed 3014622. It was due replays at the next version, which could not come without its gradient."""
     with story(homes=(0,), put_samples=8) as run:

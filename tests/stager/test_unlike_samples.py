@@ -61,3 +61,10 @@ def test_an_evaluation_claims_only_the_steps_whose_shape_it_has(run, later_bytes
         assert buffer.steps_of(draws) == ((min(steps), max(steps)),)
         seen.update(steps)
     assert seen == set(range(20))
+
+
+@pytest.mark.parametrize("place", ["~/saves", "$HOME/saves"])
+def test_the_place_of_a_save_is_read_as_a_shell_would(tmp_path, monkeypatch, place):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    create_run(tmp_path, {"staging": {"carry_over_dir": place}})
+    assert Folder(Run.open(tmp_path)).path.parent == tmp_path / "saves"

@@ -3,6 +3,7 @@
 #include <stdlib.h>
 #include <string.h>
 
+#define BYTE_ORDER_MARK "\xEF\xBB\xBF"
 #define BARE_KEY "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789_-"
 
 typedef struct {
@@ -117,6 +118,7 @@ static bool read_line(Walk *walk) {
 }
 
 int hr_walk_toml(const char *text, TomlVisitor *visit, void *context) {
+    if (!strncmp(text, BYTE_ORDER_MARK, strlen(BYTE_ORDER_MARK))) text += strlen(BYTE_ORDER_MARK);
     Walk walk = {.at = text, .visit = visit, .context = context};
     for (skip_blanks(&walk); *walk.at; skip_blanks(&walk)) {
         if (read_line(&walk)) continue;

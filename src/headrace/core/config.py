@@ -187,6 +187,8 @@ class Config(Section, frozen=True):
 def parse_config(text: bytes, source: str = "run.toml") -> Config:
     try:
         return msgspec.convert(tomllib.loads(text.decode("utf-8-sig")), Config)
+    except UnicodeDecodeError:
+        raise HeadraceError(f"Correct {source}: it is not UTF-8 text, so save it as that.") from None
     except (ValueError, RecursionError, msgspec.ValidationError) as error:
         problem = str(error).replace("`$.", "`")
         raise HeadraceError(

@@ -68,7 +68,7 @@ class Folder:
     """Where a run's files lie, as this machine sees it. Any call may block, or raise OSError."""
 
     def __init__(self, run: Run) -> None:
-        elsewhere = run.config.staging.carry_over_dir
+        elsewhere = os.path.expanduser(os.path.expandvars(run.config.staging.carry_over_dir))
         self.path = run.directory / (
             Path(elsewhere, f"run-{run.config.run.id}") if elsewhere else "carry-over"
         )

@@ -33,7 +33,7 @@ LEAST_LEAD, MOST_LEAD = -0.3, 2.0
 
 
 class Stocks:
-    """The consumers' intakes and waits. Both are empty until half of them have measured their intake."""
+    """The consumers' intakes and waits, once half of those with samples have measured their intake."""
 
     def __init__(self, statuses: dict[int, Status]) -> None:
         consumers = {stager: status for stager, status in statuses.items() if status.node.active}
@@ -46,7 +46,9 @@ class Stocks:
         self.intakes: dict[int, float] = {}
         self.waits_s: dict[int, float] = {}
         self.mean_wait_s = self.level_s = 0.0
-        if not measured or 2 * len(measured) < len(consumers):
+        # One with no samples cannot measure its intake, and in a drain gets none until it has a wait.
+        measuring = sum(not each.samples.intake and each.samples.stock > 0 for each in consumers.values())
+        if not measured or len(measured) < measuring:
             return
         usual = max(fmean(measured), 1e-9)
         for stager, status in consumers.items():
