@@ -193,7 +193,7 @@ def test_a_put_does_no_more_work_among_many_kinds_than_among_few():
         with at_each_call(lambda: next(calls)):
             for step, kind in np.ndindex(2, kinds):
                 header[ring.RELEASES] += 1  # as a feeder does that keeps pace
-                rank.put(step, str(kind % 200), {"x": np.ones(1)})
+                rank.put(step, str(kind % 256), {"x": np.ones(1)})
         return next(calls) / kinds
 
     assert calls_a_put(400) < 2 * calls_a_put(4)

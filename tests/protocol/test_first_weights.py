@@ -5,8 +5,11 @@ from contextlib import contextmanager
 import pytest
 from msgspec.structs import replace
 
+from headrace.core.layout import ModelSpec
 from headrace.core.messages import Attach, Begin
-from headrace.protocol.replica.first_weights import OTHER_WEIGHTS, WRONG_MODEL
+from headrace.core.messages.assignment import RunWeights
+from headrace.core.records import FirstWeights
+from headrace.protocol.replica.first_weights import OTHER_WEIGHTS, WRONG_MODEL, fits
 from tests.protocol.script import KEEPERS, story
 
 BY_HAND, ANOTHER_JOB = 0, 2
@@ -170,3 +173,10 @@ def test_trainers_that_are_started_together_by_hand_agree_on_one_draw():
         run.until("all have started", lambda: all(post.process for post in run.site.of("trainer")))
         run.until("all train", lambda: all(run.loop(f"trainer-{n}").contributed_at > 0 for n in range(3)))
         assert run.pointer.commit.first_weights.job == BY_HAND
+
+
+def test_only_an_earlier_releases_run_may_have_another_structure_and_another_length():
+    """As it has for a compiled model with a constant buffer."""
+    ours, runs = ModelSpec(80, "float32", 1, structure=1), ModelSpec(85, "float32", 2, structure=2)
+    assert fits(ours, runs, RunWeights(first=None))
+    assert not fits(ours, runs, RunWeights(first=FirstWeights()))

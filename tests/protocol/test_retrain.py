@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from headrace.core.messages import Assignment, Attach, Collect, Dismiss, FileChunk, Save, Saved, Snapshot
 from headrace.protocol.replica.first_weights import REPLACED
 from tests.protocol.script import KEEPERS, story
+from tests.protocol.test_remembering import share_from
 from tests.simulator.retraining import retrain
 from tests.simulator.training import NO_SOURCE
 
@@ -80,6 +81,20 @@ def test_what_is_no_longer_held_is_recorded_as_rolled_back():
         run.restart("stager-0")
         until_training(run, begin(run, "scratch"))
         assert run.close_and_audit().ledger.totals()["dropped"]["rolled_back"]
+
+
+def test_what_is_left_of_the_past_keeps_the_weight_of_all_of_it():
+    with trained(staging={"reservoir_mb": 0.02}) as run:
+        run.train(100, within_s=60)
+        truth = run.site.truth
+        earlier = set(truth.puts)
+        until_training(run, begin(run, "scratch"))
+        run.train(60, within_s=60)
+        used = [part for *_, parts in truth.applied for part in parts if part.fresh and not part.is_redone]
+        replays = [part for *_, parts in truth.applied[-30:] for part in parts if not part.fresh]
+        assert share_from(replays, earlier) == pytest.approx(share_from(used, earlier), abs=0.1)
+        totals = run.close_and_audit().ledger.totals()
+        assert totals["dropped"]["rolled_back"] > totals["used"] / 2
 
 
 STEPS = {

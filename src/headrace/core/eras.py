@@ -29,7 +29,7 @@ class Use(IntEnum):
 class Era(Struct, frozen=True, array_like=True, gc=False):
     number: Natural = 0  # it also stands for the numbers up to the next era's, which were merged into it
     first_version: Natural = 0
-    samples: tuple[Natural, Natural] = (0, 0)  # used in surviving versions, and held out
+    samples: tuple[Natural, Natural] = (0, 0)  # used, unless a restore undid that; and held out
     steps: Steps | None = None  # of those samples
     forgotten: tuple[bool, bool] = (False, False)  # no stager has any of them
 

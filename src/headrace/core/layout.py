@@ -109,9 +109,7 @@ class ModelSpec(Struct, frozen=True, array_like=True):
         Its vector has another length if it averages other buffers.
         """
         is_alike = (self.dtype, self.pairs) == (other.dtype, other.pairs)
-        is_same_model = self.structure == other.structure or (
-            any_structure and self.elements == other.elements
-        )
+        is_same_model = any_structure or self.structure == other.structure
         return self.fingerprint != other.fingerprint and is_alike and is_same_model
 
     @property

@@ -24,7 +24,6 @@ from headrace.core.messages.assignment import FORGOTTEN
 from headrace.core.records import (
     RECENT_SCORES,
     Commit,
-    Decision,
     Entry,
     Evaluated,
     EventBatch,
@@ -334,9 +333,13 @@ class LogState(Struct):
             case Lost(process) if is_training and self.accounts[process].is_stager:
                 past.begin_era(self.term)
             case Version(decision, partials) if decision.restores is None:
-                past.count_version(decision.version, sum(partial.fresh for partial in partials))
-            case Version(decision):
-                past.count_version(decision.version, -self._undone_by(decision))
+                past.count_version(decision.version, sum(each.fresh - each.redone for each in partials))
+                past.redone += sum(each.redone - each.carried for each in partials)
+            case Version(decision):  # a retrain leaves the counts: what is used again stands for its own era
+                undone, past.redone = sum(samples for _, samples in self.uncommitted) - past.redone, 0
+                past.count_version(decision.version, -max(0, undone))
+            case Commit():
+                past.redone = 0
             case PhaseChange(Phase.CLOSING):
                 self.review_past()
                 past.closing = [id for id, each in self.accounts.items() if each.is_stager and each.live]
@@ -431,14 +434,10 @@ class LogState(Struct):
         if len(self.scores) > RECENT_SCORES + 1:
             del self.scores[min(self.scores)]
 
-    def _undone_by(self, decision: Decision) -> int:
-        """The samples whose use a restore or a retrain takes back."""
-        return sum(samples for _, samples in self.uncommitted) + decision.undone_samples
-
     def _enter_version(self, version: Version) -> None:
         number = version.decision.version
         if version.decision.restores is not None:
-            undone = self._undone_by(version.decision)
+            undone = sum(samples for _, samples in self.uncommitted) + version.decision.undone_samples
             self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
             self.is_set_back |= undone > 0 or self.phase is Phase.DRAINING
             if self.training_on_from:  # version numbers go on through a restore, but undone ones do not count

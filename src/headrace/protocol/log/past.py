@@ -30,6 +30,7 @@ class Chronicle(Struct, array_like=True):
     files: int = 0  # that stagers wrote at the last close
     files_found: int | None = None  # the most of those that this job's stagers have seen
     troubles: list[tuple[int, str]] = field(default_factory=list)  # each with its job
+    redone: int = 0  # uses since the last commit that a retrain made fresh again. No era counts those.
 
     def for_stagers(self, consumers: int, most_s: float, left_s: float) -> Past:
         """`most_s` is the setting for a save, and `left_s` the time until a stop's deadline."""

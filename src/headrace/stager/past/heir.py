@@ -31,6 +31,7 @@ class Heir:
         self._view, self._reservoirs = view, reservoirs
         self.eras: tuple[list[int], list[int]] = [], []
         self._known = SampleSet()
+        self._undone: set[tuple[Use, int]] = set()  # eras of which a retrain has spoilt a file's draw
         for use in uses_of(view):
             for era in reservoirs[use].thin_eras():
                 self.eras[use].append(era.number)
@@ -45,6 +46,7 @@ class Heir:
             label.used_in
         )
         if label.use == Use.REPLAY and is_undone:
+            self._undone.add((label.use, label.era))
             return
         if checkpoint < label.used_in < restored_at or not self._wants(label.use, label.era):
             return
@@ -67,7 +69,7 @@ class Heir:
         """Call it once a source's whole draw has been taken."""
         for use, reservoir in zip(Use, self._reservoirs, strict=True):
             for era, samples in stands_for[use].items():
-                if self._wants(use, era):
+                if self._wants(use, era) and (use, era) not in self._undone:
                     stratum, most = reservoir.stratum(era), reservoir.weight(place_of(reservoir.eras, era))
                     stratum.stands_for = min(most, stratum.stands_for + samples)
 

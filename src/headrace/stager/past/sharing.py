@@ -109,6 +109,8 @@ class Giver(Receiver):
             return self.on_down(link)
         if message.restore != _restore(view):  # one of the two still has samples that were rolled back
             return self.on_down(link)
+        if any(reservoir.is_refilling for reservoir in self._reservoirs):  # its draw would be a small one
+            return self.on_down(link)
         nbytes = [
             min(
                 asked, MOST_BYTES, MOST_BLOCKS * each.nbytes / max(1, sum(len(s.blocks) for s in each.strata))

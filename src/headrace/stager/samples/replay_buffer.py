@@ -272,7 +272,7 @@ class ReplayBuffer:
             block, count = draw.block, draw.hi - draw.lo
             if self._config.training.replay_share:
                 block.uses.extend((version, draw.lo, draw.hi))
-                self.reservoir.note_seen(block, draw.lo, draw.hi, era)
+                self.reservoir.note_seen(block, draw.lo, draw.hi, block.era if draw.is_redone else era)
             block.used_in, self.used = version, self.used + count
             if draw.fresh:
                 block.used += count

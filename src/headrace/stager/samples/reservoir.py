@@ -105,6 +105,7 @@ class Reservoir:
         self.strata = [Stratum()]  # one for each era
         self._consumers = 1
         self.nbytes = self.samples = 0  # the strata's sums
+        self.is_refilling = False  # with the samples that a retrain took out: see undone.py
         self._shapes: defaultdict[str, set[bytes]] = defaultdict(set)  # the schemas that each kind has had
 
     def __contains__(self, block: StoredBlock) -> bool:
@@ -241,6 +242,7 @@ class Reservoir:
             era.number
             for era, stratum in zip(self.eras, self.strata, strict=True)
             if not stratum.samples and era.samples[self.use] > (small if stratum.stands_for else 0)
+            if not (self.is_refilling and stratum.steps)
         )
 
     def steps(self, without: Container[int] = ()) -> tuple[Steps, ...]:

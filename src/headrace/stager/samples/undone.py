@@ -3,6 +3,7 @@
 They wait here, and not in the unseen buffer: they may fill the whole reservoir, and that buffer would shed
 them as a backlog. So they keep their room in the reservoir, and take the place of replays in a batch. The
 ledger calls them rolled back until a later use says otherwise, so nothing is written if they are let go.
+Each then goes back to its own era, which keeps its weight, so that replay stays uniform over the whole run.
 
 A copy from another stager is let go, since that one has the original. A sample from an earlier job has no
 original, so each stager that holds it serves it.
@@ -41,19 +42,22 @@ class UndoneSamples:
         # If a block's last use is in the history, so are those before.
         for block in [block for block in reservoir.blocks if retraining.undoes(block.used_in)]:
             reservoir.remove(block)
-            if block.uses:  # any other is a copy from another stager
+            if not block.uses:  # a copy from another stager, which is to be asked again
+                reservoir.stratum(block.era).stands_for = 0.0
+            else:
                 block.seen, undone = self._split(block, block.seen)
                 held[block] = held.get(block, []) + undone
                 if block.seen:
                     reservoir.add(block)
         for block in self._random.sample(list(held), len(held)):
             self.put(block, held[block])
+        reservoir.is_refilling = bool(self._order)
 
     def put(self, block: StoredBlock, ranges: Ranges) -> None:
         """Takes samples that have been used. Those whose use is in the history go to the reservoir."""
         used, undone = self._split(block, ranges)
         for lo, hi in used:
-            self._reservoir.note_seen(block, lo, hi, self._reservoir.eras[-1].number)
+            self._reservoir.note_seen(block, lo, hi, block.era)
         if undone and block not in self._ranges:
             self._ranges[block], self._nbytes = [], self._nbytes + block.nbytes
             self._order.append(block)
@@ -94,6 +98,7 @@ class UndoneSamples:
             self.samples -= sum(hi - lo for lo, hi in self._ranges.pop(block))
             self._nbytes -= block.nbytes
             del self._order[next(at for at in reversed(range(len(self._order))) if self._order[at] is block)]
+            self._reservoir.is_refilling = bool(self._order)
 
     def shrink(self, nbytes: float) -> None:
         while self.nbytes > nbytes and len(self._order) > 1:
