@@ -5,6 +5,7 @@ import pytest
 from headrace.core.records import Reason
 from headrace.core.samples import Holdout
 from headrace.feeder.windows import WholeCopy, Windows
+from headrace.stager.samples.replay_buffer import ReplayBuffer
 from tests.simulator.scenario import CUTTING_FROM
 from tests.simulator.story import NEXT_VERSION_S, check_seeds, simulate
 
@@ -41,6 +42,16 @@ def test_a_run_that_gives_up_more_steps_than_those_pairs_bar_gives_a_false_reaso
     monkeypatch.setattr(Holdout, "splits", lambda self, put, *how: splits(self, put, *how) or put.step > 10)
     ((_, sentence),) = simulate(HEALED_BEFORE_HELD_OUT_PAIRS).violations
     assert sentence.startswith("P1") and "reason='held_out_overlap'" in sentence
+
+
+@pytest.mark.usefixtures("_long_stretch")
+def test_a_run_that_trains_on_nothing_after_those_pairs_has_not_recovered(monkeypatch):
+    add = ReplayBuffer.add
+    monkeypatch.setattr(
+        ReplayBuffer, "add", lambda self, span, *how: span.put.step > 10 or add(self, span, *how)
+    )
+    ((_, sentence),) = simulate(HEALED_BEFORE_HELD_OUT_PAIRS).violations
+    assert "after 3 s without a fault, no new version" in sentence
 
 
 def a_target_is_freed_before_its_pair_is_cut(patch):
