@@ -123,3 +123,9 @@ def test_a_simulation_node_holds_whole_steps_until_their_last_target_however_lit
         "simulation.memory_mb" in text
         for text in predict(Config(), replace(job, node_bytes=3e9), FAST).warnings
     )
+
+
+def test_matching_by_id_holds_one_step_more():
+    job = Job(1, 1, 200e6, 4.0, 1966e3, 1, 12, 1, 0.1, targets=1)
+    by_row, by_id = (predict(Config(), replace(job, matches_ids=each), FAST) for each in (False, True))
+    assert by_id.memory_mb["simulation"] - by_row.memory_mb["simulation"] == pytest.approx(200, abs=1)

@@ -39,6 +39,14 @@ def until_training(run, trainers):
     run.until("they train", lambda: all(p.alive and p.program.contributed_at > since for p in posts), 60)
 
 
+def requeue(run):
+    run.close_and_audit()
+    run.until("all have ended", lambda: not run.site.of("keeper", "stager", "trainer"), 30)
+    run.site.resume()
+    until_training(run, OLD)
+    run.site.resuming = False
+
+
 def landing(run):
     """The pointers on either side of the latest retrain's swap."""
     pointers = run.site.truth.pointers
@@ -83,9 +91,10 @@ def test_what_is_no_longer_held_is_recorded_as_rolled_back():
         assert run.close_and_audit().ledger.totals()["dropped"]["rolled_back"]
 
 
-def test_what_is_left_of_the_past_keeps_the_weight_of_all_of_it():
+def test_what_is_left_of_an_earlier_job_keeps_the_weight_of_all_of_it():
     with trained(staging={"reservoir_mb": 0.02}) as run:
         run.train(100, within_s=60)
+        requeue(run)
         truth = run.site.truth
         earlier = set(truth.puts)
         until_training(run, begin(run, "scratch"))
@@ -201,11 +210,7 @@ def test_the_user_may_go_back_past_a_latest_checkpoint_that_is_damaged_everywher
 
 def test_a_new_model_in_a_later_job_is_trained_on_the_samples_that_were_carried_over():
     with trained() as run:
-        run.close_and_audit()
-        run.until("all have ended", lambda: not run.site.of("keeper", "stager", "trainer"), 30)
-        run.site.resume()
-        until_training(run, OLD)
-        run.site.resuming = False
+        requeue(run)
         begin(run, "scratch", fingerprint=2, structure=1)
         go_on = reach(run, "asked to load")
         held = Counter(

@@ -98,6 +98,7 @@ def plan(
         int, Option(min=0, help="As in `declare`, counting only steps that are put.")
     ] = 0,
     targets: Annotated[int, Option(min=1, help="As in `declare`.")] = 1,
+    match_id: Annotated[bool, Option("--match-id", help="Particles find their targets by id.")] = False,
     ready_cut: Annotated[
         bool, Option("--ready-cut", help="Ranks put samples, and declare no cut or target.")
     ] = False,
@@ -122,12 +123,12 @@ def plan(
 
     if ready_cut and target_after:
         raise HeadraceError("Leave out --ready-cut: a kind that has targets is copied whole.")
-    if targets > 1 and not target_after:
-        raise HeadraceError("Give --target-after with --targets.")
+    if (targets > 1 or match_id) and not target_after:
+        raise HeadraceError("Give --target-after with --targets or --match-id.")
     stream = feeders, ranks, step_mb * 1e6, step_s, sample_kb * 1e3
     job = Job(*stream, trainers, parameters, batch, compute_ms / 1e3, layers, step_ahead, node_gb * 1e9)
     pairing = {"targets": targets, "target_after": target_after} if target_after else {}
-    job = msgspec.structs.replace(job, is_whole=not ready_cut, **pairing)
+    job = msgspec.structs.replace(job, is_whole=not ready_cut, matches_ids=match_id, **pairing)
     network = Network(link_gbit_s * 1e9 / 8, latency_ms / 1e3, slowest_link_gbit_s * 1e9 / 8)
     prediction = predict(Run.open(run_dir).config, job, network)
     print(msgspec.json.encode(prediction).decode() if as_json else describe(prediction, job))

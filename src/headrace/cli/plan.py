@@ -65,6 +65,12 @@ class Job(Struct, frozen=True):
     is_whole: bool = True  # ranks put whole arrays, and the feeder cuts them
     targets: int = 0
     target_after: int = 1  # in steps that are put
+    matches_ids: bool = False
+
+    @property
+    def waiting_steps(self) -> int:
+        """In a ring, beside the latest. Ids are matched only once the step after the target has begun."""
+        return self.targets * self.target_after + self.matches_ids
 
 
 class Network(Struct, frozen=True):
@@ -124,7 +130,7 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
     buffered = job.trainers * budget.unseen_bytes * TARGET_FILL / waiting_share
     # A rank copies whole arrays however few samples are kept, and holds them until their last target.
     copied = job.step_bytes / job.ranks if job.is_whole else wanted / ranks
-    held_steps = 1 + job.targets * job.target_after
+    held_steps = 1 + job.waiting_steps
     rooms = {"staging": buffered, "simulation": wanted * ring / (held_steps * copied)}
     settings = {section: _setting(config, section) for section in rooms}
     ceilings = rates | {settings[section]: room for section, room in rooms.items()}
@@ -164,7 +170,7 @@ def describe(prediction: Prediction, job: Job) -> str:
         "sockets": ", ".join(f"{role} {count}" for role, count in p.sockets.items()),
         "memory": ", ".join(f"{node} node {mb:,} MB" for node, mb in p.memory_mb.items()),
         "carry-over": f"up to {p.carry_over_mb:,} MB of samples saved at a close (staging.carry_over_mb)",
-        "rings": f"hold {job.targets * job.target_after} step(s) that wait for their targets"
+        "rings": f"hold {job.waiting_steps} step(s) that wait for their targets"
         + ("" if job.targets else ": if a kind has targets, give --target-after and --targets"),
         "model": f"{p.model_copies:g} copies on a trainer node beside the plain loop's and the log; "
         f"up to {p.peak_model_copies:g} around a checkpoint",

@@ -62,7 +62,8 @@ class Chronicle(Struct, array_like=True):
 
     def begin(self, used: int, held_out: int, last_step: int) -> None:
         """The figures are those so far, which are 0 unless an older release began the run."""
-        self.eras = [Era(samples=(used, held_out), steps=(0, last_step) if used or held_out else None)]
+        knows_steps = (used or held_out) and last_step  # the first releases recorded no step
+        self.eras = [Era(samples=(used, held_out), steps=(0, last_step) if knows_steps else None)]
         self.begun_in = [(0, 0)]
 
     def begin_era(self, term: int) -> None:
