@@ -5,6 +5,7 @@ import shlex
 import sys
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from headrace.client.client import GIVE_UP_S, REPLY_S
@@ -20,6 +21,7 @@ from headrace.transport.keepers import ask
 
 POLL_S = 0.2
 TELL_EVERY_S = 30.0
+CALL_OFF_S = 5.0  # for every launcher to see that an order is over, and to end its new trainers
 
 
 def retrain(
@@ -51,8 +53,13 @@ def retrain(
     request, file = _request(pointer, source)
     env = as_variable(request, file)
     if has_launcher(run):
-        with order_training(run, request.number, argv, env) as order:
-            return _await_takeover(run, request, order.failure)
+        try:
+            with order_training(run, request.number, argv, env) as order:
+                return _await_takeover(run, request, order.failure)
+        except KeyboardInterrupt:
+            with suppress(HeadraceError):  # the order is withdrawn, but perhaps too late
+                return _await_takeover(run, request, lambda: "interrupted")
+            raise
     words = [f"{name}={shlex.quote(value)}" for name, value in env.items()]
     print(
         "No launcher runs this run's trainers. Start the new ones beside the old, on each training node:\n"
@@ -93,14 +100,17 @@ def _request(
 def _await_takeover(run: Run, request: RetrainRequest, failure: Callable[[], str]) -> int:
     """`failure` says how the new script ended, once it has."""
     question = Ask(keep_checkpoint=request.source if isinstance(request.source, int) else None)
-    tell_at = time.monotonic() + TELL_EVERY_S
+    hopeless_from, tell_at = time.monotonic(), time.monotonic() + TELL_EVERY_S
     while True:
         failed, answer = failure(), _ask_leader(run, question)
         if (commit := answer.pointer.commit) and answer.pointer.retrains >= request.number:
             if commit.retraining.request != request:
                 raise HeadraceError("Another retrain came first: see `headrace checkpoints`, and try again.")
             return commit.retraining.version
-        if failed:
+        # Other new trainers may live for a moment longer, and their takeover may be under way.
+        if not failed or answer.is_retraining:
+            hopeless_from = time.monotonic()
+        elif time.monotonic() - hopeless_from >= CALL_OFF_S:
             raise HeadraceError(f"The new training failed to start, so the old one goes on. {failed}")
         _require_open(answer.pointer)
         if (awaited := answer.status.get("waiting_for")) and time.monotonic() >= tell_at:

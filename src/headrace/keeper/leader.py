@@ -520,7 +520,11 @@ class Leader:
         status["training_on"] = status["phase"] == "draining" and trains_on
         # The leader knows only of the feeders that have reported to it, but the metrics history knows of all.
         status["max_block_ms"] = max(status["max_block_ms"], self._metrics.worst_block_ms)
-        link.send(Answer(published.pointer, status, self._metrics.pack() if with_history else b""))
+        is_landing = self.commit_log.is_starting_afresh
+        has_landed = self.commit_log.pointer.retrains > published.pointer.retrains
+        is_retraining = bool(self._checkpoints.commits.takeover) or is_landing or has_landed
+        history = self._metrics.pack() if with_history else b""
+        link.send(Answer(published.pointer, status, history, is_retraining))
 
 
 def turn_away(link: Link, message: Request, error: str = "", waiting: str = "") -> None:

@@ -89,3 +89,4 @@ class Answer(Message):
     pointer: CommitPointer
     status: dict[str, Any]  # docs/reference/status.md lists the keys
     metrics_history: bytes = b""  # if it was asked for, and the keeper has it yet
+    is_retraining: bool = False  # a retrain that this pointer lacks is offered, or on its way into it
