@@ -15,7 +15,7 @@ from headrace.core.run import Run
 from headrace.launch.children import ChildFactory
 from headrace.launch.rundir import create_run
 from headrace.launch.supervisor import Supervisor
-from headrace.launch.trainers import Trainers, begin_with_own_command
+from headrace.launch.trainers import LaunchedTrainers, begin_with_own_command
 from tests.system.rig import until
 
 OLD, NEW = ["sleep", "300"], ["sh", "-c", "echo $WORD >> started; exec sleep 300"]
@@ -24,7 +24,7 @@ OLD, NEW = ["sleep", "300"], ["sh", "-c", "echo $WORD >> started; exec sleep 300
 class Machine:
     def __init__(self, run, supervisor, pointer):
         self.run, self.supervisor, self.pointer = run, supervisor, pointer
-        self.trainers = Trainers(run, supervisor)
+        self.trainers = LaunchedTrainers(run, supervisor)
         self.first = self.trainers.enlist(ChildFactory(run.directory, 1).trainer("trainer-0", OLD, "node", 0))
 
     def pid(self, name="trainer-0"):

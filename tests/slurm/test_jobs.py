@@ -128,15 +128,6 @@ def test_the_script_runs_on_one_node_and_a_failing_simulation_fails_the_job(site
     assert second.closed and second.audit() == [] and second.committed >= first.committed
 
 
-def test_the_stream_stays_open_between_one_producer_and_the_next(site, tmp_path):
-    user = User(site, tmp_path, nodes=1)
-    user.edit("run.toml", "# ranks = 0", "ranks = 1")
-    programs = "--simulation", shlex.join(simulation(producers=2)), "--training", shlex.join(training())
-    state, said = user.await_end(user.submit(1, *programs))
-    assert state == "COMPLETED", said
-    assert user.bring_home(keepers=1).totals()["used"] == 2 * SAMPLES
-
-
 @needs_mpi
 def test_a_simulation_has_finished_only_if_its_tasks_ran(site, tmp_path):
     user = User(site, tmp_path, nodes=1)
@@ -378,17 +369,20 @@ def test_an_ensembles_members_share_nodes_and_each_is_restarted_alone(site, tmp_
     ]
 
 
-def test_a_copys_script_trains_the_copy_and_leaves_the_original_alone(site, tmp_path):
+def test_a_copys_script_trains_only_the_copy_whose_stream_stays_open_between_two_producers(site, tmp_path):
     user = User(site, tmp_path, nodes=1)
+    user.edit("run.toml", "# ranks = 0", "ranks = 1")
     copy = shutil.copytree(user.directory, user.directory.with_name("a copy"))
     (site.directory / "secrets.py").write_text("raise SystemExit('a file of the working directory was run')")
-    rank, trainer = ([sys.executable, "-P", *command[1:]] for command in (simulation(), training()))
+    rank, trainer = ([sys.executable, "-P", *command[1:]] for command in (simulation(2), training()))
     programs = "--simulation", shlex.join(rank), "--training", shlex.join(trainer)
     state, said = user.await_end(
         site.run("sbatch", "--parsable", "--nodes=1", copy / "job.sbatch", *programs)
     )
     assert state == "COMPLETED", said
     assert list(copy.glob("keeper-0/checkpoint/*")) and not list(user.directory.glob("keeper-*"))
+    user.directory = copy
+    assert user.bring_home(keepers=1).totals()["used"] == 2 * SAMPLES
 
 
 def test_a_new_job_goes_on_after_a_cancelled_drain_and_a_stop_in_the_queue_is_for_good(site, tmp_path):

@@ -18,12 +18,14 @@ import headrace
 from headrace.cli import report
 from headrace.cli.follow import follow
 from headrace.client.exits import EXITS_FILE, STOP_FILE
+from headrace.client.training_order import ORDERS_DIRECTORY
 from headrace.core.eras import describe_steps
 from headrace.core.errors import HeadraceError
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP
 from headrace.launch.children import THREAD_VARIABLES
 from headrace.launch.local import LocalRun
 from headrace.launch.rundir import claim_directory
+from headrace.launch.starts import SIMULATION_LOCK, STARTS_FILE
 
 RANKS, FEEDERS, TRAINERS, GROUP_SIZE = 4, 2, 6, 2
 BATCH, REPLAY_SHARE, ROUND_MS = 128, 0.5, 40
@@ -34,7 +36,7 @@ SEED = 0
 MARK = ".demo"  # shows that a demo ran in a directory, and by its time when that ended
 PICTURE = "prediction.png"
 OWN: tuple[str, ...] = ("run.toml", "secret", "keeper-0", "reached-0.json", "logs", "begun", "simulating")
-OWN += ("carry-over", EXITS_FILE, STOP_FILE, PICTURE)
+OWN += ("carry-over", EXITS_FILE, STARTS_FILE, SIMULATION_LOCK, STOP_FILE, ORDERS_DIRECTORY, PICTURE)
 
 
 def demo(directory: Path, seconds: float, console: Console) -> bool:

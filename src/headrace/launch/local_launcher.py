@@ -25,7 +25,7 @@ from headrace.launch.mistakes import shared_mistake
 from headrace.launch.reaper import reap
 from headrace.launch.record import Launch
 from headrace.launch.supervisor import STRIKES, TICK_S, Child, Supervisor
-from headrace.launch.trainers import Trainers
+from headrace.launch.trainers import LaunchedTrainers
 from headrace.ring.endings import bytes_left_behind
 from headrace.transport.keepers import ask
 from headrace.transport.machine import NODES_VARIABLE, RANKS_VARIABLE, machine_bytes
@@ -67,7 +67,7 @@ class LocalLauncher(Launcher):
         threads = len(os.sched_getaffinity(0)) // everybody
         self._make = ChildFactory(self.run.directory, threads, spec.env, spec.wrap)
         self.supervisor = Supervisor(lambda: launch.phase)
-        self._trainers = Trainers(self.run, self.supervisor, spec.wrap)
+        self._trainers = LaunchedTrainers(self.run, self.supervisor, spec.wrap)
         self.error = ""  # that the keepers report, as the user's thread last heard it
         self.is_over = threading.Event()  # the lifecycle is; and if it gave up, that is on record
         self._leaving = threading.Event()

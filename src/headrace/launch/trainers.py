@@ -55,7 +55,7 @@ def _id(order: TrainingOrder | None) -> str:
     return order.id if order else ""
 
 
-class Trainers:
+class LaunchedTrainers:
     def __init__(
         self,
         run: Run,

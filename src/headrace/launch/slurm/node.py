@@ -26,7 +26,7 @@ from headrace.launch.record import phase_since
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.placement import NodeRoles
 from headrace.launch.supervisor import STRIKES, Child, Supervisor
-from headrace.launch.trainers import Trainers
+from headrace.launch.trainers import LaunchedTrainers
 
 SILENCE_S = 3.0
 TURN_S = 2.0
@@ -162,7 +162,7 @@ def run_node(directory: Path) -> None:
     phase = partial(phase_since, run, spec.earlier_close)
     notes, look_at = NodeNotes(directory, phase), time.monotonic()
     with closing(Supervisor(phase)) as supervisor:
-        trainers = Trainers(run, supervisor)
+        trainers = LaunchedTrainers(run, supervisor)
         supervisor.add(*(trainers.enlist(c) if c.is_trainer else c for c in _children(run, spec, node)))
         while not any(child.is_role and child.finished for child in supervisor.children.values()):
             if supervisor.failure:

@@ -68,6 +68,8 @@ def run_simulation_job(directory: Path, options: Options) -> None:
                 "The simulation has finished with no trainer running, so its samples were lost: "
                 "submit the script with --only training too, and raise --wait-s if that job may be late."
             )
+        if not job.nodes.spec.placement.feeders:
+            log.warning("No training job had the run open at the end, so the last steps were not trained on")
 
 
 class SimulationJob(JobShell):
