@@ -381,6 +381,7 @@ def test_a_copys_script_trains_only_the_copy_whose_stream_stays_open_between_two
     )
     assert state == "COMPLETED", said
     assert list(copy.glob("keeper-0/checkpoint/*")) and not list(user.directory.glob("keeper-*"))
+    (site.directory / "secrets.py").unlink()
     user.directory = copy
     assert user.bring_home(keepers=1).totals()["used"] == 2 * SAMPLES
 
