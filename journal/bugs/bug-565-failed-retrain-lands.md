@@ -7,7 +7,7 @@
 **Cause.** The command gave its verdict at the first failure, while another new trainer's offer was being committed. An interrupt had the same gap.
 
 **Fix.** The leader's answer says whether a takeover is offered or landing. After a failure or an interrupt, the command waits until none has been for 5 s, in which launchers end the other new trainers, and reports one that lands.
-A launcher that is frozen for longer, while its new trainer goes on starting, can still land one later. Ending that needs a record in the commit pointer of the orders that were called off.
+A launcher may be frozen for longer, so a new trainer also looks at its own order before it saves the state that would take over.
 The command also says every 30 s what the run waits for: behind trainers that hung, it was silent.
 
 **Test.** `tests/cli/test_retrain_command.py`.

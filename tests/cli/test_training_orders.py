@@ -2,13 +2,13 @@
 
 import os
 import signal
-from contextlib import closing
+from contextlib import closing, suppress
 from types import SimpleNamespace
 
 import psutil
 import pytest
 
-from headrace.client.training_order import order_training
+from headrace.client.training_order import order_training, read_orders, refuse_called_off
 from headrace.core.errors import HeadraceError
 from headrace.core.records import Phase
 from headrace.core.run import Run
@@ -96,3 +96,16 @@ def test_the_pointer_decides_on_an_order_that_was_withdrawn_and_no_old_script_st
     machine.pointer.retrains, machine.first.held = int(lands), False
     machine.until(lambda: machine.pid() and len(machine.started()) == 1 + lands)
     assert machine.first.starts == (1 if lands else 2)
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_a_new_trainer_that_outlives_its_order_does_not_take_over(machine, monkeypatch, is_withdrawn):
+    with suppress(KeyboardInterrupt), order_training(machine.run, 1, NEW, {}) as placed:
+        for name, value in read_orders(machine.run)[-1].env.items():
+            monkeypatch.setenv(name, value)
+        refuse_called_off(machine.run)
+        if is_withdrawn:
+            raise KeyboardInterrupt
+        placed.fail("Another exited.")
+    with pytest.raises(HeadraceError, match="called off"):
+        refuse_called_off(machine.run)

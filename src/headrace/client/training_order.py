@@ -18,6 +18,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.run import Run, is_held, locked
 
 ORDERS_DIRECTORY = "retraining"
+ORDER_VARIABLE = "HEADRACE_ORDER"  # the id of the order that a trainer was started for
 
 
 class TrainingOrder(msgspec.Struct, frozen=True):
@@ -64,7 +65,8 @@ def order_training(
     directory = run.directory / ORDERS_DIRECTORY
     with locked(directory / "lock", "wait for the other `headrace retrain` to end"):
         current = landed_order(read_orders(run), number - 1)
-        order = TrainingOrder(os.urandom(8).hex(), number, None, None, dict(env))
+        name = os.urandom(8).hex()
+        order = TrainingOrder(name, number, None, None, {**env, ORDER_VARIABLE: name})
         if argv:
             order = replace(order, argv=tuple(argv), cwd=os.getcwd())
         elif current:
@@ -93,6 +95,14 @@ def read_orders(run: Run) -> list[TrainingOrder]:
         raise HeadraceError(
             f"Cannot read {_path(run)} ({error}): mend it, or delete it to go back to the launcher's command."
         ) from None
+
+
+def refuse_called_off(run: Run) -> None:
+    """For a trainer that is about to take the run over. Its launcher may be too slow to end it."""
+    if own := os.environ.get(ORDER_VARIABLE):
+        order = next((each for each in read_orders(run) if each.id == own), None)
+        if not order or order.is_withdrawn or PlacedOrder(run, order).failure():
+            raise HeadraceError("This trainer's retrain has been called off: run `headrace retrain` again.")
 
 
 def landed_order(orders: Sequence[TrainingOrder], retrains: int) -> TrainingOrder | None:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from headrace.client.training_order import refuse_called_off
 from headrace.core import retraining
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
@@ -49,6 +50,7 @@ class OwnWeights:
 
     def prepare_offer(self, source: FileRef | None) -> None:
         """Loads what a retrain begins from. Only the one trainer that is asked for first weights reads it."""
+        refuse_called_off(self._run)
         request = self._offer.request
         if self._file:
             sources.load_file(self._replica, self._optimizer, self._file)
