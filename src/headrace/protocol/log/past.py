@@ -30,6 +30,7 @@ class Chronicle(Struct, array_like=True):
     files: int = 0  # that stagers wrote at the last close
     files_found: int | None = None  # the most of those that this job's stagers have seen
     troubles: list[tuple[int, str]] = field(default_factory=list)  # each with its job
+    redone: int = 0  # uses since the last commit that a retrain made fresh again. No era counts those.
 
     def for_stagers(self, consumers: int, most_s: float, left_s: float) -> Past:
         """`most_s` is the setting for a save, and `left_s` the time until a stop's deadline."""
@@ -61,7 +62,8 @@ class Chronicle(Struct, array_like=True):
 
     def begin(self, used: int, held_out: int, last_step: int) -> None:
         """The figures are those so far, which are 0 unless an older release began the run."""
-        self.eras = [Era(samples=(used, held_out), steps=(0, last_step) if used or held_out else None)]
+        knows_steps = (used or held_out) and last_step  # the first releases recorded no step
+        self.eras = [Era(samples=(used, held_out), steps=(0, last_step) if knows_steps else None)]
         self.begun_in = [(0, 0)]
 
     def begin_era(self, term: int) -> None:
