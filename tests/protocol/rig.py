@@ -74,6 +74,7 @@ class Leader:
             members={member.id for member in members},
             suspected=lambda now: set(self.silent),
             silent=lambda now: set(self.silent),
+            fallen_silent=lambda *_: set(self.silent),
             answering=lambda now: self.rounds.statuses(),
             patience_s=0.08,
             answer_s=0.001,

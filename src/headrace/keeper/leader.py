@@ -321,7 +321,7 @@ class Leader:
         self._step_rounds_and_announce(SurveyDue(self._is_frozen))
 
     def _tick(self) -> None:
-        self._host.after(TICK_S, self._tick)
+        self._host.after(min(TICK_S, self._membership.heartbeat_s / 2), self._tick)
         rounds, now = self._rounds, self._clock()
         self._tracer.tick()
         urgent = self._step_rounds(Review(self._is_frozen))

@@ -393,9 +393,9 @@ class Coordinator:
     def _review(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
         effects: list[CoordinatorEffect] = []
         membership = self._membership
-        silent = {stager for stager in membership.silent(now) if membership.seen[stager].status}
+        lost_s = membership.patience_s + membership.heartbeat_s
         self.slow_nodes.note_silent(
-            silent, len(membership.seen), membership.patience_s + membership.heartbeat_s
+            membership.fallen_silent(now, membership.patience_s), len(membership.seen), lost_s
         )
         if planned := self.round.planned:
             effects = self._fail_plan("frozen", now) if frozen else self._check_plan(planned, now)

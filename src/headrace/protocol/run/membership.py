@@ -31,12 +31,14 @@ from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import Append, FileSegment, NoteLostNode, SetLayout
 from headrace.protocol.round.cuts import Gap, choose_culprits
 from headrace.protocol.round.round import Reported
+from headrace.protocol.run.vigilance import Vigilance
 
 MIN_HEARTBEAT_S, MIN_PATIENCE_S, MAX_PATIENCE_S = 0.04, 0.08, 2.0
 EARLY_S = 0.005  # a heartbeat may go this early, or a tick that is just too soon would put it off by a tick
 STATUSES_PER_S = 3200  # heartbeats slow down so that the leader hears no more than this, counting each once
 BUSY_BYTES_PER_S = 1e9  # a healthy stager may not answer for as long as one pass over the model takes
 DEAF_S = 1.5
+REMEMBERED_HEARTBEATS = 1024
 
 LARGE_GRID = 64  # stagers
 MANY_SLOW, SLOW_MARGIN, SLOW_HALF_LIFE_S = 0.02, 2.0, 20.0  # see `Membership._longest_usual_answer_s`
@@ -136,6 +138,8 @@ class Membership:
         self.seen: dict[int, Seen] = {}  # those in the layout that assignments go to
         self.heartbeat = 0
         self.heartbeat_s, self.patience_s, self.answer_s = MIN_HEARTBEAT_S, MIN_PATIENCE_S, 0.0
+        self.suspects_after_s = MIN_PATIENCE_S  # the patience, or less while pauses are frequent
+        self._vigilance = Vigilance(now)
         self._members = {member.id: member for member in commit_log.log_state.layout.members()}
         self._succeeded: dict[int, float] = {}  # when a namesake joined, before they could be found silent
         self._uncallable: set[str] = set()  # by name
@@ -170,12 +174,16 @@ class Membership:
 
     def silent(self, now: float, at_least_s: float = 0.0) -> set[int]:
         """The stagers that have left a heartbeat unanswered for too long."""
-        horizon = now - max(self.patience_s, at_least_s)
+        horizon = now - max(self.suspects_after_s, at_least_s)
         overdue = next((at for at in reversed(self._heartbeat_times.values()) if at < horizon), float("-inf"))
         return {stager for stager, seen in self.seen.items() if seen.answered_at < overdue}
 
+    def fallen_silent(self, now: float, at_least_s: float = 0.0) -> set[int]:
+        """Those of them that have answered this leader before."""
+        return {stager for stager in self.silent(now, at_least_s) if self.seen[stager].status}
+
     def suspected(self, now: float) -> set[int]:
-        """Those, and the ones that have not been heard from yet or have just been declared dead."""
+        """The silent, and the ones that have not been heard from yet or have just been declared dead."""
         unheard = {s for s, seen in self.seen.items() if seen.status is None or s not in self._members}
         return self.silent(now) | unheard
 
@@ -219,27 +227,31 @@ class Membership:
 
     def _on_tick(self, tick: LeaderTicked, now: float) -> list[MembershipEffect]:
         log_state = self._commit_log.log_state
-        if now < self._due_at - EARLY_S:
+        if now < self._due_at - EARLY_S / self._vigilance.haste:
             return []
         if log_state.phase is Phase.RUNNING and self._skipping.can_skip(self, tick, self._due_at, now):
             return []
         self.heartbeat += 1
         self._heartbeat_times[self.heartbeat] = now
-        self._heartbeat_times.pop(self.heartbeat - 256, None)
-        if self._answers_s:
-            self.answer_s = sorted(self._answers_s)[len(self._answers_s) * 9 // 10]
-        model = log_state.layout.model
-        self.patience_s = min(max(MIN_PATIENCE_S, 4 * self.answer_s), MAX_PATIENCE_S)
-        self.heartbeat_s = max(MIN_HEARTBEAT_S, len(self.seen) / STATUSES_PER_S, self.patience_s / 2)
-        self.patience_s = max(
-            self.patience_s, min(SLOW_MARGIN * self._longest_usual_answer_s(now), MAX_PATIENCE_S)
-        )
-        self.patience_s += model.nbytes / BUSY_BYTES_PER_S if model else 0.0
+        self._heartbeat_times.pop(self.heartbeat - REMEMBERED_HEARTBEATS, None)
+        self._set_pace(now)
         self._due_at = now + self.heartbeat_s
         if any(status.node.active for status in self.answering(now)):
             self._heard_trainer_at = now
         effects = [] if log_state.closed else self._expel_the_dead(tick.needed, now)
         return [*effects, HeartbeatBegan()]
+
+    def _set_pace(self, now: float) -> None:
+        if self._answers_s:
+            self.answer_s = sorted(self._answers_s)[len(self._answers_s) * 9 // 10]
+        self._vigilance.note(self.fallen_silent(now), self.fallen_silent(now, self.patience_s), now)
+        haste, model = self._vigilance.haste, self._commit_log.log_state.layout.model
+        usual_s = min(4 * self.answer_s, MAX_PATIENCE_S)
+        self.heartbeat_s = max(MIN_HEARTBEAT_S / haste, len(self.seen) / STATUSES_PER_S, usual_s / 2)
+        usual_s = max(usual_s, min(SLOW_MARGIN * self._longest_usual_answer_s(now), MAX_PATIENCE_S))
+        busy_s = model.nbytes / BUSY_BYTES_PER_S if model else 0.0
+        self.patience_s = max(MIN_PATIENCE_S, usual_s) + busy_s
+        self.suspects_after_s = max(MIN_PATIENCE_S / haste, usual_s) + busy_s
 
     def _longest_usual_answer_s(self, now: float) -> float:
         """An answer's time that many stagers of a large grid have lately reached, and 0 in a small grid.
