@@ -10,6 +10,7 @@ from headrace.protocol.effects import Propose
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine
 from headrace.protocol.round.round import Reported, Round
+from headrace.protocol.round.rows import RowSummary
 from headrace.protocol.round.survey import Surveyed
 from headrace.protocol.round.waiting import Waiting
 from tests.protocol.rig import STATE, sealed
@@ -37,7 +38,7 @@ class OneRound:
         self._statuses |= {status.stager: status for status in statuses}
         self.machine.step(Reported(list(statuses)), now)
         survey = Surveyed(
-            list(self._statuses.values()),
+            [RowSummary(list(self._statuses.values()))],
             self._routes,
             self.members,
             STATE,
@@ -45,7 +46,7 @@ class OneRound:
             0.001,
             False,
             self.rows_are_whole,
-            [status.stager for status in self._statuses.values() if status.node.replicas],
+            RowSummary([]),
         )
         self.proposed += [effect for effect in self.machine.step(survey, now) if isinstance(effect, Propose)]
         return self.machine.phase.name, sorted(self.machine.planned.partials) if self.machine.planned else []

@@ -36,6 +36,7 @@ from headrace.protocol.round.round import (
     Round,
     RoundPhase,
 )
+from headrace.protocol.round.rows import Rows, RowSummary
 from headrace.protocol.round.slow_nodes import SlowNodes
 from headrace.protocol.round.stalls import earliest_stage, gaps_in
 from headrace.protocol.round.survey import Planned, Surveyed
@@ -160,6 +161,7 @@ class Coordinator:
         self.layout, self.suspected = Layout(), set[int]()  # the quarantined count as suspected here
         self.relieved: set[int] = set()
         self.routes: Routes | None = None
+        self._rows = Rows(self.layout, self._status_of)
         self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
         self.decided_at = now
@@ -219,7 +221,8 @@ class Coordinator:
 
     def step(self, event: CoordinatorEvent, now: float) -> list[CoordinatorEffect]:
         match event:
-            case Reported():
+            case Reported(statuses):
+                self._rows.note_news(status.stager for status in statuses)
                 return self._step_round(event, now)
             case Review(frozen):
                 return [] if self.deciding else self._review(frozen, now)
@@ -319,32 +322,34 @@ class Coordinator:
         if self.round.planned is None and self._waiting.holds_back(membership.answering(now), now):
             return []
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
-        silent = membership.silent(now)
-        statuses = [status for status in self.statuses() if status.stager not in silent]
+        left_out = self.suspected | membership.silent(now)
+        rows, sidelined = self._sum_up(left_out)
         survey = Surveyed(
-            self._without_the_sidelined(statuses),
+            rows,
             self.routes,
             membership.members,
             self.vote.state,
             membership.patience_s,
             membership.answer_s,
-            alone=len(membership.seen) - len(self.suspected | silent) <= 1,
+            alone=len(membership.seen) - len(left_out) <= 1,
             rows_are_whole=not self._quarantine.lately(now),
-            with_replicas=[status.stager for status in statuses if status.node.replicas],
+            sidelined=sidelined,
         )
         return self._step_round(survey, now)
 
-    def _without_the_sidelined(self, statuses: list[Status]) -> list[Status]:
-        """They count after all if nobody else has a gradient, or if a drain waits for their samples."""
-        if not (sidelined := self.slow_nodes.sidelined):
-            return statuses
+    def _sum_up(self, left_out: set[int]) -> tuple[list[RowSummary], RowSummary]:
+        """The rows, and the sidelined. Those count if nobody else has a gradient, or a drain needs them."""
         is_running = self._commit_log.log_state.phase is Phase.RUNNING
-        rest = [s for s in statuses if s.stager not in sidelined or (s.samples.unseen and not is_running)]
-        return (
-            rest
-            if any(s.gradients.working or s.gradients.announced or s.gradients.partials for s in rest)
-            else statuses
-        )
+        slow = map(self._status_of, self.slow_nodes.sidelined - left_out)
+        sidelined = [status for status in slow if status and (is_running or not status.samples.unseen)]
+        rows = self._rows.without(left_out | {status.stager for status in sidelined})
+        if sidelined and not any(row.has_gradients for row in rows):
+            rows, sidelined = self._rows.without(left_out), []
+        return rows, RowSummary(sidelined)
+
+    def _status_of(self, stager: int) -> Status | None:
+        seen = self._membership.seen.get(stager)
+        return seen.status if seen else None
 
     def _count_vote(self, now: float, is_awaited: bool = False) -> None:
         if self.vote.state or self.vote.version != self.version:
@@ -442,6 +447,8 @@ class Coordinator:
         if layout is None and (suspected, relieved) == (self.suspected, self.relieved):
             return []
         self.layout, self.suspected, self.relieved = layout or self.layout, suspected, relieved
+        if layout:
+            self._rows = Rows(layout, self._status_of)
         has_grid = self.layout.model and self.layout.groups
         self.routes = Routes(self.layout, suspected, relieved) if has_grid else None
         return [*self._step_round(PlanFailed(), now, "the routes changed"), Broadcast()]

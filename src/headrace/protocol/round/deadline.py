@@ -3,9 +3,10 @@
 import statistics
 from collections.abc import Container
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import NamedTuple
 
-from headrace.core.messages import Announcement
+from headrace.core.messages import Announcement, Status
 from headrace.protocol.round.pacing import Extensions, LastChances, Lateness, Straggler
 from headrace.protocol.round.survey import Candidates, Planned, Surveyed
 
@@ -42,6 +43,7 @@ class Deadline:
         self.submitted = 0  # gradients
         self._due_at: dict[int, float] = {}  # by partial sum
         self._owed: set[int] = set()  # partial sums with a trainer whose last gradient missed
+        self._missing_rounds: list[Status] = []  # of the stagers with such a trainer
         self._usual_due_at: float | None = None
         self._grace_s = least_grace_s
         self._first_at = self._latest_at = 0.0  # of the gradients
@@ -52,7 +54,7 @@ class Deadline:
         self._estimate(survey, candidates, now)
         extension_s = self._extension_s(survey, now)
         wanted = self._wanted(survey, candidates, planned, extension_s, now)
-        awaited = [candidates.open[partial] for partial in wanted if partial in candidates.open]
+        awaited = [announced for partial, announced in candidates.open.items() if partial in wanted]
         in_plan = planned.partials if planned else ()
         close_at = self._closing_time(survey, awaited, candidates.unannounced, in_plan, extension_s, now)
         return Choice(
@@ -80,32 +82,29 @@ class Deadline:
 
     def _estimate(self, survey: Surveyed, candidates: Candidates, now: float) -> None:
         self.compute_s = statistics.median(
-            [s.gradients.compute_s for s in survey.statuses if s.gradients.compute_s] or [0.0]
+            [*chain.from_iterable(row.computes_s for row in survey.rows)] or [0.0]
         )
         # Leaving a straggler out means summing again, so waiting is cheaper for at least that long.
         least_s = max(self._least_grace_s, survey.answer_s, min(self._history.redo_s(survey), self.compute_s))
         self._grace_s = max(least_s, GRACE_SHARE * self.compute_s)
-        missed = {status.stager for status in survey.statuses if status.gradients.misses}
-        self._owed.update(partial for partial, stager in candidates.stagers.items() if stager in missed)
-        for partial, announced in candidates.open.items():
-            if announced.misses:
-                self._owed.add(partial)
-            if announced.due_in_s is not None:
-                self._due_at.setdefault(partial, now + announced.due_in_s)
-        due_at = [self._due_at[partial] for partial in candidates.stagers if partial in self._due_at]
+        self._missing_rounds = [status for row in survey.rows for status in row.missing_rounds]
+        for gradients in (status.gradients for status in self._missing_rounds):
+            self._owed.update(each.id for each in gradients.announced if each.misses or gradients.misses)
+            self._owed.update(each.id for each in gradients.partials if gradients.misses)
+        for partial in candidates.open.keys() - self._due_at.keys():
+            if (due_in_s := candidates.open[partial].due_in_s) is not None:
+                self._due_at[partial] = now + due_in_s
+        due_at = [at for at in map(self._due_at.get, candidates.stagers) if at is not None]
         self._usual_due_at = statistics.median_high(due_at) if due_at else None
-        submitted = candidates.trainers_in(candidates.sealed) + sum(
-            a.submitted for a in candidates.open.values()
-        )
-        if submitted > self.submitted:
+        if candidates.submitted > self.submitted:
             self._first_at, self._latest_at = self._first_at if self.submitted else now, now
-        self.submitted = submitted
+        self.submitted = candidates.submitted
 
     def _extension_s(self, survey: Surveyed, now: float) -> float:
         """Now and then, the round waits for a trainer that smaller batches do not help."""
         needs_s = {
             s.stager: s.gradients.extension_s
-            for s in survey.statuses
+            for s in self._missing_rounds
             if s.version == self._base and s.gradients.extension_s
         }
         granted = self._history.extensions.grant(self._base, needs_s, self.compute_s, now)
@@ -126,12 +125,12 @@ class Deadline:
     ) -> set[int]:
         """The partial sums that the plan should name, if the round does not close now."""
         latest_at = max(now, self._usual_due_at or now) + extension_s + 2 * self._grace_s
-        timely = {
-            p for p in candidates.stagers if p in candidates.sealed or self._due_at.get(p, now) <= latest_at
-        }
+        late = [p for p, at in self._due_at.items() if at > latest_at and p not in candidates.sealed]
+        timely = candidates.stagers.keys() - late
         if planned is None:
             return timely
-        newcomers = timely - planned.partials.keys()
+        if not (newcomers := timely.difference(planned.partials)):
+            return set(planned.partials)
         gain_s = self.compute_s * candidates.trainers_in(newcomers) / candidates.trainers_in(planned.partials)
         # Adding one wastes the sums made so far.
         worth = planned.progress * self._history.redo_s(survey) <= max(gain_s, self._least_grace_s)
@@ -154,7 +153,7 @@ class Deadline:
         if extension_s and now < (until := self._first_at + extension_s + self._grace_s):
             return until
         longest_s = self.compute_s + self._grace_s
-        is_owed = self._history.last_chances.awaited(self._base, survey.statuses, longest_s)
+        is_owed = self._history.last_chances.awaited(self._base, self._missing_rounds, longest_s)
         # I11: after two misses it is awaited, though news of its gradient is slow to come.
         if is_owed and now < (until := self._first_at + LAST_CHANCE * longest_s):
             return until

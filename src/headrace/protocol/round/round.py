@@ -18,6 +18,7 @@ from headrace.core.messages import ATTEMPT_BITS, Plan, Status
 from headrace.core.records import Decision, PartialSum
 from headrace.protocol.effects import Broadcast, FileReceipts, Propose, RecordState, RoundEffect, Wake
 from headrace.protocol.round.copies import Copies
+from headrace.protocol.round.rows import RowSummary
 from headrace.protocol.round.survey import Candidates, Planned, Surveyed
 from headrace.protocol.round.waiting import Waiting
 
@@ -60,6 +61,8 @@ class Round:
         self.planned: Planned | None = None
         self._sealed: list[PartialSum] = []  # those of the plan, as last surveyed
         self._void: dict[int, int] = {}  # by trainer: its gradients up to this one never count
+        self._sifted: dict[RowSummary, Candidates] = {}
+        self._sifted_on: object = None  # what those were held against
         waiting.open(base)
 
     def step(self, event: Event, now: float) -> list[RoundEffect]:
@@ -107,12 +110,9 @@ class Round:
         return is_timely
 
     def _on_survey(self, survey: Surveyed, now: float) -> list[RoundEffect]:
-        current = [status for status in survey.statuses if status.version == self.base]
-        if not any(status.gradients.partials or status.gradients.announced for status in current):
-            return self._drop_plan()
-        if not survey.state:
-            return self._drop_plan()
         candidates = self._candidates(survey)
+        if not (candidates.has_offers and survey.state):
+            return self._drop_plan()
         effects = self._drop_plan() if self._has_lost_a_partial(candidates) else []
         if not candidates.stagers:
             effects.append(RecordState())  # I18: stagers then turn down partial sums that can never count
@@ -120,16 +120,25 @@ class Round:
         if self.phase is not RoundPhase.SUMMING:
             effects += self._collect(survey, candidates, now)
         if planned := self.planned:
-            self._sealed = [candidates.sealed[p] for p in planned.partials if p in candidates.sealed]
-            planned.progress = min(
-                candidates.open[p].progress if p in candidates.open else 1.0 for p in planned.partials
-            )
+            self._sealed = list(filter(None, map(candidates.sealed.get, planned.partials)))
+            still_open = filter(None, map(candidates.open.get, planned.partials))
+            planned.progress = min((announced.progress for announced in still_open), default=1.0)
             effects += self._decide_if_held(planned, survey, now)
         return effects
 
     def _candidates(self, survey: Surveyed) -> Candidates:
+        """A row is sifted again only if it has changed, or what it is held against has."""
+        terms = survey.state, tuple(survey.members), dict(self._void)
+        known = self._sifted if terms == self._sifted_on else {}
+        self._sifted = {row: known.get(row) or self._sift(row, survey) for row in survey.rows}
+        self._sifted_on, found = terms, Candidates()
+        for of_row in self._sifted.values():
+            found.add(of_row)
+        return found
+
+    def _sift(self, row: RowSummary, survey: Surveyed) -> Candidates:
         found = Candidates()
-        for status in survey.statuses:
+        for status in row.statuses:
             if status.version != self.base:
                 # Those who were in the last round, and have not reported since, are expected in this one.
                 found.unannounced += status.gradients.working + len(status.gradients.partials)
@@ -137,6 +146,7 @@ class Round:
             found.unannounced += max(
                 0, status.gradients.working - sum(a.trainers for a in status.gradients.announced)
             )
+            found.has_offers |= bool(status.gradients.partials or status.gradients.announced)
             if status.stager not in survey.members:  # I4: a dead stager's samples are reported as dropped
                 continue
             for partial in status.gradients.partials:
@@ -145,9 +155,11 @@ class Round:
                 if self._is_void(partial):  # I5: a voided gradient never counts, as it was called missed
                     continue
                 found.sealed[partial.id], found.stagers[partial.id] = partial, status.stager
+                found.submitted += len(partial.contributions)
             for announced in status.gradients.announced:
                 if announced.state == survey.state:
                     found.open[announced.id], found.stagers[announced.id] = announced, status.stager
+                    found.submitted += announced.submitted
         return found
 
     def _is_void(self, partial: PartialSum) -> bool:
@@ -226,8 +238,9 @@ class Round:
             return []
         if not (update := held_twice or copies.in_stagers(1)):
             return []
+        with_replicas = [stager for row in (*survey.rows, survey.sidelined) for stager in row.with_replicas]
         # I20: a cut could leave a mean in pieces, so that no trainer could apply it. One must have it all.
-        if not copies.is_at_hand(survey.with_replicas, update):
+        if not copies.is_at_hand(with_replicas, update):
             return []
         self._waiting.note_proposal(survey, planned, now)
         contributions = [c for partial in self._sealed for c in partial.contributions]

@@ -1,27 +1,28 @@
 """What the leader knows of the open round. Both the round and its policy of waiting read this."""
 
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
 from headrace.core.layout import Routes
-from headrace.core.messages import Announcement, Plan, Status
+from headrace.core.messages import Announcement, Plan
 from headrace.core.records import PartialSum
 from headrace.protocol.round.copies import Copies
+from headrace.protocol.round.rows import RowSummary
 
 
 @dataclass(slots=True)
 class Surveyed:
     """All that the leader knows of the stagers that are taking part."""
 
-    statuses: list[Status]
+    rows: list[RowSummary]
     routes: Routes
-    members: Container[int]
+    members: Collection[int]
     state: int  # the current version's digest, or 0 while the vote on it is open
     patience_s: float
     answer_s: float  # how long a healthy stager takes to answer
     alone: bool  # only one stager answers, so there can be no second copy
     rows_are_whole: bool  # no link between stagers is known to have been cut lately
-    with_replicas: list[int]  # the stagers that have any, whether or not their gradients are wanted
+    sidelined: RowSummary  # those that are in none of `rows`, as their gradients are not wanted
 
 
 @dataclass
@@ -32,6 +33,16 @@ class Candidates:
     open: dict[int, Announcement] = field(default_factory=dict)
     stagers: dict[int, int] = field(default_factory=dict)  # of both kinds
     unannounced: int = 0  # trainers that are expected, but have not started
+    submitted: int = 0  # gradients
+    has_offers: bool = False  # some partial sum builds on this version, whether or not it can count
+
+    def add(self, other: "Candidates") -> None:
+        self.sealed |= other.sealed
+        self.open |= other.open
+        self.stagers |= other.stagers
+        self.unannounced += other.unannounced
+        self.submitted += other.submitted
+        self.has_offers |= other.has_offers
 
     def trainers_in(self, partials: Iterable[int]) -> int:
         sealed = self.sealed

@@ -139,6 +139,8 @@ class Membership:
         self.heartbeat = 0
         self.heartbeat_s, self.patience_s, self.answer_s = MIN_HEARTBEAT_S, MIN_PATIENCE_S, 0.0
         self.suspects_after_s = MIN_PATIENCE_S  # the patience, or less while pauses are frequent
+        self._silent: set[int] = set()  # as last found, and when the heartbeat was sent that they owed
+        self._overdue_at: float | None = None
         self._vigilance = Vigilance(now)
         self._members = {member.id: member for member in commit_log.log_state.layout.members()}
         self._succeeded: dict[int, float] = {}  # when a namesake joined, before they could be found silent
@@ -176,7 +178,10 @@ class Membership:
         """The stagers that have left a heartbeat unanswered for too long."""
         horizon = now - max(self.suspects_after_s, at_least_s)
         overdue = next((at for at in reversed(self._heartbeat_times.values()) if at < horizon), float("-inf"))
-        return {stager for stager, seen in self.seen.items() if seen.answered_at < overdue}
+        if overdue != self._overdue_at:  # until another heartbeat is overdue, the set can only shrink
+            self._overdue_at, self._silent = overdue, set(self.seen)
+        self._silent = {stager for stager in self._silent if self.seen[stager].answered_at < overdue}
+        return self._silent.copy()
 
     def fallen_silent(self, now: float, at_least_s: float = 0.0) -> set[int]:
         """Those of them that have answered this leader before."""
@@ -215,6 +220,7 @@ class Membership:
                 return self._on_join(join, needed, now)
             case AdoptLayout(layout):
                 self.seen = {m.id: self.seen.get(m.id) or Seen(m, now) for m in layout.members()}
+                self._overdue_at = None
                 self._answers_s = deque(self._answers_s, maxlen=max(256, 2 * len(self.seen)))
                 return []
             case SetModel(model):
