@@ -75,7 +75,7 @@ def tutorial_and_its_results(here):
 
     offline = Page("docs/guides/long-runs.md").block_with("SavedSamples")
     (here / "offline.py").write_text(offline + "assert weights.min() >= 1 and steps.max() < 150")
-    assert "samples of steps ((0, 149),)" in shell("python offline.py", here)
+    assert "samples of steps ((0, 148),)" in shell("python offline.py", here)
 
 
 def tutorials_drill(here):
@@ -123,6 +123,12 @@ def loader(here):
 
 def lightning(here):
     assert run(here, PAIRS, TRANSFORM + FRAMEWORKS.block_with("LightningModule"))[1] == PAIRS_USED
+
+
+def teams(here):
+    page = Page("docs/guides/teams.md")
+    assert run(here, PAIRS, page.block_with("fully_shard"), page.block_with("--team 2"))[1] == PAIRS_USED
+    assert (here / "model.pt").exists()
 
 
 def accelerate(here):
@@ -187,7 +193,7 @@ def sizing(here):
 # The longest come first.
 WALKS = [
     *(tutorial_and_its_results, tutorials_drill, evaluation, python_guide, lightning, accelerate, readme),
-    *(separate_machines, bridge, python_guides_rollouts, loader, habits, sizing),
+    *(teams, separate_machines, bridge, python_guides_rollouts, loader, habits, sizing),
 ]
 
 

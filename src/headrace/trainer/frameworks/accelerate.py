@@ -17,11 +17,12 @@ import torch
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from headrace.core.errors import HeadraceError
+from headrace.launch.team import MEETING_VARIABLE
 from headrace.trainer.frameworks import origin
 from headrace.trainer.frameworks.turns import taking_turns
 from headrace.trainer.loop.loader import Loader
 from headrace.trainer.loop.trainer import Trainer
-from headrace.trainer.optimizer.optimizing import NEEDS_CLOSURE, load_optimizer, parameters_of
+from headrace.trainer.optimizer.optimizing import NEEDS_CLOSURE, keeping_groups, load_optimizer, parameters_of
 from headrace.trainer.optimizer.schedulers import parts_of
 
 try:
@@ -68,6 +69,10 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
     ) -> None:
         self.trainer: Trainer | None = None
         self._trainer_options = dict(trainer_options or {})
+        if "mesh" in self._trainer_options or MEETING_VARIABLE in os.environ:
+            raise HeadraceError(
+                "A team cannot train under Accelerate: use a plain loop or Lightning, or start lone trainers."
+            )
         self._loss: Any = 0.0  # of the present batch
         self._has_left_gradient = False  # of the last `backward`
         self._is_plateau_owed = False  # a step was applied, and the script has not stepped its plateau since
@@ -228,7 +233,8 @@ class _KnowingOrigin:
 
 class _PreparedOptimizer(_KnowingOrigin, AcceleratedOptimizer):  # type: ignore[misc]
     def __init__(self, accelerator: Accelerator, optimizer: Any) -> None:
-        super().__init__(optimizer, accelerator.device_placement)
+        with keeping_groups(optimizer):  # Accelerate moves the state to the device by loading it
+            super().__init__(optimizer, accelerator.device_placement)
         self._accelerator = accelerator
 
     def _way_back(self) -> Callable[[], None]:

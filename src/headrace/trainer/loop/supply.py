@@ -11,7 +11,7 @@ from numbers import Integral, Real
 from headrace.core.errors import HeadraceError
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.trainer.batch import Batch
-from headrace.trainer.loop.leaving import Leaving
+from headrace.trainer.loop.leaving import Closer
 from headrace.trainer.loop.link import LOOK_UP_S, StagerLink
 from headrace.trainer.loop.modes import outside_modes
 from headrace.trainer.loop.parts import Parts
@@ -21,7 +21,7 @@ LARGEST_BATCH, MOST_BYTES = 1 << 31, 1 << 60  # well within what a stager accept
 
 
 class BatchSupply:
-    def __init__(self, parts: Parts, link: StagerLink, leaving: Leaving) -> None:
+    def __init__(self, parts: Parts, link: StagerLink, leaving: Closer) -> None:
         self._parts, self._link, self._leaving = parts, link, leaving
         self._access, self._driver, self._replica = parts.access, parts.driver, parts.replica
         self._outstanding = parts.outstanding
@@ -53,8 +53,11 @@ class BatchSupply:
                 f"{MOST_OUTSTANDING} batches are outstanding already: call trainer.step(loss, batch) or "
                 "trainer.skip(batch) for each batch, and fetch fewer ahead."
             )
-        with leaving.loop_call():
-            if (batch := self._next_batch(size, max_bytes, until)) is not None:
+        in_all = until and (lambda: not self._parts.team.any(not until()))
+        with leaving.loop_call(f"a batch of {size}"):
+            limits = (limit * self._parts.team.data_size for limit in (size, max_bytes))
+            size, max_bytes = map(min, limits, (LARGEST_BATCH, MOST_BYTES))
+            if (batch := self._next_batch(size, max_bytes, in_all)) is not None:
                 outstanding.batches.append(batch)
             elif self._driver.dismissed and not (self._access.is_closed or leaving.has_final_version):
                 leaving.take_final_version()

@@ -26,8 +26,9 @@ from headrace.core.records import Decision
 from headrace.core.trace import Recorder
 from headrace.storage import snapshot
 from headrace.trainer.cuda.gpu import device_of
+from headrace.trainer.device import Device
 from headrace.trainer.gradients.streaming import GradientStream
-from headrace.trainer.interfaces import GradientSink
+from headrace.trainer.interfaces import GradientSink, Saving
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.ahead import AheadStepper, check_fitness
 from headrace.trainer.optimizer.progress import applying
@@ -36,7 +37,8 @@ from headrace.trainer.optimizer.shadow import unfit
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.state import unsaved_buffers
 from headrace.trainer.state.agreed_copy import AgreedCopy
-from headrace.trainer.state.model_checks import check_arguments
+from headrace.trainer.state.model_checks import check_arguments, refuse_sharded
+from headrace.trainer.state.other_digests import digests_of
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
 from headrace.trainer.state.whole_state import MOST_READS, WholeState
@@ -74,7 +76,7 @@ class TorchReplica:
         self._model, self._optimizer, self._scheduler, self._hooks = model, optimizer, scheduler, hooks
         optimized, inside = optimizing.parameters_of(optimizer), dict.fromkeys(model.parameters())
         self._parameters = [*inside, *(p for p in optimized if p not in inside)]
-        self.device = device_of(self._parameters)
+        self.device = self._find_device()
         trained = list(dict.fromkeys(p for p in optimized if p.requires_grad))
         sparse, halved = optimizing.wanting_sparse(optimizer), wire_dtype == "bfloat16"
         self._gradients = gradients = self.device.gradients(trained, sparse, halved)
@@ -84,6 +86,7 @@ class TorchReplica:
         )
         self.state = WholeState(model, self._stepping, averaged_buffers, clip_norm, ema_decay)
         self._copy: AgreedCopy | None = None
+        self._aliases: dict[int, int] = {}  # see `goes_by`
         self.update_under_way: Decision | None = None
         self._cleared_at, self._has_submitted, self.state_bytes = _autograd_position(), False, 0
         self.ahead = AheadStepper(optimizer, gradients) if step_ahead else None
@@ -110,8 +113,8 @@ class TorchReplica:
     def digest(self) -> int:
         """The first one after `apply` may use hashes from the step, so take it before the loop runs again."""
         if self.ahead:
-            return self.ahead.digest(self.state.digested, trusting=False) or 1
-        return self.device.digest(self.state.digested()) or 1
+            return self._named(self.ahead.digest(self.state.digested, trusting=False))
+        return self._named(self.device.digest(self.state.digested()))
 
     def check_digest(self) -> int:
         """Good enough to submit a gradient or to `apply`, but not to save.
@@ -120,8 +123,18 @@ class TorchReplica:
         but that change is then either undone by `apply`, or makes it raise `StateChanged`.
         """
         if self.ahead:
-            return self.ahead.digest(self.state.digested, trusting=True) or 1
+            return self._named(self.ahead.digest(self.state.digested, trusting=True))
         return self.digest()
+
+    def goes_by(self, digest: int) -> bool:
+        """Whether a trainer of another kind has that digest for this state. If so, this one now has too."""
+        if is_same := digest in digests_of(self.state.digested()):
+            self._aliases = {}
+            self._aliases = {self.digest(): digest}
+        return is_same
+
+    def _named(self, digest: int) -> int:
+        return self._aliases.get(digest, digest) or 1
 
     def refuse_scripts_change(self) -> NoReturn:
         """A digest cannot tell a script's change from a flipped bit, so both raise."""
@@ -174,8 +187,10 @@ class TorchReplica:
             self.state.form.check_entries()
             self._has_submitted = True
         with np.errstate(all="ignore"):
-            finite = self._stream.finish(vector, samples)
-            return finite and self.state.buffers.write(vector, samples)
+            return self._write_statistics(vector, samples, self._stream.finish(vector, samples))
+
+    def _write_statistics(self, vector: NDArray[Any], samples: int, is_finite: bool) -> bool:
+        return is_finite and self.state.buffers.write(vector[self._gradients.elements :], samples)
 
     def gradient_stands(self) -> bool:
         return self._stream.stands()
@@ -237,6 +252,7 @@ class TorchReplica:
                 self._stepping.step_scheduler(loss)
         state.form.note_strides()  # a step hook may assign to a weight's `.data`
         state.check_code()
+        self._settings.refuse_unsaved_state()
         if state.average:
             state.average.update()
         state.settle()  # a step hook may have written to a buffer
@@ -286,18 +302,25 @@ class TorchReplica:
         self.state.form.check_entries()
         return snapshot.dumps(self.state.tree())
 
-    def begin_save(self, share: Share, room: Bytes) -> ShareCopy:
+    def begin_save(self, share: Share, room: Bytes) -> Saving:
         self.state.form.check_entries()
         return ShareCopy(snapshot.image(self.state.tree(reads=MOST_READS)), share, room)
 
     def load(self, data: Bytes | bytes) -> None:
-        self.state.load(data, self._before_change)
+        self.state.load(data, self._read, self._before_change)
         if not self._stepping.hyperparameters.are_in_force:
             try:
                 self._settings.try_adopting()
             finally:
-                self.state.load(data, self._before_change)
+                self.state.load(data, self._read, self._before_change)
         _return_freed_memory()
+
+    def _find_device(self) -> Device:
+        refuse_sharded(self._model)
+        return device_of(self._parameters)
+
+    def _read(self, data: Bytes | bytes, like: Any) -> Any:
+        return snapshot.loads(data, like)
 
     def _before_change(self) -> None:
         """Drops all that was worked out from the present state."""
