@@ -1,9 +1,11 @@
 """One machine that is slow, but alive, does not set the others' pace, and takes part again once it mends."""
 
+from itertools import cycle
+
 import pytest
 
 from tests.simulator import grey
-from tests.simulator.grid import grid
+from tests.simulator.grid import grid, watch
 from tests.simulator.test_cuts import mend_and_check
 
 SLOW = "node-3"
@@ -21,6 +23,10 @@ def healthy_rate(site, seconds):
     since = site.world.now
     site.world.run(seconds)
     return sum(at > since and name != "trainer-3" for at, name, _ in site.truth.applied) / seconds
+
+
+def leader_of(site):
+    return site.posts[f"keeper-{site.truth.pointer.keeper}"].program.leader
 
 
 def owning_nothing(site):
@@ -82,3 +88,58 @@ def test_a_slow_leader_is_replaced_once(fault):
         site.world.run(6)
         assert healthy_rate(site, 6) > 0.9 * calm
         assert site.truth.pointer.term == before.term + 1
+
+
+def test_a_sidelined_node_gets_no_more_samples_and_its_trainer_can_leave():
+    with grid(5, compute_s=0.05) as site:
+        mend = grey.thin_link(site, SLOW, 0.1, "in")
+        site.world.run(10, lambda: bool(leader_of(site)._rounds.sidelined()))
+        site.world.run(4)
+        assert site.posts["stager-3"].program._shuffler.buffer.ready == 0
+        leaver = site.posts["trainer-3"]
+        leaver.holds, leaver.program.leaving = 1, True
+        site.world.run(5, lambda: not leaver.alive)
+        assert not leaver.alive
+        mend()
+        leaver.holds = 0
+        site.restart(leaver)
+        mend_and_check(site, 0)
+
+
+def test_short_pauses_of_one_node_after_another_cost_few_versions():
+    with grid(8, compute_s=0.05, versions=20) as site:
+        _, calm = watch(site, 3)
+        nodes = cycle([3, 6, 1, 4, 7, 2, 5, 0])
+        grey.on_and_off(site, lambda: grey.stop(site, f"node-{next(nodes)}"), 0.3, 0)
+        site.world.run(1)
+        assert watch(site, 3)[1] > 0.9 * calm
+
+
+def slow_swaps(site):
+    site.consensus.sync_s = 0.3
+    return lambda: setattr(site.consensus, "sync_s", 0.0)
+
+
+@pytest.mark.parametrize(
+    ("fault", "why", "nodes"),
+    [
+        (lambda site: grey.stop(site, SLOW), "silent stagers", [SLOW]),
+        (
+            lambda site: grey.stop(site, f"keeper-{site.truth.pointer.keeper}"),
+            "a new leader to take charge",
+            [],
+        ),
+        (lambda site: grey.thin_link(site, SLOW, 1.0, "out"), "slices to arrive", None),
+        (slow_swaps, "etcd and the keepers' disks", []),
+    ],
+)
+def test_the_leader_says_why_a_long_gap_came(fault, why, nodes):
+    with grid(5, compute_s=0.03, versions=60) as site:
+        version, mend = site.truth.pointer.decision.version, fault(site)
+        longest_s, _ = watch(site, 0.8)
+        mend()
+        site.world.run(0.5)
+        gaps = [gap for gap in leader_of(site)._gaps.describe()["latest"] if gap["version"] > version]
+        gap = max(gaps, key=lambda each: each["seconds"])
+        assert (gap["why"], gap["seconds"]) == (why, pytest.approx(longest_s, abs=0.05))
+        assert nodes in (None, gap["nodes"])

@@ -122,9 +122,10 @@ class Broadcaster(Receiver):
         has_replica = not rounds.vote.is_stuck and any(status.node.replicas for status in answering.values())
         if not commit_log.is_starting_afresh:  # I13: no stager acts on first weights that may never land
             self._restore = commit_log.log_state.restore
-        laggards = find_laggards(statuses) if last_samples else set()
+        sidelined = rounds.sidelined()
+        laggards = sidelined | (find_laggards(statuses) if last_samples else set())
         handovers = self._handovers.update(statuses, admission.stocks, laggards, now)
-        wanted = admission.demand_weights(statuses)
+        wanted = admission.demand_weights({s: each for s, each in statuses.items() if s not in sidelined})
         undo_at = commit_log.log_state.stop_undo_at
         past = commit_log.log_state.past.for_stagers(
             sum(status.node.trainers > 0 for status in statuses.values()),
@@ -138,6 +139,7 @@ class Broadcaster(Receiver):
             own = [statuses[member] for member in members if member in statuses]
             # One that is left out of rounds must still catch up, or it could never take part again.
             heard = [answering[member] for member in members if member in answering]
+            near = [status for status in own if status.stager not in rounds.relieved]
             leavers = [leaver.trainer for status in heard for leaver in status.node.leavers]
             assignment = Assignment(
                 term=commit_log.pointer.term,
@@ -179,12 +181,12 @@ class Broadcaster(Receiver):
                     update_donors={
                         s.stager: d
                         for s in heard
-                        if s.catch_up.lacks and (d := donors.of_update(s, own)) is not None
+                        if s.catch_up.lacks and (d := donors.of_update(s, near)) is not None
                     },
                     snapshot_donors={
                         s.stager: d
                         for s in heard
-                        if s.catch_up.blank and (d := donors.of_snapshot(s, own)) is not None
+                        if s.catch_up.blank and (d := donors.of_snapshot(s, near)) is not None
                     },
                     leave_answers={each: leave_answers[each] for each in leavers if each in leave_answers},
                 ),

@@ -33,6 +33,7 @@ from headrace.keeper.archiver import Archiver
 from headrace.keeper.broadcast import Broadcaster
 from headrace.keeper.checkpoint_links import CheckpointLinks
 from headrace.keeper.flow.admission import Admission
+from headrace.keeper.gap_watch import GapWatch
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.metrics import MetricsCollector, TraceCollector, describe
 from headrace.keeper.old_versions import OldVersions
@@ -220,6 +221,7 @@ class Leader:
             self._settle_orphan,
         )
         self._archiver = compactor and Archiver(host, writer, blobs, compactor, config.ledger)
+        self._gaps = GapWatch(host, clock, commit_log, membership, rounds)
         self._old_versions = OldVersions(host, commit_log, blobs)
         self._checkpoint_links: CheckpointLinks | None = None
         self._phase = commit_log.pointer.phase  # as last published
@@ -317,6 +319,11 @@ class Leader:
                 self._admission.broadcast()
         self._phase = phase
 
+    def _on_decided(self) -> None:
+        self._gaps.look(self._is_frozen)
+        self._gaps.note_version()
+        self._step_rounds_and_announce(VersionDecided())
+
     def _on_woken(self) -> None:
         self._step_rounds_and_announce(SurveyDue(self._is_frozen))
 
@@ -330,6 +337,7 @@ class Leader:
         )
         if heartbeat or urgent:
             self._announce()
+        self._gaps.look(self._is_frozen)
         self._metrics.tick()
         if now >= self._feeders_due_at:
             self._feeders_due_at = now + self._admission.every_s
@@ -415,9 +423,7 @@ class Leader:
                     announce = True
                 case Propose(decision, partials, state):
                     version = Version(decision, partials, self._host.wall())
-                    self.writer.submit(
-                        Decide(version, state), partial(self._step_rounds_and_announce, VersionDecided())
-                    )
+                    self.writer.submit(Decide(version, state), self._on_decided)
                 case RecordDigest():
                     self.writer.submit(effect, self._announce)
                 # Timers.
@@ -511,6 +517,7 @@ class Leader:
             "etcd_leader": self._store.leader,
             "error": error or None,
             "close": published.pointer.close,
+            "long_gaps": self._gaps.describe(),
         }
         status["stop_pending"] = self.commit_log.is_stop_pending
         status["waiting_for"] = self._checkpoints.waiting_for or None

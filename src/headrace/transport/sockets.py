@@ -145,14 +145,18 @@ def tune(sock: socket.socket, lost_after_s: float) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, probe_s)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(give_up_s * 1000))
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    with suppress(OSError):
-        sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, LEAST_RETRANSMIT_US)
+    resend_soon(sock)
     # BBR paces a link at the rate that it last saw, and ours are idle between bursts: it would now and then
     # spread a slice over 100 ms. Any user may choose Reno; Cubic may be barred.
     if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
         for algorithm in b"cubic", b"reno":
             with suppress(OSError):
                 return sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
+
+
+def resend_soon(sock: socket.socket) -> None:
+    with suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, LEAST_RETRANSMIT_US)
 
 
 def unanswered_s(sock: Stream) -> float:

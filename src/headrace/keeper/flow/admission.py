@@ -153,7 +153,7 @@ class Admission:
         if self._layout[0] != rounds.layout.epoch:
             self._layout = rounds.layout.epoch, msgspec.msgpack.encode(rounds.layout)
             self._layout_at = self._clock()
-        statuses = {status.stager: status for status in rounds.statuses()}
+        statuses = {status.stager: status for status in rounds.takers()}
         wanted = self.demand_weights(statuses)
         demand_weights = [
             sum(wanted.get(member.id, 0.0) for member in group) for group in rounds.layout.groups
@@ -177,7 +177,7 @@ class Admission:
                 resumes=self._commit_log.log_state.resumes,
                 segment=published.pointer.segment.number if published.pointer.segment else 0,
                 open_s=self._now() - self._open_since,
-                suspected=sorted(rounds.suspected),
+                suspected=sorted(rounds.suspected | rounds.sidelined()),
                 durable={
                     f: event_batches[f]
                     for f, report in self.reports.items()
@@ -242,7 +242,7 @@ class Admission:
         return sum(min(r.overdue_bytes / capacity, r.demand / demand) for r in reports)
 
     def _steer(self) -> None:
-        statuses, log_state = self._rounds.statuses(), self._commit_log.log_state
+        statuses, log_state = self._rounds.takers(), self._commit_log.log_state
         self.stocks = balance.Stocks({status.stager: status for status in statuses})
         if not (fed := [status for status in statuses if status.node.active] or statuses):
             return

@@ -243,6 +243,7 @@ class Commits:
         model = donors[0].offer.model if version < 0 else self._rounds.layout.model
         nbytes = 3 * model.nbytes if model else 0  # with Adam's two moments
         donors = [donor for donor in donors if donor.stager not in self._suspects] or donors
+        donors = [donor for donor in donors if donor.stager not in self._rounds.relieved] or donors
         shares = max(1, min(nbytes // LEAST_SHARE_BYTES, self._most_shares, len(donors)))
         chosen = self._random.sample(donors, 1 if version < 0 else shares)  # before version 0, states differ
         # All must save the same version. Asked for the next, each does so just after its update.

@@ -219,6 +219,17 @@ class Coordinator:
         seen = self._membership.seen
         return [each.status for stager, each in seen.items() if each.status and stager not in self.suspected]
 
+    def sidelined(self) -> set[int]:
+        """The slow stagers that are to use no samples. There are none unless some other has a trainer."""
+        slow, seen = self.slow_nodes.sidelined, self._membership.seen
+        others = (each.status for s, each in seen.items() if s not in slow and s not in self.suspected)
+        return slow if slow and any(status and status.node.active for status in others) else set()
+
+    def takers(self) -> list[Status]:
+        """Of the stagers that new samples may go to."""
+        sidelined = self.sidelined()
+        return [status for status in self.statuses() if status.stager not in sidelined]
+
     def step(self, event: CoordinatorEvent, now: float) -> list[CoordinatorEffect]:
         match event:
             case Reported(statuses):
@@ -420,7 +431,7 @@ class Coordinator:
             return []
         statuses, patience_s = self.statuses(), membership.patience_s + membership.heartbeat_s
         if not self._waiting.is_stuck(planned, statuses, patience_s, now):
-            return []
+            return self._check_speeds(planned, now)
         # Everybody answers, yet nothing moves: some link is cut.
         assert self.routes is not None
         stage, gaps = earliest_stage(planned.attempt, statuses), gaps_in(planned.attempt, statuses)
@@ -429,6 +440,15 @@ class Coordinator:
         names = [seen.member.name for stager, seen in membership.seen.items() if stager in quarantined]
         text = f"Slices are not arriving; trying again without {', '.join(names[:8]) or 'anybody'}"
         return [Notice(logging.WARNING, text), *self._fail_plan(why, now)]
+
+    def _check_speeds(self, planned: Planned, now: float) -> list[CoordinatorEffect]:
+        """Slices that trickle in could hold one round up for seconds, so it need not end to be judged."""
+        if not self.slow_nodes.is_due(self.cycle_s, now):
+            return []
+        effects: list[CoordinatorEffect] = [*self._judge_speeds(now, is_held_up=True)]
+        if planned.needs.isdisjoint(self.slow_nodes.sidelined) or not effects:
+            return effects
+        return effects + self._step_round(PlanFailed(), now, "a stager is slow")
 
     def _fail_plan(self, why: str, now: float) -> list[CoordinatorEffect]:
         self._waiting.note_failure()
@@ -478,10 +498,10 @@ class Coordinator:
             effects += self._reroute(now)
         return [*effects, *restored, Broadcast()]
 
-    def _judge_speeds(self, now: float) -> list[Notice]:
+    def _judge_speeds(self, now: float, is_held_up: bool = False) -> list[Notice]:
         slow, seen = self.slow_nodes, self._membership.seen
         relieved, sidelined = slow.relieved, slow.sidelined
-        slow.judge(self.statuses(), seen, self.cycle_s, now)
+        slow.judge(self.statuses(), seen, self.cycle_s, now, is_held_up)
         news = dict.fromkeys(slow.relieved - relieved, "owns no slices")
         news |= dict.fromkeys(slow.sidelined - sidelined, "is left out of rounds")
         return [

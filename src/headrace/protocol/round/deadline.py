@@ -16,14 +16,14 @@ STEP_SHARE = 0.03  # of that time: a delay shorter than this is not worth tellin
 GUESSED_BYTES_PER_S = 2e9  # for the cost of a second attempt, until one has been timed
 
 
-class Choice(NamedTuple):
+class PlanChoice(NamedTuple):
     wanted: set[int]  # the partial sums that are worth having
     is_worth_a_plan: bool  # now, though some of them are still being computed
     close_at: float  # when to close the round or, if that is still to come, to choose again
 
 
 @dataclass
-class History:
+class RoundHistory:
     """What one round of a term learns for the next."""
 
     extensions: Extensions = field(default_factory=Extensions)
@@ -36,8 +36,8 @@ class History:
         return self.timed_redo_s or survey.routes.model.nbytes / GUESSED_BYTES_PER_S
 
 
-class Deadline:
-    def __init__(self, base: int, history: History, least_grace_s: float) -> None:
+class RoundDeadline:
+    def __init__(self, base: int, history: RoundHistory, least_grace_s: float) -> None:
         self._base, self._history, self._least_grace_s = base, history, least_grace_s
         self.compute_s = 0.0  # a gradient's usual time
         self.submitted = 0  # gradients
@@ -50,14 +50,16 @@ class Deadline:
         self._extended_s: dict[int, float] = {}  # by the stagers that have been granted an extension
         self._is_extending = False  # one of those has yet to submit
 
-    def choose(self, survey: Surveyed, candidates: Candidates, planned: Planned | None, now: float) -> Choice:
+    def choose(
+        self, survey: Surveyed, candidates: Candidates, planned: Planned | None, now: float
+    ) -> PlanChoice:
         self._estimate(survey, candidates, now)
         extension_s = self._extension_s(survey, now)
         wanted = self._wanted(survey, candidates, planned, extension_s, now)
         awaited = [announced for partial, announced in candidates.open.items() if partial in wanted]
         in_plan = planned.partials if planned else ()
         close_at = self._closing_time(survey, awaited, candidates.unannounced, in_plan, extension_s, now)
-        return Choice(
+        return PlanChoice(
             wanted, bool(awaited) and self._is_time_to_plan(candidates, planned, wanted, now), close_at
         )
 

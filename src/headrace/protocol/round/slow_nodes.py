@@ -19,9 +19,7 @@ from dataclasses import dataclass, field
 from headrace.core.messages import Status
 from headrace.protocol.round.transits import delays_by_stager
 
-ALLOWANCE = (
-    0.03  # of the time. To be sidelined, a stager must also cost more than its share of the gradients.
-)
+ALLOWANCE = 0.03  # of the time. To be sidelined, a stager must also cost half its share of the gradients.
 LEAST_LIMIT_S, LIMIT_ROUNDS = 0.2, 0.5
 MOST_AT_ONCE = 0.6  # of the limit, so that one hiccup moves nobody
 RELIEVED_S, RELIEVED_ROUNDS = 8.0, 64  # the first time: whichever is longer
@@ -29,7 +27,7 @@ SIDELINED_S, SIDELINED_ROUNDS = 1.5, 4
 AVERAGED_ROUNDS = 32
 MOST_DOUBLINGS = 6
 FORGIVEN_AFTER = 4  # times the last term
-WAKING_VERSIONS = 2  # after a silence, in which slices that it held up are not held against anybody again
+WAKING_ROUNDS = 2  # after a silence, in which slices that it held up are not held against anybody again
 
 LATE_SLICES = "its slices are slow to arrive"
 SILENCES = "it keeps falling silent"
@@ -64,6 +62,10 @@ class _Record:
     sidelined: _Term = field(default_factory=_Term)
 
 
+def _limit_s(round_s: float) -> float:
+    return max(LEAST_LIMIT_S, LIMIT_ROUNDS * round_s)
+
+
 class SlowNodes:
     def __init__(self, now: float) -> None:
         self.relieved: set[int] = set()  # the sidelined among them
@@ -72,7 +74,7 @@ class SlowNodes:
         self._lost_s: dict[int, float] = {}  # to the silences that began in this round
         self._silent_in: dict[int, int] = {}  # by stager: the last round, while that is recent
         self._silent: set[int] = set()
-        self._rounds, self._judged_at = 0, now
+        self._rounds, self._judged_at, self._decided_at = 0, now, now
 
     def why(self, stager: int) -> str | None:
         """For people: why it owns nothing."""
@@ -85,8 +87,22 @@ class SlowNodes:
         self._silent = silent
         self._silent_in.update(dict.fromkeys(silent, self._rounds))
 
-    def judge(self, statuses: list[Status], members: Collection[int], round_s: float, now: float) -> None:
-        """Call as each version is decided. `round_s` is what a round takes when nothing holds it up."""
+    def is_due(self, round_s: float, now: float) -> bool:
+        """Whether to judge a round that is still being summed."""
+        return round_s > 0 and now > max(self._decided_at + round_s, self._judged_at) + _limit_s(round_s) / 2
+
+    def judge(
+        self,
+        statuses: list[Status],
+        members: Collection[int],
+        round_s: float,
+        now: float,
+        is_held_up: bool = False,
+    ) -> None:
+        """Call as each version is decided. `round_s` is what a round takes when nothing holds it up.
+
+        If the round `is_held_up` instead, a stager goes down both steps at once, so that it can end.
+        """
         elapsed_s, self._judged_at = now - self._judged_at, now
         reports = {
             status.stager: status.sums.transits for status in statuses if status.stager not in self._silent_in
@@ -98,12 +114,12 @@ class SlowNodes:
             self._records.setdefault(stager, _Record())
         self._records = {stager: record for stager, record in self._records.items() if stager in members}
 
-        limit_s = max(LEAST_LIMIT_S, LIMIT_ROUNDS * round_s)
+        limit_s = _limit_s(round_s)
         latest = heapq.nlargest(2, late_s.keys() - self.relieved, key=late_s.__getitem__)
         for stager, record in self._records.items():
             others_s = next((min(late_s[other], limit_s) for other in latest if other != stager), 0.0)
             record.others_s += (others_s - record.others_s) / AVERAGED_ROUNDS
-            allowance = max(ALLOWANCE, 1 / len(members)) if stager in self.relieved else ALLOWANCE
+            allowance = max(ALLOWANCE, 0.5 / len(members)) if stager in self.relieved else ALLOWANCE
             cost_s = late_s.get(stager, 0.0) + lost_s.get(stager, 0.0)
             cost_s -= allowance * elapsed_s + record.others_s
             if stager in self.sidelined and stager in self._silent:
@@ -112,11 +128,11 @@ class SlowNodes:
             if record.debt_s >= limit_s and cost_s > 0:
                 record.debt_s, record.why = limit_s / 2, LATE_SLICES if stager in late_s else SILENCES
                 record.relieved.impose(max(RELIEVED_S, RELIEVED_ROUNDS * round_s), now)
-                if stager in self.relieved:
+                if stager in self.relieved or is_held_up:
                     record.sidelined.impose(max(SIDELINED_S, SIDELINED_ROUNDS * round_s), now)
         self._choose((len(members) - 1) // 2, now)
-        self._rounds += 1
-        self._silent_in = {s: at for s, at in self._silent_in.items() if self._rounds - at <= WAKING_VERSIONS}
+        self._rounds, self._decided_at = self._rounds + 1, self._decided_at if is_held_up else now
+        self._silent_in = {s: at for s, at in self._silent_in.items() if self._rounds - at <= WAKING_ROUNDS}
 
     def _choose(self, most: int, now: float) -> None:
         """Slow means slower than most, so only a minority can be. The sidelined have the first claim."""

@@ -66,9 +66,9 @@ def delays_by_stager(
     if not pairs:
         return {}
     # Each stager's second slowest, which one bad peer does not change.
-    limit_s = LATE * median_low(heapq.nlargest(2, peers.values())[-1] for peers in pairs.values())
+    usual_s = median_low(heapq.nlargest(2, peers.values())[-1] for peers in pairs.values())
     late = {
-        stager: {peer for peer, seconds in peers.items() if seconds > limit_s}
+        stager: {peer for peer, seconds in peers.items() if seconds > LATE * usual_s}
         for stager, peers in pairs.items()
     }
     guilt = {
@@ -80,4 +80,4 @@ def delays_by_stager(
         stager: [pairs[stager][peer] for peer in late[stager] if guilt[peer] <= guilt[stager]]
         for stager in guilt
     }
-    return {stager: max(transits_s) - limit_s for stager, transits_s in explained.items() if transits_s}
+    return {stager: max(transits_s) - usual_s for stager, transits_s in explained.items() if transits_s}

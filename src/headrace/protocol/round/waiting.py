@@ -12,7 +12,7 @@ import math
 from collections import deque
 
 from headrace.core.messages import Status
-from headrace.protocol.round.deadline import Choice, Deadline, History
+from headrace.protocol.round.deadline import PlanChoice, RoundDeadline, RoundHistory
 from headrace.protocol.round.pacing import Majority
 from headrace.protocol.round.stalls import Stalls
 from headrace.protocol.round.survey import Candidates, Planned, Surveyed
@@ -22,7 +22,7 @@ class Waiting:
     """There is one for each term. Call `open` as each round begins."""
 
     def __init__(self, least_grace_s: float) -> None:
-        self._least_grace_s, self._history, self._stalls = least_grace_s, History(), Stalls()
+        self._least_grace_s, self._history, self._stalls = least_grace_s, RoundHistory(), Stalls()
         self._gradients_seen: dict[int, int] = {}  # by stager, so that each is counted once
         self._summings_s = deque([0.0], maxlen=2)  # the lesser counts, so that one pause does not
         self._closed_at = 0.0
@@ -30,7 +30,7 @@ class Waiting:
     # What happens.
 
     def open(self, base: int) -> None:
-        self._deadline = Deadline(base, self._history, self._least_grace_s)
+        self._deadline = RoundDeadline(base, self._history, self._least_grace_s)
         self._majority = Majority(min(self._summings_s))
         self._stalls.note_decision()
 
@@ -62,7 +62,9 @@ class Waiting:
         """Whether to make no plan yet."""
         return self._majority.is_behind(answering, now)
 
-    def choose(self, survey: Surveyed, candidates: Candidates, planned: Planned | None, now: float) -> Choice:
+    def choose(
+        self, survey: Surveyed, candidates: Candidates, planned: Planned | None, now: float
+    ) -> PlanChoice:
         """Its `close_at` is infinite until a gradient has been submitted."""
         return self._deadline.choose(survey, candidates, planned, now)
 

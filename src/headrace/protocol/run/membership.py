@@ -21,6 +21,7 @@ from collections import deque
 from collections.abc import Collection, Container
 from dataclasses import dataclass
 from random import Random
+from statistics import mode
 
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Member, ModelSpec, arrange
@@ -147,7 +148,7 @@ class Membership:
         self.woken: dict[str, int] = {}  # by node: the last stager that called after it was declared dead
         self._uncallable: set[str] = set()  # by name
         self._heartbeat_times: dict[int, float] = {}
-        self._answers_s: deque[float] = deque(maxlen=256)
+        self._answers_s: deque[tuple[float, int]] = deque(maxlen=256)  # each with its stager
         self._due_at = self._heard_trainer_at = 0.0
         self._skipping = HeartbeatSkipping(now)
 
@@ -249,8 +250,7 @@ class Membership:
         return [*effects, HeartbeatBegan()]
 
     def _set_pace(self, now: float) -> None:
-        if self._answers_s:
-            self.answer_s = sorted(self._answers_s)[len(self._answers_s) * 9 // 10]
+        self.answer_s = self._usual_answer_s()
         self._vigilance.note(self.fallen_silent(now), self.fallen_silent(now, self.patience_s), now)
         haste, model = self._vigilance.haste, self._commit_log.log_state.layout.model
         usual_s = min(4 * self.answer_s, MAX_PATIENCE_S)
@@ -259,6 +259,14 @@ class Membership:
         busy_s = model.nbytes / BUSY_BYTES_PER_S if model else 0.0
         self.patience_s = max(MIN_PATIENCE_S, usual_s) + busy_s
         self.suspects_after_s = max(MIN_PATIENCE_S / haste, usual_s) + busy_s
+
+    def _usual_answer_s(self) -> float:
+        """What nine in ten take at most. One slow stager may give over a tenth, so its own do not count."""
+        answers = sorted(self._answers_s)
+        if 2 < len(self.seen) <= LARGE_GRID and answers:
+            slowest = mode(stager for _, stager in answers[len(answers) * 9 // 10 :])
+            answers = [answer for answer in answers if answer[1] != slowest] or answers
+        return answers[len(answers) * 9 // 10][0] if answers else 0.0
 
     def _longest_usual_answer_s(self, now: float) -> float:
         """An answer's time that many stagers of a large grid have lately reached, and 0 in a small grid.
@@ -287,7 +295,7 @@ class Membership:
         is_new_answer = seen.status is None or status.heartbeat > seen.status.heartbeat
         if is_new_answer and (sent_at := self._heartbeat_times.get(status.heartbeat)) is not None:
             seen.answered_at = max(seen.answered_at, sent_at)
-            self._answers_s.append(now - sent_at)
+            self._answers_s.append((now - sent_at, status.stager))
             seen.slowest_s = max(seen.slowest_s, now - sent_at)
         seen.status = status
         self._uncallable.discard(seen.member.name)

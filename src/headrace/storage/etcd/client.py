@@ -32,6 +32,7 @@ from headrace.storage.etcd.settings import (
     write_credentials,
 )
 from headrace.transport.host import RealHost
+from headrace.transport.sockets import resend_soon
 
 # Changing the list of members. These calls block, so they are made on the supervisor's thread.
 
@@ -116,6 +117,7 @@ class HttpsConnection:
         family, address = where
         with socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as plain:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            resend_soon(plain)
             self._socket = context.wrap_socket(plain, do_handshake_on_connect=False)
         self._socket.connect_ex(address)  # a failure shows in the handshake
         self.fd, self._poller = self._socket.fileno(), poller

@@ -33,6 +33,7 @@ PROOF_S = 5.0
 MAX_HANDSHAKE_BYTES = 8 << 10  # a true caller's takes 1 to 3 KB
 GIVE_UP_S = 20  # on a link to a machine that has vanished
 CHUNK_BYTES = 1 << 16
+TCP_RTO_MIN_US, LEAST_RETRANSMIT_US = 45, 20_000  # as in transport/sockets.py
 COMPLAIN_EVERY_S = 10.0
 CUSTODY_EVERY_S = 0.2
 PREFIX, STALE_AFTER_S = "headrace-etcd-", 60.0
@@ -199,6 +200,8 @@ def _tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, GIVE_UP_S // 2)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, GIVE_UP_S // 4)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, GIVE_UP_S * 1000)
+    with contextlib.suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, LEAST_RETRANSMIT_US)
 
 
 def _say(words: str) -> None:
