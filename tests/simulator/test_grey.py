@@ -51,8 +51,8 @@ def test_a_slow_node_owns_nothing_until_it_has_mended(fault):
 
 def test_a_node_that_is_a_little_slow_owns_nothing_and_still_counts():
     with grid(8, compute_s=0.2) as site:
-        grey.thin_link(site, SLOW, 0.08)
-        site.world.run(10, lambda: bool(owning_nothing(site)))
+        grey.thin_link(site, SLOW, 0.045)
+        site.world.run(20, lambda: bool(owning_nothing(site)))
         site.world.run(4)
         assert owning_nothing(site) == {SLOW}
         assert site.posts["trainer-3"].program.contributed_at > site.world.now - 0.5
@@ -94,8 +94,11 @@ def test_a_sidelined_node_gets_no_more_samples_and_its_trainer_can_leave():
     with grid(5, compute_s=0.05) as site:
         mend = grey.thin_link(site, SLOW, 0.1, "in")
         site.world.run(10, lambda: bool(leader_of(site)._rounds.sidelined()))
-        site.world.run(4)
-        assert site.posts["stager-3"].program._shuffler.buffer.ready == 0
+        site.world.run(1)
+        shuffler = site.posts["stager-3"].program._shuffler
+        held = shuffler.held_samples
+        site.world.run(3)
+        assert shuffler.held_samples == held > 0
         leaver = site.posts["trainer-3"]
         leaver.holds, leaver.program.leaving = 1, True
         site.world.run(5, lambda: not leaver.alive)

@@ -123,7 +123,7 @@ class Broadcaster(Receiver):
         if not commit_log.is_starting_afresh:  # I13: no stager acts on first weights that may never land
             self._restore = commit_log.log_state.restore
         sidelined = rounds.sidelined()
-        laggards = sidelined | (find_laggards(statuses) if last_samples else set())
+        laggards = sidelined | find_laggards(statuses) if last_samples else set()
         handovers = self._handovers.update(statuses, admission.stocks, laggards, now)
         wanted = admission.demand_weights({s: each for s, each in statuses.items() if s not in sidelined})
         undo_at = commit_log.log_state.stop_undo_at

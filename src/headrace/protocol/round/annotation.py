@@ -25,7 +25,7 @@ def annotate(
 ) -> tuple[Decision, list[PartialSum]]:
     """The decision, and its partial sums without their measures, which the ledger keeps only pooled.
 
-    `statuses` has the latest of every stager that is a member, suspected or not. `ensemble_ranks` are those
+    `statuses` has the latest of every member but the sidelined, suspected or not. `ensemble_ranks` are those
     of all simulations together, if the run is an ensemble and their number is known.
     """
     step = log_state.furthest_step

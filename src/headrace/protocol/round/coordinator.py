@@ -220,7 +220,7 @@ class Coordinator:
         return [each.status for stager, each in seen.items() if each.status and stager not in self.suspected]
 
     def sidelined(self) -> set[int]:
-        """The slow stagers that are to use no samples. There are none unless some other has a trainer."""
+        """The slow stagers that are to be sent no samples. There are none unless some other has a trainer."""
         slow, seen = self.slow_nodes.sidelined, self._membership.seen
         others = (each.status for s, each in seen.items() if s not in slow and s not in self.suspected)
         return slow if slow and any(status and status.node.active for status in others) else set()
@@ -296,7 +296,8 @@ class Coordinator:
     def _annotated(self, decision: Decision, partials: list[PartialSum]) -> tuple[Decision, list[PartialSum]]:
         previous = self._commit_log.pointer.decision
         assert previous is not None and self.layout.model is not None
-        statuses = (seen.status for seen in self._membership.seen.values() if seen.status)
+        sidelined, seen = self.sidelined(), self._membership.seen
+        statuses = (each.status for stager, each in seen.items() if each.status and stager not in sidelined)
         settings = self._config.simulation
         ensemble_ranks = settings.ranks if settings.ranks_per_member else 0
         model, log_state = self.layout.model, self._commit_log.log_state
