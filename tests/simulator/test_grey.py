@@ -92,7 +92,7 @@ def test_a_slow_leader_is_replaced_once(fault):
 
 def test_a_sidelined_node_gets_no_more_samples_and_its_trainer_can_leave():
     with grid(5, compute_s=0.05) as site:
-        mend = grey.thin_link(site, SLOW, 0.1, "in")
+        mend = grey.thin_link(site, SLOW, 0.1, "out")
         site.world.run(10, lambda: bool(leader_of(site)._rounds.sidelined()))
         site.world.run(1)
         shuffler = site.posts["stager-3"].program._shuffler
