@@ -15,6 +15,7 @@ step lasts twice as long as the last time, so those trials grow ever rarer.
 import heapq
 from collections.abc import Collection
 from dataclasses import dataclass, field
+from statistics import median_low
 
 from headrace.core.messages import Status
 from headrace.protocol.round.transits import delays_by_stager
@@ -108,7 +109,8 @@ class SlowNodes:
             status.stager: status.sums.transits for status in statuses if status.stager not in self._silent_in
         }
         debts_s = {stager: record.debt_s for stager, record in self._records.items()}
-        late_s = delays_by_stager(reports, self.sidelined, debts_s)
+        compute_s = median_low([s.gradients.compute_s for s in statuses if s.gradients.compute_s] or [0.0])
+        late_s = delays_by_stager(reports, self.sidelined, debts_s, compute_s)
         lost_s, self._lost_s = self._lost_s, {}
         for stager in late_s.keys() | lost_s.keys():
             self._records.setdefault(stager, _Record())

@@ -14,6 +14,8 @@ from statistics import median_low
 MOST_REPORTED = 3  # peers
 CLOCK_DRIFT = 2e-4  # the most that two nodes' clocks part by, in seconds a second
 LATE = 2.0  # times the usual transit
+# If even that takes this share of a gradient's time, all links have queues, and those differ by design.
+CROWDED_SHARE, LATE_IF_CROWDED = 0.25, 8.0
 
 Slowest = tuple[tuple[int, float], ...]  # peers, each with its longest transit
 
@@ -48,7 +50,7 @@ class Transits:
 
 
 def delays_by_stager(
-    reports: Mapping[int, Slowest], known: Container[int], debts_s: Mapping[int, float]
+    reports: Mapping[int, Slowest], known: Container[int], debts_s: Mapping[int, float], compute_s: float
 ) -> dict[int, float]:
     """The few stagers that explain all late transits, and by how much each one's were late.
 
@@ -67,8 +69,9 @@ def delays_by_stager(
         return {}
     # Each stager's second slowest, which one bad peer does not change.
     usual_s = median_low(heapq.nlargest(2, peers.values())[-1] for peers in pairs.values())
+    limit_s = usual_s * (LATE_IF_CROWDED if usual_s > CROWDED_SHARE * compute_s else LATE)
     late = {
-        stager: {peer for peer, seconds in peers.items() if seconds > LATE * usual_s}
+        stager: {peer for peer, seconds in peers.items() if seconds > limit_s}
         for stager, peers in pairs.items()
     }
     guilt = {
