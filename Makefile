@@ -6,17 +6,26 @@ ETCD := $(BIN)/python -m headrace.keeper.etcd.binary > /dev/null
 # Many tests start some twenty processes, so one worker for every three cores is plenty.
 WORKERS ?= $(shell n=$$(( $$(nproc) / 3 )); echo $$(( n < 1 ? 1 : n > 10 ? 10 : n )))
 
-.PHONY: setup test demo docs
+# These start no run and wait for no clock, so each core can take one.
+PURE := $(addprefix tests/,simulator protocol trainer stager model ledger core storage keeper)
+QUICK := $(PURE) $(addprefix tests/,packaging transport windows)
+
+.PHONY: setup lint quick test demo docs
 
 setup: .venv/.installed
 	@$(ETCD)
 
-test: setup docs
+lint: setup
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
-	$(BIN)/pytest -n $(WORKERS) --dist worksteal --ignore tests/known  # or one worker ends with all of tests/slurm
-	$(BIN)/pytest -n $$(( $(WORKERS) * 3 / 2 )) tests/known  # they mostly wait
+
+quick: lint
+	$(BIN)/pytest -n $$(nproc) --dist worksteal -m 'not long' $(QUICK)
+
+test: lint docs
+	$(BIN)/pytest -n $$(nproc) --dist worksteal $(PURE)
+	$(BIN)/pytest -n $(WORKERS) --dist worksteal $(addprefix --ignore=,$(PURE))  # or one worker ends with all of tests/slurm
 
 demo: .venv/.installed-demo
 	@$(ETCD)
