@@ -21,6 +21,7 @@ from collections import deque
 from collections.abc import Collection, Container
 from dataclasses import dataclass
 from random import Random
+from statistics import mode
 
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Member, ModelSpec, arrange
@@ -31,12 +32,14 @@ from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import Append, FileSegment, NoteLostNode, SetLayout
 from headrace.protocol.round.cuts import Gap, choose_culprits
 from headrace.protocol.round.round import Reported
+from headrace.protocol.run.vigilance import Vigilance
 
 MIN_HEARTBEAT_S, MIN_PATIENCE_S, MAX_PATIENCE_S = 0.04, 0.08, 2.0
 EARLY_S = 0.005  # a heartbeat may go this early, or a tick that is just too soon would put it off by a tick
 STATUSES_PER_S = 3200  # heartbeats slow down so that the leader hears no more than this, counting each once
 BUSY_BYTES_PER_S = 1e9  # a healthy stager may not answer for as long as one pass over the model takes
 DEAF_S = 1.5
+REMEMBERED_HEARTBEATS = 1024
 
 LARGE_GRID = 64  # stagers
 MANY_SLOW, SLOW_MARGIN, SLOW_HALF_LIFE_S = 0.02, 2.0, 20.0  # see `Membership._longest_usual_answer_s`
@@ -136,12 +139,16 @@ class Membership:
         self.seen: dict[int, Seen] = {}  # those in the layout that assignments go to
         self.heartbeat = 0
         self.heartbeat_s, self.patience_s, self.answer_s = MIN_HEARTBEAT_S, MIN_PATIENCE_S, 0.0
+        self.suspects_after_s = MIN_PATIENCE_S  # the patience, or less while pauses are frequent
+        self._silent: set[int] = set()  # as last found, and when the heartbeat was sent that they owed
+        self._overdue_at: float | None = None
+        self._vigilance = Vigilance(now)
         self._members = {member.id: member for member in commit_log.log_state.layout.members()}
         self._succeeded: dict[int, float] = {}  # when a namesake joined, before they could be found silent
         self.woken: dict[str, int] = {}  # by node: the last stager that called after it was declared dead
         self._uncallable: set[str] = set()  # by name
         self._heartbeat_times: dict[int, float] = {}
-        self._answers_s: deque[float] = deque(maxlen=256)
+        self._answers_s: deque[tuple[float, int]] = deque(maxlen=256)  # each with its stager
         self._due_at = self._heard_trainer_at = 0.0
         self._skipping = HeartbeatSkipping(now)
 
@@ -171,12 +178,19 @@ class Membership:
 
     def silent(self, now: float, at_least_s: float = 0.0) -> set[int]:
         """The stagers that have left a heartbeat unanswered for too long."""
-        horizon = now - max(self.patience_s, at_least_s)
+        horizon = now - max(self.suspects_after_s, at_least_s)
         overdue = next((at for at in reversed(self._heartbeat_times.values()) if at < horizon), float("-inf"))
-        return {stager for stager, seen in self.seen.items() if seen.answered_at < overdue}
+        if overdue != self._overdue_at:  # until another heartbeat is overdue, the set can only shrink
+            self._overdue_at, self._silent = overdue, set(self.seen)
+        self._silent = {stager for stager in self._silent if self.seen[stager].answered_at < overdue}
+        return self._silent.copy()
+
+    def fallen_silent(self, now: float, at_least_s: float = 0.0) -> set[int]:
+        """Those of them that have answered this leader before."""
+        return {stager for stager in self.silent(now, at_least_s) if self.seen[stager].status}
 
     def suspected(self, now: float) -> set[int]:
-        """Those, and the ones that have not been heard from yet or have just been declared dead."""
+        """The silent, and the ones that have not been heard from yet or have just been declared dead."""
         unheard = {s for s, seen in self.seen.items() if seen.status is None or s not in self._members}
         return self.silent(now) | unheard
 
@@ -208,6 +222,7 @@ class Membership:
                 return self._on_join(join, needed, now)
             case AdoptLayout(layout):
                 self.seen = {m.id: self.seen.get(m.id) or Seen(m, now) for m in layout.members()}
+                self._overdue_at = None
                 self._answers_s = deque(self._answers_s, maxlen=max(256, 2 * len(self.seen)))
                 return []
             case SetModel(model):
@@ -220,27 +235,38 @@ class Membership:
 
     def _on_tick(self, tick: LeaderTicked, now: float) -> list[MembershipEffect]:
         log_state = self._commit_log.log_state
-        if now < self._due_at - EARLY_S:
+        if now < self._due_at - EARLY_S / self._vigilance.haste:
             return []
         if log_state.phase is Phase.RUNNING and self._skipping.can_skip(self, tick, self._due_at, now):
             return []
         self.heartbeat += 1
         self._heartbeat_times[self.heartbeat] = now
-        self._heartbeat_times.pop(self.heartbeat - 256, None)
-        if self._answers_s:
-            self.answer_s = sorted(self._answers_s)[len(self._answers_s) * 9 // 10]
-        model = log_state.layout.model
-        self.patience_s = min(max(MIN_PATIENCE_S, 4 * self.answer_s), MAX_PATIENCE_S)
-        self.heartbeat_s = max(MIN_HEARTBEAT_S, len(self.seen) / STATUSES_PER_S, self.patience_s / 2)
-        self.patience_s = max(
-            self.patience_s, min(SLOW_MARGIN * self._longest_usual_answer_s(now), MAX_PATIENCE_S)
-        )
-        self.patience_s += model.nbytes / BUSY_BYTES_PER_S if model else 0.0
+        self._heartbeat_times.pop(self.heartbeat - REMEMBERED_HEARTBEATS, None)
+        self._set_pace(now)
         self._due_at = now + self.heartbeat_s
         if any(status.node.active for status in self.answering(now)):
             self._heard_trainer_at = now
         effects = [] if log_state.closed else self._expel_the_dead(tick.needed, now)
         return [*effects, HeartbeatBegan()]
+
+    def _set_pace(self, now: float) -> None:
+        self.answer_s = self._usual_answer_s()
+        self._vigilance.note(self.fallen_silent(now), self.fallen_silent(now, self.patience_s), now)
+        haste, model = self._vigilance.haste, self._commit_log.log_state.layout.model
+        usual_s = min(4 * self.answer_s, MAX_PATIENCE_S)
+        self.heartbeat_s = max(MIN_HEARTBEAT_S / haste, len(self.seen) / STATUSES_PER_S, usual_s / 2)
+        usual_s = max(usual_s, min(SLOW_MARGIN * self._longest_usual_answer_s(now), MAX_PATIENCE_S))
+        busy_s = model.nbytes / BUSY_BYTES_PER_S if model else 0.0
+        self.patience_s = max(MIN_PATIENCE_S, usual_s) + busy_s
+        self.suspects_after_s = max(MIN_PATIENCE_S / haste, usual_s) + busy_s
+
+    def _usual_answer_s(self) -> float:
+        """What nine in ten take at most. One slow stager may give over a tenth, so its own do not count."""
+        answers = sorted(self._answers_s)
+        if 2 < len(self.seen) <= LARGE_GRID and answers:
+            slowest = mode(stager for _, stager in answers[len(answers) * 9 // 10 :])
+            answers = [answer for answer in answers if answer[1] != slowest] or answers
+        return answers[len(answers) * 9 // 10][0] if answers else 0.0
 
     def _longest_usual_answer_s(self, now: float) -> float:
         """An answer's time that many stagers of a large grid have lately reached, and 0 in a small grid.
@@ -269,7 +295,7 @@ class Membership:
         is_new_answer = seen.status is None or status.heartbeat > seen.status.heartbeat
         if is_new_answer and (sent_at := self._heartbeat_times.get(status.heartbeat)) is not None:
             seen.answered_at = max(seen.answered_at, sent_at)
-            self._answers_s.append(now - sent_at)
+            self._answers_s.append((now - sent_at, status.stager))
             seen.slowest_s = max(seen.slowest_s, now - sent_at)
         seen.status = status
         self._uncallable.discard(seen.member.name)
