@@ -25,6 +25,7 @@ from headrace.protocol.replica.session_events import RunFacts
 
 TICK_S = 0.1
 THREADS_FROM_BYTES = 512 << 10  # a smaller slice is sent or summed in less time than waking a thread takes
+THREADS_FROM_SLICES = 16  # of that size. The loop moves a smaller model in a few ms: journal/cheap-slices.md
 
 
 class View:
@@ -65,8 +66,10 @@ class View:
 
     @property
     def uses_threads(self) -> bool:
-        """Whether slices are large enough to be moved and summed on threads of their own."""
-        return self.routes is not None and self.routes.model.nbytes >= THREADS_FROM_BYTES * self.routes.slices
+        """Whether the model and its slices are large enough to be moved and summed on threads."""
+        if (routes := self.routes) is None:
+            return False
+        return routes.model.nbytes >= THREADS_FROM_BYTES * max(routes.slices, THREADS_FROM_SLICES)
 
     def make_room_for(self, models: Models) -> str:
         """Shrink the buffers' budget so that these replicas fit. Returns why they cannot, if they cannot.
