@@ -108,11 +108,10 @@ class ModelSpec(Struct, frozen=True, array_like=True):
     def could_succeed(self, other: "ModelSpec", any_structure: bool = False) -> bool:
         """Whether it is the same model with another fingerprint, so could train on from `other`'s state.
 
-        Its vector has another length if it averages other buffers.
+        Its vector has another length if it averages other buffers, or has another wire.
         """
-        is_alike = (self.dtype, self.pairs, self.blocks) == (other.dtype, other.pairs, other.blocks)
         is_same_model = any_structure or self.structure == other.structure
-        return self.fingerprint != other.fingerprint and is_alike and is_same_model
+        return self.fingerprint != other.fingerprint and self.dtype == other.dtype and is_same_model
 
     @property
     def nbytes(self) -> int:
