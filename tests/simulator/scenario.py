@@ -31,6 +31,7 @@ from headrace.protocol.recovery import commits, donor
 from headrace.protocol.run import membership
 from headrace.stager import view
 from headrace.stager.samples import shuffle
+from headrace.stager.training import reducer
 
 BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
@@ -91,6 +92,11 @@ class Scenario:
             (layout, "MIN_SLICE_BYTES", slice_bytes),
             (layout, "MAX_SLICE_BYTES", 2 * slice_bytes),
             (view, "THREADS_FROM_BYTES", 0 if self.threads else model_bytes + 1),
+            (
+                reducer,
+                "WORKERS_FROM_BYTES",
+                3 * slice_bytes * (self.dtype == "int8"),
+            ),  # there, only large sums
             (files, "CHUNK_BYTES", 4096),
             (chunks, "LEAST_CHUNK_BYTES", max(16, model_bytes // 5 + 3)),
             (fetch, "WINDOW", 4),

@@ -82,7 +82,14 @@ def test_a_frame_that_stalls_in_place_is_cut_off_before_another_copy_is_stored()
     assert stalled.closed and (node.reducer.newest.vector == MEAN).all()
 
 
-def test_a_copy_into_a_dropped_vector_does_not_count_for_the_one_that_replaces_it():
+def test_a_small_slice_is_stored_at_once_although_links_have_threads():
+    node = Node(threads=True)
+    node.receive(attempt=1)
+    assert not node.jobs and node.reducer.newest.stored == [(0, 100)]
+
+
+def test_a_copy_into_a_dropped_vector_does_not_count_for_the_one_that_replaces_it(monkeypatch):
+    monkeypatch.setattr("headrace.stager.training.reducer.WORKERS_FROM_BYTES", MEAN.nbytes)
     node = Node(threads=True)
     for attempt in range(1, MAX_ATTEMPTS + 2):  # the last crowds out the first
         node.receive(attempt)

@@ -1,8 +1,7 @@
 """Carries out a stager's all-reduce: the shell around `protocol.allreduce.AllReduce`, which decides.
 
-Here buffers are set aside, sums are handed to worker threads, and slices to links. For a large model the
-thread that runs the protocol touches no payload. A small one is summed on the spot, which takes less time
-than waking a thread would.
+Here buffers are set aside, sums are handed to worker threads, and slices to links. A small sum is done
+on the spot, which takes less time than waking a thread would.
 """
 
 from collections import deque
@@ -36,6 +35,7 @@ from headrace.stager.training.peers import GradientLinks
 from headrace.stager.view import View
 
 RESEND_S = 0.05
+WORKERS_FROM_BYTES = 2 << 20  # of terms: fewer are read in about the time that handing them over takes
 FAR_AHEAD = 1024  # versions, or terms
 STAGES = ("stage 0 (to owners)", "stage 1 (to roots)", "stage 2 (the mean)")  # for the trace
 
@@ -171,7 +171,7 @@ class Reducer:
             out = view.memory.scratch(out.nbytes).view(model.dtype)
         if view.recorder.on:
             work = partial(self._timed, work)
-        if view.uses_threads:
+        if view.uses_threads and len(job.terms) * out.nbytes >= WORKERS_FROM_BYTES:
             view.host.in_thread(partial(work, job, out, model), partial(self._on_summed, result))
         else:
             self.step(work(job, out, model))
