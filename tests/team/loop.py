@@ -15,7 +15,7 @@ from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, 
 from torch.nn.parallel import DistributedDataParallel
 
 import headrace
-from headrace.launch.team import MEETING_VARIABLE
+from headrace.transport.machine import MEETING_VARIABLE
 from tests.team.mixes import POINTS, WIDTH, Mix, loss_of, samples_of
 
 

@@ -13,7 +13,7 @@ import torch
 
 import headrace
 from headrace.cli import main as cli
-from headrace.launch.team import MEETING_VARIABLE
+from headrace.transport.machine import MEETING_VARIABLE
 from tests.team import loop
 from tests.team.mixes import POINTS, WIDTH, samples_of, train_plainly
 

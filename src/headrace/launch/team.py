@@ -13,8 +13,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from headrace.launch import parent_death
+from headrace.transport.machine import MEETING_VARIABLE
 
-MEETING_VARIABLE = "HEADRACE_TEAM_MEETING"  # the file at which a team starts its process group
 OPTIONS = ["-P", "-m", "headrace.launch.team"]
 PASSED_ON = [signal.Signals[f"SIG{name}"] for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2")]
 GRACE_S = 2.0  # for the others to print their own errors

@@ -17,13 +17,13 @@ import torch
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from headrace.core.errors import HeadraceError
-from headrace.launch.team import MEETING_VARIABLE
 from headrace.trainer.frameworks import origin
 from headrace.trainer.frameworks.turns import taking_turns
 from headrace.trainer.loop.loader import Loader
 from headrace.trainer.loop.trainer import Trainer
 from headrace.trainer.optimizer.optimizing import NEEDS_CLOSURE, keeping_groups, load_optimizer, parameters_of
 from headrace.trainer.optimizer.schedulers import parts_of
+from headrace.transport.machine import MEETING_VARIABLE
 
 try:
     import accelerate

@@ -29,7 +29,7 @@ class LightningTeamStrategy(LightningStrategy):
     def __init__(self, mesh: DeviceMesh, **options: Any) -> None:
         check_mesh(mesh)
         super().__init__(**options)
-        self._options["mesh"] = mesh
+        self._options["mesh"], self._number_in_team = mesh, dist.get_rank()
 
     def backward(self, closure_loss: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
         assert self.trainer is not None and self._batch is not None

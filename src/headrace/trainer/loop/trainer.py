@@ -19,7 +19,6 @@ from headrace.core.host import new_id
 from headrace.core.memory_budget import Models, divide_trainer_node
 from headrace.core.records import Decision
 from headrace.core.run import Run, check_settled, node_name
-from headrace.launch.team import MEETING_VARIABLE
 from headrace.protocol.replica import Outcome
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.gradients.scaling import Scaling
@@ -41,7 +40,7 @@ from headrace.trainer.state.step_hooks import StepHook, StepHooks
 from headrace.trainer.team.alone import Team
 from headrace.trainer.team.tensors import number_in
 from headrace.transport.logs import offer_logging
-from headrace.transport.machine import machine_bytes
+from headrace.transport.machine import MEETING_VARIABLE, machine_bytes
 
 LONGEST_NAME = 256
 

@@ -12,7 +12,7 @@ from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.rendezvous import rendezvous
 
 from headrace.core.errors import HeadraceError
-from headrace.launch.team import MEETING_VARIABLE
+from headrace.transport.machine import MEETING_VARIABLE
 
 
 def team_mesh(data: int | None = None, *, device: str | None = None, **others: int) -> DeviceMesh:
