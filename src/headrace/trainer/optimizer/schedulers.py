@@ -18,6 +18,7 @@ from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.progress import ProgressLR
+from headrace.trainer.team.tensors import local
 
 
 def parts_of(scheduler: Any) -> list[Any]:
@@ -120,5 +121,5 @@ class Scheduling:
 def _place(value: object) -> int:
     """A view of a tensor, and its `.data`, lie where it does."""
     if isinstance(value, Tensor) and value.layout is torch.strided and value.numel():
-        return value.untyped_storage().data_ptr()
+        return local(value).untyped_storage().data_ptr()
     return id(value)

@@ -31,9 +31,8 @@ class Board:
         nbytes = 8 * channel.size * (COLLECTIVES + len(self._groups))
         self._rows = channel.shared_memory(nbytes).view(np.int64).reshape(channel.size, -1)
         self._own = self._rows[channel.number]
-        self._stopped, self._counting = threading.Event(), threading.Lock()
-        self._watcher = threading.Thread(target=self._watch, name="headrace-team", daemon=True)
-        self._watcher.start()
+        self._stopped, self._counting = threading.Event(), threading.RLock()
+        threading.Thread(target=self._watch, name="headrace-team", daemon=True).start()
 
     def arrive(self) -> None:
         """At the next call that the team makes together."""
@@ -58,8 +57,8 @@ class Board:
     def leave(self) -> None:
         self._own[HAS_LEFT] = not self._channel.why_broken
         self._stopped.set()
-        self._watcher.join()
-        self._groups = {}
+        with self._counting:
+            self._groups = {}
 
     def _leads(self) -> list[int]:
         """By how many collectives each trainer that shares a group with this one is ahead in it."""
@@ -68,7 +67,7 @@ class Board:
 
     def _count_collectives(self) -> None:
         with self._counting:
-            self._own[COLLECTIVES:] = [
+            self._own[COLLECTIVES : COLLECTIVES + len(self._groups)] = [
                 sum(group._get_backend(each)._get_sequence_number_for_group() for each in group._device_types)  # type: ignore[attr-defined]
                 for group in self._groups
             ]
@@ -77,7 +76,8 @@ class Board:
         looks = 0
         while not (self._stopped.wait(LOOK_EVERY_S) or self._channel.why_broken):
             self._count_collectives()
-            looks += self.has_lost_a_teammate()
+            with self._counting:  # the sockets are closed only after `leave`
+                looks += not self._stopped.is_set() and self.has_lost_a_teammate()
             if looks > GRACE_LOOKS:  # NCCL may wait for a dead peer for ever, and cannot be interrupted
                 log.error(ENDED)
                 os._exit(1)

@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, TypeVar
-from weakref import WeakKeyDictionary, WeakSet
+from weakref import WeakKeyDictionary, WeakSet, finalize
 
 from torch import Tensor
 from torch.distributed.device_mesh import DeviceMesh
@@ -53,6 +53,7 @@ class Teammate(Team):
         self._under_ddp: set[Tensor] = set()
         self._unaveraged: list[Tensor] = []  # the trained weights that neither DDP nor FSDP sees to
         _teammates.add(self)
+        finalize(self, self.access.part).atexit = False  # if its Trainer could not be made
 
     def now(self) -> float:
         return self.access.now
