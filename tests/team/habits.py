@@ -2,13 +2,16 @@
 
 import signal
 import sys
+import time
 
 import pytest
 import torch
+import torch.distributed as dist
 from torch import nn
 from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_module
 
 import headrace
+from headrace.trainer.team import board
 from tests.team.loop import note
 
 
@@ -29,6 +32,17 @@ def ends_by_itself(script):
         if script.is_due("break"):
             break
     trainer.close()
+
+
+def swaps_halos(script):
+    """The first trainer sends and receives more than the others do, and is once very late."""
+    for count, batch in enumerate(script.join().batches(2)):
+        script.note_batch(batch)
+        for peer in [0] if dist.get_rank() else [1, 2]:
+            (dist.recv if dist.get_rank() else dist.send)(torch.ones(1), peer)
+        script.step(batch)
+        if count == 1 and not dist.get_rank():
+            time.sleep(1.2 * board.GRACE_LOOKS * board.LOOK_EVERY_S)
 
 
 def makes_mistakes(script):

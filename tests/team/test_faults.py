@@ -43,6 +43,16 @@ def test_a_pause_holds_up_no_other_team_and_an_orphan_keeps_its_slot(tmp_path):
     rig.check_against_plain_pytorch()
 
 
+def test_a_team_that_sends_and_receives_goes_on_through_its_stagers_death(tmp_path):
+    rig = Rig(tmp_path, Mix(hidden=200 * HIDDEN), checkpoint_every_s=0.5)  # which is saved on threads
+    with rig.running() as run:
+        (team := rig.start("fsdp3", habits.swaps_halos)).trains(4)
+        os.kill(run.pid("stager-0"), signal.SIGKILL)
+        team.trains(4)
+        rig.finish(team)
+    rig.check_against_plain_pytorch()
+
+
 def test_one_trainer_that_leaves_has_its_whole_team_commit_and_leave(tmp_path):
     rig = Rig(tmp_path, Mix(), checkpoint_every_s=1000)
     with rig.running():

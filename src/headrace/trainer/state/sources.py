@@ -14,6 +14,7 @@ from headrace.storage import snapshot
 from headrace.trainer.optimizer import migration, optimizing
 from headrace.trainer.optimizer.hyperparameters import SCHEDULED
 from headrace.trainer.state.replica import TorchReplica
+from headrace.trainer.team.tensors import is_distributed
 
 log = logging.getLogger(__name__)
 
@@ -111,7 +112,7 @@ def _refuse_stale_copies(own: dict[str, Any], parts: dict[str, Any], source: Pat
 
 
 def _is_dense(value: Any) -> bool:
-    return isinstance(value, Tensor) and value.layout is torch.strided
+    return isinstance(value, Tensor) and value.layout is torch.strided and not is_distributed(value)
 
 
 def _weights(own: dict[str, Any], saved: dict[str, Any], source: str) -> dict[str, Any]:

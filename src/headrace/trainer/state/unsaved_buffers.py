@@ -10,6 +10,8 @@ from contextlib import contextmanager
 import torch
 from torch import Tensor, nn
 
+from headrace.trainer.team.tensors import local
+
 
 @contextmanager
 def put_back(model: nn.Module) -> Iterator[None]:
@@ -34,7 +36,7 @@ class _Held:
     def __init__(self, layer: nn.Module) -> None:
         self.layer, self._buffers = layer, _unsaved(layer)
         self._values = [  # on the host, since large constants are kept in such buffers
-            (tensor, tensor.detach().to("cpu", copy=True))
+            (local(tensor), local(tensor).detach().to("cpu", copy=True))
             for tensor in self._buffers.values()
             if tensor is not None and tensor.layout is torch.strided and not tensor.is_inference()
         ]

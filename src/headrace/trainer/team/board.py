@@ -1,8 +1,11 @@
 """Shows where each teammate is, even while it is stuck in a collective, and ends one whose team has broken.
 
-A trainer that waits for its team while another waits for it in a collective would wait for ever. No timer is
-needed to find that: each process group counts its collectives, and a thread shares those counts. If
-another's count is higher, it has begun a collective that the one who waits has left out.
+A trainer that waits for its team while another waits for it in a collective would wait for ever. So a thread
+shares each process group's count of its collectives. If another's count is higher, it has begun a collective
+that the one who waits has left out.
+
+Gloo also counts sends and receives, of which trainers may make unequal numbers, so the counts are trusted
+only while they have been equal at every call, from the first step on.
 """
 
 import logging
@@ -31,13 +34,21 @@ class Board:
         nbytes = 8 * channel.size * (COLLECTIVES + len(self._groups))
         self._rows = channel.shared_memory(nbytes).view(np.int64).reshape(channel.size, -1)
         self._own = self._rows[channel.number]
+        self._has_stepped = self._have_differed = False
         self._stopped, self._counting = threading.Event(), threading.RLock()
         threading.Thread(target=self._watch, name="headrace-team", daemon=True).start()
 
-    def arrive(self) -> None:
-        """At the next call that the team makes together."""
+    def arrive(self) -> dict[Any, int]:
+        """At the next call that the team makes together. Returns its count for each group."""
         self._count_collectives()
         self._own[CALLS] += 1
+        columns = enumerate(self._groups.values(), COLLECTIVES)
+        return {(at, *numbers): int(self._own[at]) for at, numbers in columns}
+
+    def note_meeting(self, counts: list[dict[Any, int]], is_step: bool) -> None:
+        pairs = {pair for each in counts for pair in each.items()}
+        self._have_differed |= len(dict(pairs)) < len(pairs)
+        self._has_stepped |= is_step
 
     def withdraw(self) -> None:
         self._own[CALLS] -= 1
@@ -62,6 +73,8 @@ class Board:
 
     def _leads(self) -> list[int]:
         """By how many collectives each trainer that shares a group with this one is ahead in it."""
+        if self._have_differed or not self._has_stepped:
+            return [0]
         columns = enumerate(self._groups.values(), COLLECTIVES)
         return [int(self._rows[n, at] - self._own[at]) for at, numbers in columns for n in numbers]
 

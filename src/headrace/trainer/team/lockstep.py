@@ -4,6 +4,7 @@ A `close`, or a signal handler's exception, comes to each trainer at another mom
 first a *wish*, which travels with the next exchange, and closes every teammate at that same point.
 """
 
+import itertools
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -15,12 +16,13 @@ from torch.distributed.device_mesh import DeviceMesh
 from headrace.core.errors import HeadraceError
 from headrace.trainer.loop import signals
 from headrace.trainer.loop.access import Access
-from headrace.trainer.team.board import Board
+from headrace.trainer.loop.ending import is_crashing
+from headrace.trainer.team.board import GRACE_LOOKS, LOOK_EVERY_S, Board
 from headrace.trainer.team.channel import ENDED, Channel, TeamBroken
 
 T = TypeVar("T")
 
-LOOK_EVERY_S = 0.02
+CRASHING_LOOKS = 300  # so long, a trainer that has failed waits for the others to fail alike and commit
 LEFT_OUT = (
     "This trainer has left out a forward or backward pass that its teammates are waiting in: have every "
     "trainer of a team take the same way through the loop, with the same `skip`, `break` and errors."
@@ -35,6 +37,7 @@ class Lockstep(Access):
         self.now = 0.0  # when the last teammate came to the last exchange
         self._wishes_to_close = False
         self._interruption: BaseException | None = None  # a signal handler's, until the team has closed
+        self._awaited_looks = 0
         self._has_parted = threading.Event()
 
     def exchange(self, what: str, value: T, on_silence: Callable[[], None] | None = None) -> list[T]:
@@ -60,8 +63,10 @@ class Lockstep(Access):
         if self.is_closed:
             leave()
         elif not self._has_parted.is_set():
-            self._board.arrive()
-            names = set(self.exchange("a call", name, self._refuse_deadlock))
+            self._awaited_looks = 0
+            calls = self.exchange("a call", (name, self._board.arrive()), self._refuse_deadlock)
+            names = {each for each, _ in calls}
+            self._board.note_meeting([counts for _, counts in calls], "step" in names)
             if self.is_closed:  # before anything else, as those in `close` do
                 leave()
             elif len(names) > 1:
@@ -106,19 +111,21 @@ class Lockstep(Access):
             raise error
 
     def _refuse_deadlock(self) -> None:
-        if self._board.is_awaited():
+        self._awaited_looks += self._board.is_awaited()
+        if self._awaited_looks > GRACE_LOOKS:  # the script may have just begun to send and receive
             self.channel.give_up(LEFT_OUT)
         if self._board.has_lost_a_teammate():
             self.channel.give_up(ENDED)
 
     def _meet_to_close(self, is_exiting: bool) -> None:
-        self._board.arrive()
-        while not self._board.have_all_arrived():
+        counts, self._awaited_looks = self._board.arrive(), 0
+        for looks in itertools.count():
+            if self._board.have_all_arrived():
+                break
             if self._board.is_awaited() and not is_exiting:
                 return self._board.withdraw()
-            if self._board.is_awaited() and is_exiting:
-                self.channel.give_up(LEFT_OUT)
-            if self._board.has_lost_a_teammate():
+            if looks > CRASHING_LOOKS and is_crashing():
                 self.channel.give_up(ENDED)
+            self._refuse_deadlock()
             time.sleep(LOOK_EVERY_S)
-        self.exchange("a call", "close")
+        self.exchange("a call", ("close", counts))
