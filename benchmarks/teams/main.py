@@ -65,7 +65,7 @@ class Watch:
             time.sleep(0.02)
 
     def weigh(self, has_ended: threading.Event) -> None:
-        while not has_ended.wait(1.0):
+        while not has_ended.wait(2.0):
             with suppress(psutil.Error):
                 roots = [psutil.Process(pid) for pid in self.pids() if pid]
                 trees = [each for root in roots for each in (root, *root.children(recursive=True))]
@@ -137,6 +137,7 @@ def run_headrace(
             watch.until(lambda: steps(joiner)[-1][1] - steps(joiner)[2][1] > 2 * commit_every_s)
         (_, attached), (_, counted), *timed = steps(joiner)
         peak_bytes = watch.peak_bytes
+        print(system, f"{_median_s(timed):.3f} s a version, {counted - attached:.1f} s to join", flush=True)
         (watch.folder / "finish").touch()
         headrace.stop(run.directory, patience_s=3 * _median_s(timed), wait=False)
         run.wait(PATIENCE_S)
@@ -169,6 +170,7 @@ def measure(name: str, wanted: list[str], links: list[int]) -> dict[str, Any]:
     case = CASES[name]
     model_gb = 4 * case.parameters / 1e9
     peer = min((run_peer(case, count) for count in links), key=lambda result: result["step_s"])
+    print(name, "hsdp", peer, flush=True)
     ours = run_headrace(case, peer["links"])
     plain_s = transfer_s(STATE_COPIES * 4 * case.parameters)
     runs = {"hsdp": peer, "headrace": ours | {"transfer_s": plain_s}}

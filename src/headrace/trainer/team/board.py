@@ -12,6 +12,7 @@ import logging
 import os
 import select
 import threading
+from typing import Any
 
 import numpy as np
 import torch.distributed as dist
