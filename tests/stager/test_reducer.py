@@ -41,7 +41,7 @@ class Node:
             slot=lambda n: np.zeros(n, np.uint8), scratch=lambda n: np.zeros(n, np.uint8)
         )
         view = SimpleNamespace(
-            me=1, host=host, memory=memory, layout=layout, assignment=None, clock=lambda: 0.0
+            me=1, version=0, host=host, memory=memory, layout=layout, assignment=None, clock=lambda: 0.0
         )
         view.recorder, view.uses_threads, view.members = Recorder(), threads, {}
         self.reducer = Reducer(
