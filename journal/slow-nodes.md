@@ -1,7 +1,7 @@
 # Slow nodes and slow keepers
 
-**Problem.** Every stager owned slices, and every version passed through the leader and etcd's leader. Only silence took any of them out. So one link at a
-thirtieth of its speed left the healthy nodes 0.14 of their gradients in `python -m benchmarks weather`, and a throttled leader 0.15.
+**Problem.** Every stager owned slices, and every version passed through the leader and etcd's leader. Only silence took any of them out. So in
+`python -m benchmarks weather`, one link at a thirtieth of its speed left the healthy nodes 0.15 of their gradients, and a throttled leader 0.2.
 
 ## What to measure
 
@@ -12,7 +12,61 @@ thirtieth of its speed left the healthy nodes 0.14 of their gradients in `python
 | The kernel's counts of lost packets | They miss a throttled process, and the simulator has none. Not built. |
 | **The time from queueing a slice until its last byte is read** | Chosen. It costs 9 bytes a slice and no message, and it sees either direction. |
 
+Quarantine, which exists for cuts, would have been the shortest way to leave a slow node out. But a quarantined stager sends nothing, so only a stalled round
+can show whether it has mended. A sidelined one goes on sending, and only the leader's choice of plans changes.
+
+## What each change gains
+
+The healthy nodes' gradients over the same in calm, in three runs each of the case `grey` on a 32-core EPYC. These faults lasted only 8 s, so the time to
+notice one weighs 2.5 times as much as in the frozen benchmark. Four such runs went at once, on five cores each, beside one of `bad_link`. That slowed the calm
+stretch and had ended before each run's last fault (†), whose figures are therefore too high by up to a quarter.
+
+| Fault | Before | After | By |
+|---|---|---|---|
+| `link_tenth` | 0.65, 0.54, 0.58 | 0.87, 0.87, 0.89 | relieving and sidelining |
+| `link_thirtieth` | 0.15, 0.82, 0.39 | 1.03, **0.44**, 1.00 | the same |
+| `link_in` | 0.15, 0.51, 0.11 | 0.91, **0.37**, 1.00 | the same |
+| `link_out` | 0.28, 0.34, 0.24 | 0.75, 0.88, 0.96 | the same |
+| `lossy` † | 0.75, 0.83, 0.65 | 0.97, 1.15, 0.99 | the same |
+| `throttled` † | 0.71, 0.76, 0.78 | 1.26, 1.18, 1.21 | counting silences |
+| `flapping` | 0.99, 0.88, 0.94 | 0.99, 1.02, 0.99 | the same, and vigilance |
+| `leader_lossy` | 0.98, 0.83, 0.99 | 1.00, **0.84, 0.82** | a new leader, after about 4 s: no gain in 8 s |
+| `leader_throttled` | 0.23, 0.20, 0.21 | 0.88, 0.86, 0.91 | a new leader |
+| `etcd_throttled` † | 0.52, 0.46, 0.44 | 1.26, 1.04, 1.14 | a new leader for etcd |
+| `always_paused_briefly` † | 0.53, 0.76, 0.84 | 0.90, 0.92, 0.90 | vigilance |
+| `bad_link`: the share of the ceiling in 30 s | 0.28, 0.24, 0.27 | 0.55, 0.56, 0.57 | sidelining, after three slow rounds |
+
+The worse of those runs led to four more changes.
+
+- **A round is judged while it is held up.** Where a link fell to a thirtieth, single rounds took 2.5 s, and two had to end before anybody was blamed.
+- **One stager's answers do not set the patience.** It is four times what nine answers in ten take, and among eight stagers one gives more than a tenth.
+- **The allowance before sidelining is half a node's share,** and lateness counts from the usual transit, not from twice that. A link at a tenth had stayed in the rounds, and cost the other seven as much as it gave.
+- **etcd's connections send a lost packet again after 20 ms,** as the others already did. That leaves out the ends that etcd dials itself.
+
+**Vigilance.** With one node after another stopped for 0.3 s, each stop cost about 90 ms, most of it the least patience. A quarter of that patience and of the
+heartbeat took the simulator from 0.75 to 0.94 of the gradients, and from 0.77 to 0.98 of the versions. It is on only while pauses are frequent, so calm costs nothing.
+Heartbeats are still rationed, so it fades out between 32 and 128 stagers.
+
 ## Wrong guesses
 
 - **Blaming both ends of a late link, and letting the count decide.** Once the slow node was out, only one of its slices arrived in most rounds, so each was a tie.
-  Its three row-mates were left out in turn, and the healthy nodes had 0.85 of their calm rate in the simulator. A node that is known to be slow now takes the blame.
+  Its row-mates were left out in turn, and the healthy nodes had 0.85 of their calm rate in the simulator. A node that is known to be slow now takes the blame.
+- **That random delays would stay under a fixed allowance.** With one node of eight delayed by 30 ms in each round, some had a run of bad luck and were sidelined. Each is now let off what the others are late by.
+- **That twice the usual transit is late on any network.** Where all links are thin, one that carries a stand-in's slices has a queue six times as long as others. Two healthy nodes of six were sidelined for good.
+- **That three times another keeper's stumbles marks a slow one.** At a load of 110 on 32 cores, a healthy leader was replaced within 45 s. The margin is now six.
+
+## What is left
+
+- A keeper whose disk alone is slow sends its heartbeats on time, so nobody accuses it.
+- With two stagers, or when half are slow, nobody is relieved.
+- A new leader knows nothing of who was slow, and finds out again.
+
+## For tagged sums and strikes within rows
+
+They were not built. These measurements bear on them.
+
+- Among eight nodes, the leader's plans are not what a pause costs. Once the silence is noticed, the simulator sums again and decides in 5 ms. The 4% of gradients that
+  vigilance does not save, beyond the lost versions, belong to the node that has just woken, and strikes would not bring it back sooner.
+- What strikes would add is quick notice in a large grid, where the leader cannot afford quick heartbeats. A row's relay could send those pulses and only report,
+  which needs no change to what is safe. Try that first.
+- Any rule of lateness needs the three guards above against false alarms: a known culprit first, the others' lateness, and queues that differ by design. A row sees too little for the second.
