@@ -10,6 +10,7 @@ from headrace.core.layout import Layout, Member
 from headrace.core.records import CommitPointer
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.run.membership import AdoptLayout, LeaderTicked, Membership, StatusesHeard
+from headrace.protocol.run.vigilance import Vigilance
 from tests.protocol.rig import status
 
 STAGERS, TERM, TICK_S = (1, 2, 3), 2, 0.03
@@ -100,3 +101,26 @@ def test_a_stager_that_restarts_before_it_is_missed_is_replaced_as_soon_as_it_is
         leader.heartbeat()
         leader.hears(0.001, 1, 2)
     assert (3 in leader.membership.members) == lives
+
+
+def test_one_stager_that_answers_slowly_does_not_make_the_leader_patient():
+    leader = Leader(range(1, 9))
+    for _ in range(40):
+        leader.heartbeat()
+        leader.hears(0.002, *range(1, 8))
+        leader.hears(0.07, 8)
+    assert leader.membership.patience_s == 0.08
+
+
+def test_the_leader_is_alert_only_while_pauses_outweigh_hiccups():
+    def haste_after(pauses, hiccups, calm_s=0.0):
+        vigilance = Vigilance(0.0)
+        for paused in [{1}] * pauses + [set()] * hiccups:
+            vigilance.note({1}, paused, 0.0)
+            vigilance.note(set(), set(), 0.0)
+        vigilance.note(set(), set(), calm_s)
+        return vigilance.haste
+
+    assert haste_after(pauses=2, hiccups=0) > 1
+    assert haste_after(pauses=1, hiccups=0) == haste_after(pauses=2, hiccups=2) == 1
+    assert haste_after(pauses=100, hiccups=0, calm_s=10.0) == 1

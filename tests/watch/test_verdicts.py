@@ -13,7 +13,10 @@ from headrace.core.config import Config
 from headrace.core.metrics import CurrentState, Interval, MetricsHistory, Node, StagerMetrics, TrainerMetrics
 from headrace.core.run import Run
 from headrace.keeper.metrics import LONGER_S, LONGER_STEPS, RecentWindow, Totals
+from headrace.protocol.round.gaps import LongGap
+from headrace.protocol.round.slow_nodes import LATE_SLICES
 from headrace.watch.overview import compose
+from headrace.watch.terminal import _training
 from tests.watch.rig import finish, launch, see
 
 SMALL_BUFFERS = {"staging": {"unseen_mb": 0.5}}
@@ -185,6 +188,23 @@ def test_what_is_hard_to_bring_about_is_told_from_a_scene_made_by_hand(tmp_path,
         "verdict"
     ]
     assert verdict["level"] == level and words in verdict["sentence"]
+
+
+def test_slow_nodes_and_the_longest_gap_are_shown_with_their_reasons(tmp_path):
+    samples = {"offered": 100, "used": 100, "unaccounted": 0}
+    status = {"live": True, "phase": "running", "samples": samples, "trainers": 1, "ranks": 1, "loss": 0.5}
+    gap = LongGap(7, 1.5, "slices to arrive", ["gpu3"])._asdict()
+    status |= {"exact": False, "version": 9, "committed": 0, "long_gaps": {"count": 1, "longest": gap}}
+    status["groups"] = [
+        [{"name": "gpu3", "slow": LATE_SLICES, "sidelined": False}, {"name": "gpu4", "slow": None}]
+    ]
+    history = MetricsHistory(current=CurrentState(lately=CALM, overall=CALM, step_s=0.2))
+    seen = compose(Run(tmp_path, Config(), b""), status, history, 1.0)
+    (incident,) = seen["verdict"]["incidents"]
+    assert incident["sentence"].startswith(
+        "1 node slow: gpu3 owns no slices (its slices are slow to arrive);"
+    )
+    assert "1.50 s, waited for slices to arrive (gpu3)" in "".join(map(str, _training(seen, 80)))
 
 
 @pytest.mark.parametrize("step_s", [0.5, 3])

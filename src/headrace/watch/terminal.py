@@ -158,6 +158,10 @@ def _training(seen: Overview, room: int) -> Iterator[Text]:
         yield Text(", ".join(f"{name} {value:.4g}" for name, value in sorted(metrics.items())))
     if rates["versions_s"]:
         yield Text(f"{rates['used_bytes_s'] / 1e6:,.2f} MB/s in {rates['versions_s']:.1f} versions/s", "dim")
+    if (gaps := seen.get("long_gaps")) and (gap := gaps["longest"]):
+        where = f" ({', '.join(gap['nodes'][:MOST_NAMED])})" if gap["nodes"] else ""
+        longest = f"the longest, {gap['seconds']:.2f} s, waited for {gap['why']}{where}"
+        yield Text(f"gaps of over two rounds: {gaps['count']:,}; {longest}", "dim")
     for name, key, colour in (("training", "training", "blue"), ("held-out", "held_out", "magenta")):
         if len(points := seen["curves"][key]) > 1:
             losses = _squeeze([loss for _, loss in points], room - 34, fmean)
