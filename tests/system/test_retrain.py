@@ -112,6 +112,7 @@ def test_trainers_that_are_started_by_hand_go_back_with_another_rate_though_the_
         version = int(re.search(r"at version (\d+)", ended(command, 0))[1])
         assert user.run.status()["committed"] >= version and REPLACED in ended(old, 1)
         user.see_commits(1)
+        until(lambda: "rolled_back" not in user.run.status()["samples"]["dropped"], "for their second use")
 
         ledger = user.finish()
         versions, kept = ledger.versions(), headrace.status(user.run.directory)["checkpoints"]
