@@ -42,8 +42,8 @@ class TeamDevice(Device):
     def __init__(self, lockstep: Lockstep, own: Device) -> None:
         self._lockstep, self._own = lockstep, own
 
-    def gradients(self, parameters: list[Tensor], sparse: set[Tensor], halved: bool) -> Gradients:
-        self.team_gradients = TeamGradients(self._lockstep, parameters, halved)
+    def gradients(self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str) -> Gradients:
+        self.team_gradients = TeamGradients(self._lockstep, parameters, wire_dtype)
         return self.team_gradients
 
     def writer(self, gradients: Gradients) -> GradientWriter:
