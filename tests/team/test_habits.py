@@ -1,5 +1,6 @@
 """What scripts do works in a team, or is refused."""
 
+import pytest
 import torch
 
 import headrace
@@ -19,9 +20,10 @@ def test_what_would_train_wrongly_is_refused(tmp_path):
     assert headrace.Ledger.open(rig.directory).held_out_losses()
 
 
-def test_a_team_has_one_scale_under_autocast_and_compile_on_a_narrow_wire(tmp_path):
+@pytest.mark.parametrize("wire", ["bfloat16", "int8"])
+def test_a_team_has_one_scale_under_autocast_and_compile_on_a_narrow_wire(tmp_path, wire):
     mix = Mix(optimizer=0, hidden=201 * HIDDEN + 1, dtype=torch.float32)
-    rig = Rig(tmp_path, mix, wire_dtype="bfloat16")
+    rig = Rig(tmp_path, mix, wire_dtype=wire)
     with rig.running():
         (team := rig.start("fsdp2", habits.scales_and_compiles)).trains(3)
         team.suffers("overflow", 1)
