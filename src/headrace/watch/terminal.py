@@ -11,6 +11,7 @@ from rich.table import Table
 from rich.text import Text
 
 from headrace.core.eras import describe_steps
+from headrace.core.records import RECENT_SCORES
 from headrace.watch.overview import Overview
 from headrace.watch.panels import duration
 
@@ -151,10 +152,16 @@ def _versions(seen: Overview) -> str:
 def _training(seen: Overview, room: int) -> Iterator[Text]:
     rates = seen["rates"]
     yield Text(_versions(seen))
+    if (mean := seen.get("held_out_mean")) is not None:
+        yield Text(f"held-out loss {mean:.4g} over the last {RECENT_SCORES} evaluations")
     if metrics := seen.get("metrics"):
         yield Text(", ".join(f"{name} {value:.4g}" for name, value in sorted(metrics.items())))
     if rates["versions_s"]:
         yield Text(f"{rates['used_bytes_s'] / 1e6:,.2f} MB/s in {rates['versions_s']:.1f} versions/s", "dim")
+    if (gaps := seen.get("long_gaps")) and (gap := gaps["longest"]):
+        where = f" ({', '.join(gap['nodes'][:MOST_NAMED])})" if gap["nodes"] else ""
+        longest = f"the longest, {gap['seconds']:.2f} s, waited for {gap['why']}{where}"
+        yield Text(f"gaps of over two rounds: {gaps['count']:,}; {longest}", "dim")
     for name, key, colour in (("training", "training", "blue"), ("held-out", "held_out", "magenta")):
         if len(points := seen["curves"][key]) > 1:
             losses = _squeeze([loss for _, loss in points], room - 34, fmean)

@@ -22,8 +22,8 @@ from headrace.core.layout import Layout
 from headrace.core.measures import keep_latest
 from headrace.core.messages.assignment import FORGOTTEN
 from headrace.core.records import (
+    RECENT_SCORES,
     Commit,
-    Decision,
     Entry,
     Evaluated,
     EventBatch,
@@ -34,6 +34,7 @@ from headrace.core.records import (
     Reason,
     TrainOn,
     Version,
+    held_out_figures,
     inflate,
 )
 from headrace.protocol.log.past import Chronicle
@@ -166,7 +167,7 @@ class LogState(Struct):
     )
     stop_patience_s: float | None = None
     stop_deadline: float | None = None  # a time of day
-    scores: dict[int, Evaluated] = field(default_factory=dict)  # of the last two versions evaluated
+    scores: dict[int, Evaluated] = field(default_factory=dict)  # of the last few versions evaluated
     past: Chronicle = field(default_factory=Chronicle)
     streams: dict[int, tuple[int, int]] = field(default_factory=dict)  # by bridge rank: (stream, step due)
     attendance: Attendance = field(default_factory=Attendance)
@@ -196,9 +197,9 @@ class LogState(Struct):
     @property
     def score(self) -> Evaluated | None:
         """The latest that is about whole. Trainers' scores come in one by one, and each alone is noisy."""
-        enough = 0.8 * max((score.samples for score in self.scores.values()), default=0)
-        whole = [version for version, score in self.scores.items() if score.samples >= enough]
-        return self.scores[max(whole)] if whole else None
+        last_two = [self.scores[version] for version in sorted(self.scores, reverse=True)[:2]]
+        enough = 0.8 * max((score.samples for score in last_two), default=0)
+        return next((score for score in last_two if score.samples >= enough), None)
 
     @property
     def used_by_commit(self) -> int:
@@ -236,9 +237,7 @@ class LogState(Struct):
         return {
             "exact": False,
             "metrics": dict(self.metrics),
-            "held_out_loss": score.loss if score else None,
-            "held_out_version": score.version if score else -1,
-            "held_out_steps": [list(steps) for steps in score.steps] if score else [],
+            **held_out_figures([self.scores[v] for v in sorted(self.scores) if score and v <= score.version]),
             **self.past.figures(),
             "samples": samples | {"in_flight": max(0, in_flight), "dropped": dropped | unknown},
             "lost_processes": lost_processes,
@@ -334,9 +333,13 @@ class LogState(Struct):
             case Lost(process) if is_training and self.accounts[process].is_stager:
                 past.begin_era(self.term)
             case Version(decision, partials) if decision.restores is None:
-                past.count_version(decision.version, sum(partial.fresh for partial in partials))
-            case Version(decision):
-                past.count_version(decision.version, -self._undone_by(decision))
+                past.count_version(decision.version, sum(each.fresh - each.redone for each in partials))
+                past.redone += sum(each.redone - each.carried for each in partials)
+            case Version(decision):  # a retrain leaves the counts: what is used again stands for its own era
+                undone, past.redone = sum(samples for _, samples in self.uncommitted) - past.redone, 0
+                past.count_version(decision.version, -max(0, undone))
+            case Commit():
+                past.redone = 0
             case PhaseChange(Phase.CLOSING):
                 self.review_past()
                 past.closing = [id for id, each in self.accounts.items() if each.is_stager and each.live]
@@ -428,17 +431,13 @@ class LogState(Struct):
             return
         earlier = self.scores.get(score.version)
         self.scores[score.version] = earlier.pooled(score) if earlier else score
-        if len(self.scores) > 2:
+        if len(self.scores) > RECENT_SCORES + 1:
             del self.scores[min(self.scores)]
-
-    def _undone_by(self, decision: Decision) -> int:
-        """The samples whose use a restore or a retrain takes back."""
-        return sum(samples for _, samples in self.uncommitted) + decision.undone_samples
 
     def _enter_version(self, version: Version) -> None:
         number = version.decision.version
         if version.decision.restores is not None:
-            undone = self._undone_by(version.decision)
+            undone = sum(samples for _, samples in self.uncommitted) + version.decision.undone_samples
             self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
             self.is_set_back |= undone > 0 or self.phase is Phase.DRAINING
             if self.training_on_from:  # version numbers go on through a restore, but undone ones do not count

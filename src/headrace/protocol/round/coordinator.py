@@ -36,6 +36,7 @@ from headrace.protocol.round.round import (
     Round,
     RoundPhase,
 )
+from headrace.protocol.round.rows import Rows, RowSummary
 from headrace.protocol.round.slow_nodes import SlowNodes
 from headrace.protocol.round.stalls import earliest_stage, gaps_in
 from headrace.protocol.round.survey import Planned, Surveyed
@@ -160,6 +161,7 @@ class Coordinator:
         self.layout, self.suspected = Layout(), set[int]()  # the quarantined count as suspected here
         self.relieved: set[int] = set()
         self.routes: Routes | None = None
+        self._rows = Rows(self.layout, self._status_of)
         self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
         self.decided_at = now
@@ -217,9 +219,21 @@ class Coordinator:
         seen = self._membership.seen
         return [each.status for stager, each in seen.items() if each.status and stager not in self.suspected]
 
+    def sidelined(self) -> set[int]:
+        """The slow stagers that are to be sent no samples. There are none unless some other has a trainer."""
+        slow, seen = self.slow_nodes.sidelined, self._membership.seen
+        others = (each.status for s, each in seen.items() if s not in slow and s not in self.suspected)
+        return slow if slow and any(status and status.node.active for status in others) else set()
+
+    def takers(self) -> list[Status]:
+        """Of the stagers that new samples may go to."""
+        sidelined = self.sidelined()
+        return [status for status in self.statuses() if status.stager not in sidelined]
+
     def step(self, event: CoordinatorEvent, now: float) -> list[CoordinatorEffect]:
         match event:
-            case Reported():
+            case Reported(statuses):
+                self._rows.note_news(status.stager for status in statuses)
                 return self._step_round(event, now)
             case Review(frozen):
                 return [] if self.deciding else self._review(frozen, now)
@@ -282,7 +296,8 @@ class Coordinator:
     def _annotated(self, decision: Decision, partials: list[PartialSum]) -> tuple[Decision, list[PartialSum]]:
         previous = self._commit_log.pointer.decision
         assert previous is not None and self.layout.model is not None
-        statuses = (seen.status for seen in self._membership.seen.values() if seen.status)
+        sidelined, seen = self.sidelined(), self._membership.seen
+        statuses = (each.status for stager, each in seen.items() if each.status and stager not in sidelined)
         settings = self._config.simulation
         ensemble_ranks = settings.ranks if settings.ranks_per_member else 0
         model, log_state = self.layout.model, self._commit_log.log_state
@@ -319,32 +334,34 @@ class Coordinator:
         if self.round.planned is None and self._waiting.holds_back(membership.answering(now), now):
             return []
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
-        silent = membership.silent(now)
-        statuses = [status for status in self.statuses() if status.stager not in silent]
+        left_out = self.suspected | membership.silent(now)
+        rows, sidelined = self._sum_up(left_out)
         survey = Surveyed(
-            self._without_the_sidelined(statuses),
+            rows,
             self.routes,
             membership.members,
             self.vote.state,
             membership.patience_s,
             membership.answer_s,
-            alone=len(membership.seen) - len(self.suspected | silent) <= 1,
+            alone=len(membership.seen) - len(left_out) <= 1,
             rows_are_whole=not self._quarantine.lately(now),
-            with_replicas=[status.stager for status in statuses if status.node.replicas],
+            sidelined=sidelined,
         )
         return self._step_round(survey, now)
 
-    def _without_the_sidelined(self, statuses: list[Status]) -> list[Status]:
-        """They count after all if nobody else has a gradient, or if a drain waits for their samples."""
-        if not (sidelined := self.slow_nodes.sidelined):
-            return statuses
+    def _sum_up(self, left_out: set[int]) -> tuple[list[RowSummary], RowSummary]:
+        """The rows, and the sidelined. Those count if nobody else has a gradient, or a drain needs them."""
         is_running = self._commit_log.log_state.phase is Phase.RUNNING
-        rest = [s for s in statuses if s.stager not in sidelined or (s.samples.unseen and not is_running)]
-        return (
-            rest
-            if any(s.gradients.working or s.gradients.announced or s.gradients.partials for s in rest)
-            else statuses
-        )
+        slow = map(self._status_of, self.slow_nodes.sidelined - left_out)
+        sidelined = [status for status in slow if status and (is_running or not status.samples.unseen)]
+        rows = self._rows.without(left_out | {status.stager for status in sidelined})
+        if sidelined and not any(row.has_gradients for row in rows):
+            rows, sidelined = self._rows.without(left_out), []
+        return rows, RowSummary(sidelined)
+
+    def _status_of(self, stager: int) -> Status | None:
+        seen = self._membership.seen.get(stager)
+        return seen.status if seen else None
 
     def _count_vote(self, now: float, is_awaited: bool = False) -> None:
         if self.vote.state or self.vote.version != self.version:
@@ -393,9 +410,9 @@ class Coordinator:
     def _review(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
         effects: list[CoordinatorEffect] = []
         membership = self._membership
-        silent = {stager for stager in membership.silent(now) if membership.seen[stager].status}
+        lost_s = membership.patience_s + membership.heartbeat_s
         self.slow_nodes.note_silent(
-            silent, len(membership.seen), membership.patience_s + membership.heartbeat_s
+            membership.fallen_silent(now, membership.patience_s), len(membership.seen), lost_s
         )
         if planned := self.round.planned:
             effects = self._fail_plan("frozen", now) if frozen else self._check_plan(planned, now)
@@ -415,7 +432,7 @@ class Coordinator:
             return []
         statuses, patience_s = self.statuses(), membership.patience_s + membership.heartbeat_s
         if not self._waiting.is_stuck(planned, statuses, patience_s, now):
-            return []
+            return self._check_speeds(planned, now)
         # Everybody answers, yet nothing moves: some link is cut.
         assert self.routes is not None
         stage, gaps = earliest_stage(planned.attempt, statuses), gaps_in(planned.attempt, statuses)
@@ -424,6 +441,15 @@ class Coordinator:
         names = [seen.member.name for stager, seen in membership.seen.items() if stager in quarantined]
         text = f"Slices are not arriving; trying again without {', '.join(names[:8]) or 'anybody'}"
         return [Notice(logging.WARNING, text), *self._fail_plan(why, now)]
+
+    def _check_speeds(self, planned: Planned, now: float) -> list[CoordinatorEffect]:
+        """Slices that trickle in could hold one round up for seconds, so it need not end to be judged."""
+        if not self.slow_nodes.is_due(self.cycle_s, now):
+            return []
+        effects: list[CoordinatorEffect] = [*self._judge_speeds(now, is_held_up=True)]
+        if planned.needs.isdisjoint(self.slow_nodes.sidelined) or not effects:
+            return effects
+        return effects + self._step_round(PlanFailed(), now, "a stager is slow")
 
     def _fail_plan(self, why: str, now: float) -> list[CoordinatorEffect]:
         self._waiting.note_failure()
@@ -442,6 +468,8 @@ class Coordinator:
         if layout is None and (suspected, relieved) == (self.suspected, self.relieved):
             return []
         self.layout, self.suspected, self.relieved = layout or self.layout, suspected, relieved
+        if layout:
+            self._rows = Rows(layout, self._status_of)
         has_grid = self.layout.model and self.layout.groups
         self.routes = Routes(self.layout, suspected, relieved) if has_grid else None
         return [*self._step_round(PlanFailed(), now, "the routes changed"), Broadcast()]
@@ -471,10 +499,10 @@ class Coordinator:
             effects += self._reroute(now)
         return [*effects, *restored, Broadcast()]
 
-    def _judge_speeds(self, now: float) -> list[Notice]:
+    def _judge_speeds(self, now: float, is_held_up: bool = False) -> list[Notice]:
         slow, seen = self.slow_nodes, self._membership.seen
         relieved, sidelined = slow.relieved, slow.sidelined
-        slow.judge(self.statuses(), seen, self.cycle_s, now)
+        slow.judge(self.statuses(), seen, self.cycle_s, now, is_held_up)
         news = dict.fromkeys(slow.relieved - relieved, "owns no slices")
         news |= dict.fromkeys(slow.sidelined - sidelined, "is left out of rounds")
         return [
