@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from headrace.core.messages import Assignment, Attach, Collect, Dismiss, FileChunk, Save, Saved, Snapshot
 from headrace.protocol.replica.first_weights import REPLACED
 from tests.protocol.script import KEEPERS, story
+from tests.protocol.test_remembering import share_from
 from tests.simulator.retraining import retrain
 from tests.simulator.training import NO_SOURCE
 
@@ -36,6 +37,14 @@ def begin(run, source, **model):
 def until_training(run, trainers):
     since, posts = run.now, [run.site.posts[name] for name in trainers]
     run.until("they train", lambda: all(p.alive and p.program.contributed_at > since for p in posts), 60)
+
+
+def requeue(run):
+    run.close_and_audit()
+    run.until("all have ended", lambda: not run.site.of("keeper", "stager", "trainer"), 30)
+    run.site.resume()
+    until_training(run, OLD)
+    run.site.resuming = False
 
 
 def landing(run):
@@ -80,6 +89,21 @@ def test_what_is_no_longer_held_is_recorded_as_rolled_back():
         run.restart("stager-0")
         until_training(run, begin(run, "scratch"))
         assert run.close_and_audit().ledger.totals()["dropped"]["rolled_back"]
+
+
+def test_what_is_left_of_an_earlier_job_keeps_the_weight_of_all_of_it():
+    with trained(staging={"reservoir_mb": 0.02}) as run:
+        run.train(100, within_s=60)
+        requeue(run)
+        truth = run.site.truth
+        earlier = set(truth.puts)
+        until_training(run, begin(run, "scratch"))
+        run.train(60, within_s=60)
+        used = [part for *_, parts in truth.applied for part in parts if part.fresh and not part.is_redone]
+        replays = [part for *_, parts in truth.applied[-30:] for part in parts if not part.fresh]
+        assert share_from(replays, earlier) == pytest.approx(share_from(used, earlier), abs=0.1)
+        totals = run.close_and_audit().ledger.totals()
+        assert totals["dropped"]["rolled_back"] > totals["used"] / 2
 
 
 STEPS = {
@@ -186,11 +210,7 @@ def test_the_user_may_go_back_past_a_latest_checkpoint_that_is_damaged_everywher
 
 def test_a_new_model_in_a_later_job_is_trained_on_the_samples_that_were_carried_over():
     with trained() as run:
-        run.close_and_audit()
-        run.until("all have ended", lambda: not run.site.of("keeper", "stager", "trainer"), 30)
-        run.site.resume()
-        until_training(run, OLD)
-        run.site.resuming = False
+        requeue(run)
         begin(run, "scratch", fingerprint=2, structure=1)
         go_on = reach(run, "asked to load")
         held = Counter(

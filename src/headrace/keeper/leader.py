@@ -33,6 +33,7 @@ from headrace.keeper.archiver import Archiver
 from headrace.keeper.broadcast import Broadcaster
 from headrace.keeper.checkpoint_links import CheckpointLinks
 from headrace.keeper.flow.admission import Admission
+from headrace.keeper.gap_watch import GapWatch
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.metrics import MetricsCollector, TraceCollector, describe
 from headrace.keeper.old_versions import OldVersions
@@ -220,6 +221,7 @@ class Leader:
             self._settle_orphan,
         )
         self._archiver = compactor and Archiver(host, writer, blobs, compactor, config.ledger)
+        self._gaps = GapWatch(host, clock, commit_log, membership, rounds)
         self._old_versions = OldVersions(host, commit_log, blobs)
         self._checkpoint_links: CheckpointLinks | None = None
         self._phase = commit_log.pointer.phase  # as last published
@@ -317,11 +319,16 @@ class Leader:
                 self._admission.broadcast()
         self._phase = phase
 
+    def _on_decided(self) -> None:
+        self._gaps.look(self._is_frozen)
+        self._gaps.note_version()
+        self._step_rounds_and_announce(VersionDecided())
+
     def _on_woken(self) -> None:
         self._step_rounds_and_announce(SurveyDue(self._is_frozen))
 
     def _tick(self) -> None:
-        self._host.after(TICK_S, self._tick)
+        self._host.after(min(TICK_S, self._membership.heartbeat_s / 2), self._tick)
         rounds, now = self._rounds, self._clock()
         self._tracer.tick()
         urgent = self._step_rounds(Review(self._is_frozen))
@@ -330,6 +337,7 @@ class Leader:
         )
         if heartbeat or urgent:
             self._announce()
+        self._gaps.look(self._is_frozen)
         self._metrics.tick()
         if now >= self._feeders_due_at:
             self._feeders_due_at = now + self._admission.every_s
@@ -415,9 +423,7 @@ class Leader:
                     announce = True
                 case Propose(decision, partials, state):
                     version = Version(decision, partials, self._host.wall())
-                    self.writer.submit(
-                        Decide(version, state), partial(self._step_rounds_and_announce, VersionDecided())
-                    )
+                    self.writer.submit(Decide(version, state), self._on_decided)
                 case RecordDigest():
                     self.writer.submit(effect, self._announce)
                 # Timers.
@@ -511,6 +517,7 @@ class Leader:
             "etcd_leader": self._store.leader,
             "error": error or None,
             "close": published.pointer.close,
+            "long_gaps": self._gaps.describe(),
         }
         status["stop_pending"] = self.commit_log.is_stop_pending
         status["waiting_for"] = self._checkpoints.waiting_for or None
@@ -520,7 +527,11 @@ class Leader:
         status["training_on"] = status["phase"] == "draining" and trains_on
         # The leader knows only of the feeders that have reported to it, but the metrics history knows of all.
         status["max_block_ms"] = max(status["max_block_ms"], self._metrics.worst_block_ms)
-        link.send(Answer(published.pointer, status, self._metrics.pack() if with_history else b""))
+        is_landing = self.commit_log.is_starting_afresh
+        has_landed = self.commit_log.pointer.retrains > published.pointer.retrains
+        is_retraining = bool(self._checkpoints.commits.takeover) or is_landing or has_landed
+        history = self._metrics.pack() if with_history else b""
+        link.send(Answer(published.pointer, status, history, is_retraining))
 
 
 def turn_away(link: Link, message: Request, error: str = "", waiting: str = "") -> None:

@@ -99,7 +99,7 @@ class Trial:
         try:
             with self._leaving_no_trace():
                 self._stepping.adopt()
-                self._stepping.step_optimizer(self._known_values())
+                self._stepping.step_optimizer(self._known_mean())
         except Exception as error:
             raise HeadraceError(
                 f"This script's optimizer or scheduler cannot go on from the run's state ({error!r}): resume "
@@ -120,7 +120,7 @@ class Trial:
 
     def _trial(self, reload: bool, ahead: AheadStepper | None = None) -> int:
         """The digest after known steps from known weights."""
-        trained, known = self._gradients.parameters, self._known_values()
+        trained = self._gradients.parameters
         for parameter in trained:
             _fill(parameter, _PATTERN)
         for value in optimizing.shaped_like_weights(self._optimizer):  # it may have started as a copy of them
@@ -132,10 +132,10 @@ class Trial:
                 self._replica.load(saved)
                 del saved
             if ahead:
-                ahead.finish(known[step:], token=0)
+                ahead.finish(self._known_mean(step), token=0)
                 ahead.flip(user_code_follows=True)
             else:
-                self._stepping.step_optimizer(known[step:])
+                self._stepping.step_optimizer(self._known_mean(step))
             # A schedule may be shorter than the trial.
             with suppress(ValueError, LookupError, ArithmeticError):
                 self._stepping.scheduling.step(1.0)
@@ -150,8 +150,7 @@ class Trial:
             if self._trial(reload=False, ahead=ahead) != expected:
                 raise refusal
             # The known gradients are small, so they may not have set off a clipping of all together.
-            mean = self._known_values()
-            mean[: self._gradients.elements_of(0).stop] *= LOUD
+            mean = self._known_mean(first_times=LOUD)
             ahead.finish(mean, token=0)
         except HeadraceError:
             raise
@@ -174,6 +173,21 @@ class Trial:
             part = known[read.start : read.stop + TRIAL_STEPS]
             part[:] = np.resize(np.roll(_PATTERN, -read.start), len(part))
         return known
+
+    def _known_mean(self, shift: int = 0, first_times: int = 1) -> NDArray[Any]:
+        """The pattern is a mean as it stands, except on an int8 wire."""
+        gradients = self._gradients
+        if not gradients.blocks:
+            mean = self._known_values()[shift:]
+            first = gradients.elements_of(0)
+            mean[first.start : first.stop] *= first_times
+            return mean
+        mean = np.zeros(gradients.elements, gradients.dtype)
+        gradients.flags_in(mean)[:] = 1
+        for number, place in enumerate(gradients.places):
+            values = np.resize(np.roll(_PATTERN, -place.start - shift), len(place))
+            gradients.write(values, 1 if number else first_times, mean, place.start, seed=0)
+        return mean
 
 
 def _fill(tensor: Tensor, pattern: NDArray[Any]) -> None:
