@@ -79,6 +79,48 @@ def makes_mistakes(script):
         trainer.skip()
 
 
+def leaves_passes_unfinished(script):
+    """Nothing of such a batch may reach the next one's gradient."""
+
+    def does_not_synchronise(batch):
+        trainer.backward(script.loss(batch))
+        script.model.set_requires_gradient_sync(False)
+        trainer.backward(script.loss(batch))
+        script.model.set_requires_gradient_sync(True)
+        with pytest.raises(headrace.HeadraceError, match="which it has not averaged"):
+            trainer.step(1.0)
+        trainer.skip()
+
+    def fails_in_backward(batch):
+        def fail_later(_module, _inputs, output):
+            output.register_hook(lambda _: 1 / 0)
+
+        with script.model.blocks[1].up.register_forward_hook(fail_later), pytest.raises(ZeroDivisionError):
+            trainer.backward(script.loss(batch))
+        trainer.skip()
+
+    def uses_another_weight_than_its_teammate(batch):
+        """The two have the same size, so FSDP sums one with the other."""
+
+        def without_weight(layer, inputs, _output):
+            return nn.functional.linear(*inputs, layer.weight.detach(), layer.bias)
+
+        block = script.model.blocks[2]
+        with (block.up if script.is_last else block.down).register_forward_hook(without_weight):
+            trainer.backward(script.loss(batch))
+        with pytest.raises(headrace.HeadraceError, match=r"Only some .* blocks\.2\.up\.weight"):
+            trainer.step(1.0)
+
+    trainer = script.join()
+    mishaps = {1: does_not_synchronise, 3: fails_in_backward, 5: uses_another_weight_than_its_teammate}
+    for count, batch in enumerate(trainer.batches(2)):
+        script.note_batch(batch)
+        if count in mishaps:
+            mishaps[count](batch)
+        else:
+            script.step(batch)
+
+
 def forgets_to_synchronise(script):
     for batch in script.join().batches(2):
         with script.model.no_sync():

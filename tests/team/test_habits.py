@@ -20,6 +20,14 @@ def test_what_would_train_wrongly_is_refused(tmp_path):
     assert headrace.Ledger.open(rig.directory).held_out_losses()
 
 
+def test_fsdp_mixes_no_gradient_with_that_of_another_batch_or_weight(tmp_path):
+    rig = Rig(tmp_path, Mix())
+    with rig.running():
+        (team := rig.start("fsdp2", habits.leaves_passes_unfinished)).trains(5)
+        rig.finish(team)
+    rig.check_against_plain_pytorch()
+
+
 @pytest.mark.parametrize("wire", ["bfloat16", "int8"])
 def test_a_team_has_one_scale_under_autocast_and_compile_on_a_narrow_wire(tmp_path, wire):
     mix = Mix(optimizer=0, hidden=201 * HIDDEN + 1, dtype=torch.float32)

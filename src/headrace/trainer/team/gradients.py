@@ -63,6 +63,17 @@ class TeamGradients(Gradients):
         is_distributed = isinstance(parameter, DTensor) and isinstance(grad, DTensor)
         return is_distributed and parameter.placements == grad.placements  # type: ignore[attr-defined, union-attr]
 
+    def refuse_unequal_use(self, names: dict[Tensor, str]) -> None:
+        """FSDP sums the gradients that each trainer has, in order, even if they are of different weights."""
+        unused = {number for number, parameter in enumerate(self.parameters) if parameter.grad is None}
+        everyone = self._lockstep.exchange("the unused weights", unused)
+        if disputed := set.union(*everyone) - set.intersection(*everyone):
+            name = names.get(self.parameters[min(disputed)], "a weight")
+            raise HeadraceError(
+                f"Only some of a team's trainers have a gradient for {name}: have all call the same layers, "
+                "even on no rows, and let the last backward pass synchronise."
+            )
+
     def refuse_unequal_copies(self, names: dict[Tensor, str]) -> None:
         """Only one copy of a box is sent, so each must be the team's mean already."""
         own = {self.held[n]: (n, _size_of(self.own_part(n))) for n in self._copied}

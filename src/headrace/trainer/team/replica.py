@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.distributed.device_mesh import DeviceMesh
-from torch.distributed.fsdp import FSDPModule
 from torch.utils._pytree import tree_map_only
 
 from headrace.core.chunks import Share
@@ -31,6 +30,7 @@ from headrace.trainer.team.digest import keyed_sum, team_digest
 from headrace.trainer.team.gradients import TeamGradients, TeamWriter
 from headrace.trainer.team.lockstep import Lockstep
 from headrace.trainer.team.saving import TeamSaving
+from headrace.trainer.team.sharding import Sharding
 from headrace.trainer.team.tensors import is_distributed, local
 
 
@@ -63,12 +63,11 @@ class TeamReplica(TorchReplica):
         self, mesh: DeviceMesh, lockstep: Lockstep, saves: Channel, model: nn.Module, *arguments: Any
     ) -> None:
         self._mesh, self._lockstep, self._saves = mesh, lockstep, saves
-        modules = model.modules() if isinstance(model, nn.Module) else ()
-        self._gathering = [module for module in modules if isinstance(module, FSDPModule)]
+        self.sharding = Sharding(model)
         self._others_bytes = 0  # what the last `save` left out
         self.has_unweighted = False  # a backward pass of the script's own has added to the gradient
         self.share = 0.0  # this trainer's weight in the team's mean, for the batch that is being stepped
-        self.reshard()
+        self.sharding.reshard()
         super().__init__(model, *arguments)
         self._names: dict[Tensor, str] = {p: name for name, p in model.named_parameters()}
         self.state_bytes = lockstep.exchange("the size", self.state_bytes + self._others_bytes)[0]
@@ -79,13 +78,8 @@ class TeamReplica(TorchReplica):
         text = text if len(text) <= LONGEST_DESCRIPTION else self.spec.hyperparameters
         self.spec = replace(self.spec, fingerprint=fingerprint, hyperparameters=text)
 
-    def reshard(self) -> None:
-        """After a forward pass with no backward, FSDP would go on with the weights that it had gathered."""
-        for module in self._gathering:
-            module.reshard()
-
     def start(self) -> None:
-        self.reshard()
+        self.sharding.reshard()
         self._make_copies_alike()
         super().start()
 
@@ -93,6 +87,7 @@ class TeamReplica(TorchReplica):
         return any(self._lockstep.exchange("a pass", super().is_mid_gradient()))
 
     def write_gradient(self, vector: NDArray[Any], samples: int) -> bool:
+        self.device.team_gradients.refuse_unequal_use(self._names)
         self.device.team_gradients.refuse_unequal_copies(self._names)
         return super().write_gradient(vector, samples)
 
@@ -149,7 +144,8 @@ class TeamReplica(TorchReplica):
 
     def _clear_gradients(self) -> None:
         self.has_unweighted = False
-        self.reshard()
+        self.sharding.reshard()
+        self.sharding.drop_unreduced()
         super()._clear_gradients()
 
     @torch.no_grad()

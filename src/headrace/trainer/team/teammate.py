@@ -115,6 +115,9 @@ class Teammate(Team):
         try:
             self._is_in_backward = True
             yield loss * (self._shares[batch] * self.data_size)
+        except BaseException:
+            self._replica.sharding.abandon_pass()
+            raise
         finally:
             self._is_in_backward = False
         self._weighted.add(batch)
@@ -122,6 +125,7 @@ class Teammate(Team):
     def complete_gradient(self, batch: Batch) -> None:
         if batch not in self._weighted or self._replica.has_unweighted:
             raise HeadraceError(UNWEIGHTED)
+        self._replica.sharding.refuse_unreduced()
         complete(self._replica.device.team_gradients.parameters)
         average(self._unaveraged, self._mesh)
 
@@ -130,7 +134,7 @@ class Teammate(Team):
     ) -> tuple[float, Measures | None]:
         share = self._shares[batch]
         self._replica.share = share * self.data_size / self._mesh.size()
-        self._replica.reshard()
+        self._replica.sharding.reshard()
         everyone = self.access.exchange("a loss", (self._place, (share, loss, measures)))
         parts = [part for part in dict(everyone).values() if part[0]]
         return sum(share * loss for share, loss, _ in parts), pool(each for _, _, each in parts)
