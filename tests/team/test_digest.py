@@ -1,0 +1,32 @@
+import random
+from itertools import pairwise, product
+
+import pytest
+import torch
+
+from headrace.trainer.team.boxes import box_of, cut, do_tile
+from headrace.trainer.team.digest import MASK, keyed_sum
+
+
+@pytest.mark.parametrize("dtype", [torch.uint8, torch.bfloat16, torch.float32, torch.float64])
+def test_the_sums_of_any_boxes_add_up_and_a_flipped_bit_changes_that(dtype):
+    draw = random.Random(0)
+    for _ in range(50):
+        whole = (100 * torch.rand([draw.randint(1, 40) for _ in range(draw.randrange(4))])).to(dtype)
+        sides = [pairwise([0, *sorted(draw.choices(range(size + 1), k=2)), size]) for size in whole.shape]
+        boxes, expected = [*product(*sides)], keyed_sum(whole, box_of(whole))
+        assert do_tile(boxes, whole.shape)
+        assert sum(keyed_sum(cut(whole, box), box) for box in boxes) & MASK == expected
+        whole.view(-1).view(torch.uint8)[draw.randrange(whole.nbytes)] ^= 1 << draw.randrange(8)
+        assert keyed_sum(whole, box_of(whole)) != expected
+
+
+def test_the_keys_are_those_of_stored_runs():
+    def key(axis, place):
+        value = (place + (axis + 1 << 48)) * 0x9E3779B97F4A7C15 & MASK
+        value = (value ^ value >> 30) * 0xBF58476D1CE4E5B9 & MASK
+        value = (value ^ value >> 27) * 0x94D049BB133111EB & MASK
+        return value ^ value >> 31 | 1
+
+    word = torch.tensor([[-3]], dtype=torch.int32)
+    assert keyed_sum(word, ((5, 6), (7, 8))) == -3 * key(0, 5) * key(1, 7) * key(2, 0) & MASK
