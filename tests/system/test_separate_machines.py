@@ -73,7 +73,8 @@ def test_any_start_order_works_with_no_shared_file(rig, tmp_path, order):
     for machine in MACHINES:
         files = {path.name for path in (tmp_path / machine).iterdir()} - {"run.toml"}
         keepers_own = {machine, f"reached-{machine[-1]}.json"}
-        by_role = {"keeper": keepers_own, "feeder": {"logs"}, "stager": {"carry-over"}}
+        saved = {"carry-over"} if machine == "stager-1" else set()  # the trainer's node has the reservoir
+        by_role = {"keeper": keepers_own, "feeder": {"logs"}, "stager": saved}
         assert files == by_role[machine.split("-")[0]]
     logs = tmp_path / "feeder-0/logs"
     notes = list(logs.glob("*.starts"))  # if the rank was up before its feeder
