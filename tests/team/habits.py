@@ -2,13 +2,16 @@
 
 import signal
 import sys
+import time
 
 import pytest
 import torch
+import torch.distributed as dist
 from torch import nn
 from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_module
 
 import headrace
+from headrace.trainer.team import board
 from tests.team.loop import note
 
 
@@ -29,6 +32,17 @@ def ends_by_itself(script):
         if script.is_due("break"):
             break
     trainer.close()
+
+
+def swaps_halos(script):
+    """The first trainer sends and receives more than the others do, and is once very late."""
+    for count, batch in enumerate(script.join().batches(2)):
+        script.note_batch(batch)
+        for peer in [0] if dist.get_rank() else [1, 2]:
+            (dist.recv if dist.get_rank() else dist.send)(torch.ones(1), peer)
+        script.step(batch)
+        if count == 1 and not dist.get_rank():
+            time.sleep(1.2 * board.GRACE_LOOKS * board.LOOK_EVERY_S)
 
 
 def makes_mistakes(script):
@@ -63,6 +77,48 @@ def makes_mistakes(script):
         with refused("different calls" if count == 2 else "trainer.backward"):
             trainer.skip() if count == 2 and script.is_last else trainer.step(1.0)
         trainer.skip()
+
+
+def leaves_passes_unfinished(script):
+    """Nothing of such a batch may reach the next one's gradient."""
+
+    def does_not_synchronise(batch):
+        trainer.backward(script.loss(batch))
+        script.model.set_requires_gradient_sync(False)
+        trainer.backward(script.loss(batch))
+        script.model.set_requires_gradient_sync(True)
+        with pytest.raises(headrace.HeadraceError, match="which it has not averaged"):
+            trainer.step(1.0)
+        trainer.skip()
+
+    def fails_in_backward(batch):
+        def fail_later(_module, _inputs, output):
+            output.register_hook(lambda _: 1 / 0)
+
+        with script.model.blocks[1].up.register_forward_hook(fail_later), pytest.raises(ZeroDivisionError):
+            trainer.backward(script.loss(batch))
+        trainer.skip()
+
+    def uses_another_weight_than_its_teammate(batch):
+        """The two have the same size, so FSDP sums one with the other."""
+
+        def without_weight(layer, inputs, _output):
+            return nn.functional.linear(*inputs, layer.weight.detach(), layer.bias)
+
+        block = script.model.blocks[2]
+        with (block.up if script.is_last else block.down).register_forward_hook(without_weight):
+            trainer.backward(script.loss(batch))
+        with pytest.raises(headrace.HeadraceError, match=r"Only some .* blocks\.2\.up\.weight"):
+            trainer.step(1.0)
+
+    trainer = script.join()
+    mishaps = {1: does_not_synchronise, 3: fails_in_backward, 5: uses_another_weight_than_its_teammate}
+    for count, batch in enumerate(trainer.batches(2)):
+        script.note_batch(batch)
+        if count in mishaps:
+            mishaps[count](batch)
+        else:
+            script.step(batch)
 
 
 def forgets_to_synchronise(script):

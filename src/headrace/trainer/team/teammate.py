@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, TypeVar
-from weakref import WeakKeyDictionary, WeakSet
+from weakref import WeakKeyDictionary, WeakSet, finalize
 
 from torch import Tensor
 from torch.distributed.device_mesh import DeviceMesh
@@ -53,6 +53,7 @@ class Teammate(Team):
         self._under_ddp: set[Tensor] = set()
         self._unaveraged: list[Tensor] = []  # the trained weights that neither DDP nor FSDP sees to
         _teammates.add(self)
+        finalize(self, self.access.part).atexit = False  # if its Trainer could not be made
 
     def now(self) -> float:
         return self.access.now
@@ -114,6 +115,9 @@ class Teammate(Team):
         try:
             self._is_in_backward = True
             yield loss * (self._shares[batch] * self.data_size)
+        except BaseException:
+            self._replica.sharding.abandon_pass()
+            raise
         finally:
             self._is_in_backward = False
         self._weighted.add(batch)
@@ -121,6 +125,7 @@ class Teammate(Team):
     def complete_gradient(self, batch: Batch) -> None:
         if batch not in self._weighted or self._replica.has_unweighted:
             raise HeadraceError(UNWEIGHTED)
+        self._replica.sharding.refuse_unreduced()
         complete(self._replica.device.team_gradients.parameters)
         average(self._unaveraged, self._mesh)
 
@@ -129,7 +134,7 @@ class Teammate(Team):
     ) -> tuple[float, Measures | None]:
         share = self._shares[batch]
         self._replica.share = share * self.data_size / self._mesh.size()
-        self._replica.reshard()
+        self._replica.sharding.reshard()
         everyone = self.access.exchange("a loss", (self._place, (share, loss, measures)))
         parts = [part for part in dict(everyone).values() if part[0]]
         return sum(share * loss for share, loss, _ in parts), pool(each for _, _, each in parts)
