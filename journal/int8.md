@@ -33,6 +33,19 @@ Error feedback is out, since it puts one gradient in several versions, which bre
 
 These models have under 100,000 parameters. Nothing larger was trained.
 
+### What the guard gains by itself
+
+The same ratio for seed 0. For the outliers, each block's first value was multiplied before it was sent, and divided afterwards.
+
+| | No guard | It acts at half | **At an eighth** |
+|---|---|---|---|
+| The example, outliers of 100 | 1.032 | 1.007 | 1.001 |
+| of 10,000 | 1.94 | | 1.000 |
+| of 10^8 | | | 1.002 |
+| The FNO as it is | 0.997 | 1.000 | 1.003 |
+
+So the prototype's threshold would miss the target at 100. We had expected the FNO to need the guard, since its gradients fall steeply with the mode. It does not, and may do a little better without: one seed cannot tell.
+
 ## The kernels
 
 Nanoseconds of one core for a value, over 16 M values, on an AMD EPYC with AVX-512. Writing a float32 gradient into its slot takes 0.3.
@@ -44,3 +57,10 @@ Nanoseconds of one core for a value, over 16 M values, on an AMD EPYC with AVX-5
 | NumPy | 11 | 15 to 18 | 1.5 |
 
 So in C packing costs what the copy did. NumPy is right, and too slow to gain much: 0.28 s to pack 25 M values.
+
+A GPU packs with plain PyTorch operations, several dozen for each 4 M values. They give the same bits on a CPU. **They have not been run or timed on a GPU.**
+
+## Changing the wire
+
+`status` advises int8 only once a run is under way, and a run used to refuse a trainer with another wire. Such a trainer has another fingerprint and the same structure, as one with other hyperparameters has,
+and no checkpoint depends on the wire. So the refusal was deleted, and a run resumes on any wire.

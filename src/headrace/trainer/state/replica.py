@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from torch import nn
 from torch.optim import Optimizer
 
+from headrace.core import int8
 from headrace.core.chunks import Share
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
@@ -80,6 +81,8 @@ class TorchReplica:
         trained = list(dict.fromkeys(p for p in optimized if p.requires_grad))
         sparse = optimizing.wanting_sparse(optimizer)
         self._gradients = gradients = self.device.gradients(trained, sparse, wire_dtype)
+        if gradients.blocks and not int8.NATIVE:
+            log.warning("The int8 wire is slow without C: install headrace again where there is a compiler")
         self._stream = GradientStream(gradients, partial(self.device.writer, gradients))
         self._stepping = Stepping(
             model, optimizer, scheduler, self._parameters, gradients, clip_norm, ema_decay, restart_schedule
