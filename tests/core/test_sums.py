@@ -49,6 +49,15 @@ def test_both_halves_write_the_same_bits_for_any_bits_at_any_alignment_and_nothi
 
 
 @native
+def test_both_halves_give_a_norm_the_same_bits():
+    draw = np.random.default_rng(0)
+    values = (draw.standard_normal(3 * CHUNK) * np.exp(3 * draw.standard_normal(3 * CHUNK))).astype("f4")
+    for count in (*range(300), *draw.integers(300, CHUNK, 50), CHUNK):
+        assert sums.squares(values[1:][:count]) == sums.squares_in_numpy(values[1:][:count])
+    assert sums.norm(values[5:]) == pytest.approx(np.linalg.norm(values[5:].astype("f8")), rel=1e-12)
+
+
+@native
 def test_the_native_half_lets_other_threads_run():
     vector, calls, stop = np.ones(1 << 20, np.float32), [], threading.Event()
 

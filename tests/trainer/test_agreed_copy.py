@@ -11,6 +11,8 @@ from torch import nn, optim
 
 from headrace import HeadraceError
 from headrace.core.records import Decision
+from headrace.trainer import device
+from headrace.trainer.state import agreed_copy
 from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.state.step_hooks import StepHooks
 from tests.trainer.test_replica import (
@@ -164,3 +166,18 @@ def test_hooks_are_checked_as_the_trainer_is_made():
         StepHooks(after=[print])
     with pytest.raises(HeadraceError, match="step_ahead=False"):
         hooked(after=partial(print), step_ahead=True)
+
+
+@pytest.mark.parametrize("threads", [1, 3, 4])
+def test_threads_copy_every_byte(threads, monkeypatch):
+    monkeypatch.setattr(agreed_copy, "BYTES_PER_THREAD", 1)
+    monkeypatch.setattr(agreed_copy, "usable_threads", lambda: threads)
+    kinds = torch.float32, torch.bfloat16, torch.complex64
+    tensors = [torch.randn(rows, 1001, dtype=kind) for kind in kinds for rows in (0, 3, 137, 700)]
+    tensors += [torch.randn(500, 301).t(), tensors[-1].clone().conj(), torch.randn(600, 600) > 0]
+    before, copies = device.hash_tensors(tensors), agreed_copy.TensorCopies()
+    copies.keep(tensors, knows_peak=True)
+    for tensor in tensors:
+        tensor.zero_()
+    copies.put_back(tensors)
+    assert device.hash_tensors(tensors) == before

@@ -32,11 +32,12 @@ def mean_for(replica, seed=0):
 @pytest.fixture
 def is_in_place(monkeypatch):
     """Applies a mean, and says whether the optimizer was handed that very memory."""
-    install, shared = gradients.Gradients.install, []
+    hand_out, shared = gradients.Gradients._hand_out, []
 
-    def watched(self, mean, *arguments):
-        install(self, mean, *arguments)
-        shared.append(np.shares_memory(self.parameters[0].grad.numpy(), mean))
+    def watched(self, mean, flat, to=None):
+        hand_out(self, mean, flat, to)
+        shared.append(np.shares_memory((to or self.parameters)[0].grad.numpy(), mean))
+        assert not shared[-1] or self.parameters[0].grad is None, "the script could write to the mean"
 
     def apply(replica, seed=0):
         mean = mean_for(replica, seed)
@@ -47,7 +48,7 @@ def is_in_place(monkeypatch):
         assert alive() is None, "the mean was kept"
         return shared[-1]
 
-    monkeypatch.setattr(gradients.Gradients, "install", watched)
+    monkeypatch.setattr(gradients.Gradients, "_hand_out", watched)
     return apply
 
 

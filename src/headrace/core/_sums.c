@@ -182,7 +182,37 @@ static PyObject *run(PyObject *module, PyObject *arguments) {
     return result;
 }
 
-static PyMethodDef methods[] = {{"run", run, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
+/* In the order of NumPy's `sum`. A float32's square is exact in float64, so a fused multiply changes nothing. */
+static double pairwise_squares(const f32 *values, Py_ssize_t count) {
+    if (count > 128) {
+        Py_ssize_t half = count / 16 * 8;
+        double first = pairwise_squares(values, half);
+        return first + pairwise_squares(values + half, count - half);
+    }
+    double lanes[8] = {0};
+    Py_ssize_t at = 0;
+    prefetch(values, 128 * sizeof *values);
+    for (; at + 8 <= count; at += 8)
+        for (int i = 0; i < 8; i++) lanes[i] += (double)values[at + i] * values[at + i];
+    double sum = ((lanes[0] + lanes[1]) + (lanes[2] + lanes[3])) + ((lanes[4] + lanes[5]) + (lanes[6] + lanes[7]));
+    for (; at < count; at++) sum += (double)values[at] * values[at];
+    return sum;
+}
+
+/* squares(float32 values) returns the sum of their squares. */
+static PyObject *squares(PyObject *module, PyObject *array) {
+    Py_buffer values;
+    double sum;
+    if (PyObject_GetBuffer(array, &values, PyBUF_SIMPLE)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    sum = pairwise_squares(values.buf, values.len / (Py_ssize_t)sizeof(f32));
+    Py_END_ALLOW_THREADS
+    PyBuffer_Release(&values);
+    return PyFloat_FromDouble(sum);
+}
+
+static PyMethodDef methods[] = {
+    {"run", run, METH_VARARGS, NULL}, {"squares", squares, METH_O, NULL}, {NULL, NULL, 0, NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_sums", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__sums(void) { return PyModuleDef_Init(&definition); }

@@ -9,6 +9,7 @@ writes the same bits, more slowly. Terms are added in the order given and every 
 NaN, so two machines that add the same terms get the same digest. Nothing here warns of NaN or overflow.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from enum import IntEnum
 from importlib import import_module
@@ -71,6 +72,19 @@ def widen(packed: Vector, out: Vector) -> None:
     if packed.dtype != np.uint16 or out.dtype != np.float32 or packed.shape != out.shape:
         raise ValueError(f"cannot widen {packed.dtype}{packed.shape} into {out.dtype}{out.shape}")
     run(Kernel.WIDEN, (packed,), out, 1)
+
+
+def norm(values: Vector) -> float:
+    """The 2-norm of contiguous values, with the same bits on every machine.
+
+    PyTorch and BLAS promise no order of addition, and `sum` changed in Python 3.12.
+    """
+    of_chunk = squares if values.dtype == np.float32 else squares_in_numpy
+    return math.sqrt(math.fsum(of_chunk(values[at : at + CHUNK]) for at in range(0, len(values), CHUNK)))
+
+
+def squares_in_numpy(values: Vector) -> float:
+    return float(np.square(values, dtype=np.float64).sum())
 
 
 def run_in_numpy(kernel: Kernel, inputs: tuple[Vector, ...], out: Vector, number: float) -> float:
@@ -154,4 +168,7 @@ def _unify_nans(values: Vector) -> None:
 NATIVE = find_spec("headrace.core._sums") is not None
 run: Callable[[Kernel, tuple[Vector, ...], Vector, float], float] = (
     import_module("headrace.core._sums").run if NATIVE else run_in_numpy
+)
+squares: Callable[[Vector], float] = (
+    import_module("headrace.core._sums").squares if NATIVE else squares_in_numpy
 )

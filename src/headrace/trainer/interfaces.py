@@ -56,13 +56,14 @@ class Replica(Protocol):
 
     spec: ModelSpec
     steps_ahead: bool
+    exposes_mean: bool  # `apply` may make its vector a `.grad`, to which the script's code could write
     state_bytes: int  # about the size of a snapshot, once the optimizer has stepped
 
     def digest(self) -> int:
         """Of the whole state, never 0. What a forward pass has done to the buffers does not count."""
 
     def check_digest(self) -> int:
-        """As `digest`, and good enough to submit a gradient or to apply an update, but not to save."""
+        """As `digest`, but it may take the optimizer's moments on trust."""
 
     def refuse_scripts_change(self) -> NoReturn:
         """The digest has changed outside an update. Raises the error that says what may have done it."""

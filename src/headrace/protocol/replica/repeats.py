@@ -24,12 +24,20 @@ class Repeats:
         self._has_ever_repeated = False
 
     def before(self, update: Update) -> list[ev.ReplicaEffect]:
-        """Only the newest version's digest can still be open, so a replica that catches up copies nothing."""
         decision = update.decision
-        if not self._has_ever_repeated or (update.keeps_copy and decision.version == update.newest):
+        if self._copies_before(update):
             self._copy, self._result = VersionState(decision.version - 1, decision.base_state), None
             return [ev.KeepCopy()]
         return [] if update.keeps_copy else self.drop()
+
+    def involves_copy(self, event: ev.NeedsCheck) -> bool:
+        """Whether the replica has a copy, or is to make one for this event."""
+        return self._copy is not None or (isinstance(event, Update) and self._copies_before(event))
+
+    def _copies_before(self, update: Update) -> bool:
+        """Only the newest version's digest can still be open, so a replica that catches up copies nothing."""
+        is_newest = update.decision.version == update.newest
+        return not self._has_ever_repeated or (update.keeps_copy and is_newest)
 
     def drop(self) -> list[ev.ReplicaEffect]:
         copy, self._copy, self._result = self._copy, None, None

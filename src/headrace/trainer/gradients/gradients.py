@@ -11,7 +11,6 @@ This module has the layout, and hands a mean to the optimizer. `writer.py` fills
 
 import math
 import random
-import threading
 import warnings
 import weakref
 from collections.abc import Callable
@@ -24,8 +23,8 @@ from torch import Tensor
 
 from headrace.core import int8, sums
 from headrace.core.hashing import usable_threads
+from headrace.trainer.threads import side_by_side
 
-NORM_CHUNK = 1 << 15
 ALIGNED_VALUES = 16  # PyTorch aligns a new tensor to 64 bytes
 VALUES_PER_THREAD = 1 << 20  # for fewer, starting a thread costs more than it saves
 HOST = torch.device("cpu")
@@ -136,17 +135,26 @@ class Gradients:
         With `read_only` the caller vouches that nobody will write to those gradients or keep them. They are
         then views of `mean` itself, unless it has to be widened or clipped. Otherwise they are a copy.
         """
+        self._hand_out(mean, self._prepared(mean, clip_norm, read_only))
+
+    def stand_ins(self, mean: NDArray[Any], clip_norm: float | None) -> dict[Tensor, Tensor]:
+        """For each parameter, a tensor in the same memory that has the gradient of a `read_only` install."""
+        stand_ins = [parameter.detach() for parameter in self.parameters]
+        self._hand_out(mean, self._prepared(mean, clip_norm, read_only=True), stand_ins)
+        return dict(zip(self.parameters, stand_ins, strict=True))
+
+    def _prepared(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool) -> Tensor:
         values = self.values_in(mean)
         if self.is_narrow:
             values = self._copy_of(mean)
-        scale = 1.0 if clip_norm is None else clip_norm / (_norm(values) + 1e-6)
+        scale = 1.0 if clip_norm is None else clip_norm / (sums.norm(values) + 1e-6)
         if scale < 1:
             room = values if self.is_narrow else self._room()
             _in_parts(lambda part: np.multiply(values[part], scale, out=room[part]), self.count)
             values = room
         elif not self.is_narrow and not read_only:
             values = self._copy_of(mean)
-        self._hand_out(mean, _as_tensor(values))
+        return _as_tensor(values)
 
     def reader(self, mean: NDArray[Any], read_only: bool) -> Callable[[int], Tensor]:
         """A function that makes one parameter's gradient as `install` would, unclipped, on any thread."""
@@ -191,11 +199,12 @@ class Gradients:
     def _views_of(self, flat: Tensor) -> list[Tensor]:
         return [flat.as_strided(*placing) for placing in self._placings]
 
-    def _hand_out(self, mean: NDArray[Any], flat: Tensor) -> None:
+    def _hand_out(self, mean: NDArray[Any], flat: Tensor, to: list[Tensor] | None = None) -> None:
         """The views are made anew each time: if we kept them, we could not tell when others do."""
+        takers = to or self.parameters
         for number, flag in enumerate(self.flags_in(mean).tolist()):
             if flag:
-                self.parameters[number].grad = self._fitted(number, flat.as_strided(*self._placings[number]))
+                takers[number].grad = self._fitted(number, flat.as_strided(*self._placings[number]))
 
     def _fitted(self, number: int, view: Tensor) -> Tensor:
         """That parameter's gradient, from a view of its values."""
@@ -218,34 +227,4 @@ def _in_parts(work: Callable[[slice], object], count: int) -> None:
     """Call `work` on slices that cover `range(count)`, on a few threads if that is long."""
     parts = max(1, min(usable_threads(), count // VALUES_PER_THREAD))
     starts = [count * part // parts // int8.VALUES * int8.VALUES for part in range(parts)]  # whole blocks
-    first, *others = map(slice, starts, [*starts[1:], count])
-    helpers, errors = [], []
-
-    def help_with(part: slice) -> None:
-        try:
-            work(part)
-        except Exception as error:
-            errors.append(error)
-
-    try:
-        for part in others:
-            try:
-                (helper := threading.Thread(target=help_with, args=(part,), name="headrace-copy")).start()
-                helpers.append(helper)
-            except RuntimeError:  # no thread can be started at exit, or beyond the system's limit
-                work(part)
-        work(first)
-    finally:
-        for helper in helpers:
-            helper.join()
-    if errors:
-        raise errors[0]
-
-
-def _norm(values: NDArray[Any]) -> float:
-    """The 2-norm, with the same bits on every machine.
-
-    PyTorch and BLAS promise no order of addition, and `sum` changed in Python 3.12.
-    """
-    chunks = (values[at : at + NORM_CHUNK] for at in range(0, len(values), NORM_CHUNK))
-    return math.sqrt(math.fsum(float(np.square(chunk, dtype=np.float64).sum()) for chunk in chunks))
+    side_by_side(work, [*map(slice, starts, [*starts[1:], count])])

@@ -127,8 +127,7 @@ class ReplicaDriver(Generic[BatchT]):
     ) -> None:
         """`private(offset, nbytes)` gives that part of the memory such that no write to it is shared."""
         self._send, self._memory = send, memory
-        # A GPU, and a replica that steps ahead, never make the mean a `.grad` that the user's code can reach.
-        self._private = None if pins or self._replica.steps_ahead else private
+        self._private = private if self._replica.exposes_mean else None
         self._step(ev.Attached(self._replica.spec, pins, self._replica.state_bytes, self.weights, self.joins))
 
     def disconnected(self) -> None:

@@ -1,7 +1,7 @@
 """Steps and restores the user's optimizer and scheduler so that every replica gets the same bits."""
 
 import inspect
-from collections import OrderedDict, deque
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from importlib import import_module
@@ -146,6 +146,21 @@ def only_reads_gradients(optimizer: Optimizer) -> bool:
         and not any(step_hook_tables(optimizer))
         and _is_stock(optimizer.step)
     )
+
+
+def step_stand_ins(optimizer: Optimizer, stand_ins: dict[Tensor, Tensor]) -> None:
+    """Steps one that `only_reads_gradients`, through a twin that has these in its parameters' places."""
+    groups = [
+        group | {"params": [stand_ins[p] for p in group["params"] if p in stand_ins]}
+        for group in optimizer.param_groups
+    ]
+    state = defaultdict(dict, {stand_ins[p]: own for p, own in optimizer.state.items() if p in stand_ins})
+    twin, known = object.__new__(type(optimizer)), len(state)
+    vars(twin).update(vars(optimizer), state=state, param_groups=groups)
+    type(optimizer).step(twin)  # a scheduler gives the instance a `step` of its own
+    vars(optimizer)["_opt_called"] = True  # as that one would, or the scheduler warns
+    if len(state) > known:
+        optimizer.state.update({p: state[each] for p, each in stand_ins.items() if each in state})
 
 
 def steps_each_alone(optimizer: Optimizer) -> bool:

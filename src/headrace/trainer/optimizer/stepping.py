@@ -1,6 +1,7 @@
 """A replica's optimizer and scheduler: how they are stepped, saved and loaded."""
 
 from contextlib import nullcontext
+from functools import partial
 from typing import Any
 
 from numpy.typing import NDArray
@@ -30,6 +31,7 @@ class Stepping:
         self._model, self.optimizer, self.scheduler = model, optimizer, scheduler
         self.parameters, self.gradients, self._clip_norm = parameters, gradients, clip_norm
         self._thread_proof = optimizing.is_thread_proof(optimizer)
+        self.hides_mean = type(gradients) is Gradients  # it never becomes a `.grad` that the script can reach
         self.scheduling = Scheduling(scheduler, self._loaded_apart)
         self.hyperparameters = Hyperparameters(
             optimizer, self.scheduling, restart_schedule, clip_norm=clip_norm, ema_decay=ema_decay
@@ -46,9 +48,14 @@ class Stepping:
     def step_optimizer(self, vector: NDArray[Any], hooks: StepHooks = NO_HOOKS) -> None:
         try:
             read_only = not hooks and optimizing.only_reads_gradients(self.optimizer)
-            self.gradients.install(vector, self._clip_norm, read_only)
+            if read_only and self.hides_mean:  # any thread could write to a parameter's own `.grad`
+                stand_ins = self.gradients.stand_ins(vector, self._clip_norm)
+                step = partial(optimizing.step_stand_ins, self.optimizer, stand_ins)
+            else:
+                self.gradients.install(vector, self._clip_norm, read_only)
+                step = partial(hooks.step, self.optimizer)
             with optimizing.as_written(), nullcontext() if self._thread_proof else optimizing.on_one_thread():
-                hooks.step(self.optimizer)
+                step()
         finally:
             self.clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
 

@@ -8,11 +8,14 @@ and its hooks may hold them. Only the rest, such as the rate and the scheduler, 
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
 
+from headrace.core.columns import Bytes
+from headrace.core.hashing import usable_threads
 from headrace.storage import snapshot
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.stepping import Stepping
@@ -21,8 +24,10 @@ from headrace.trainer.state.extra_state import ExtraStates
 from headrace.trainer.state.model_buffers import ModelBuffers
 from headrace.trainer.state.structure import copy_sparse
 from headrace.trainer.team.tensors import local
+from headrace.trainer.threads import side_by_side
 
 SHARE_OF_FREE = 0.25  # of a GPU's unreserved memory: a later batch may need more than any so far
+LARGE_BYTES, BYTES_PER_THREAD = 1 << 18, 8 << 20  # for less, threads cost more than they save
 
 
 class _Form(NamedTuple):
@@ -77,13 +82,45 @@ def has_room(device: torch.device, tensors: list[Tensor]) -> bool:
 def _copy(targets: list[Tensor], sources: list[Tensor]) -> None:
     """Through `.data`, so that no graph which has saved a tensor takes it for changed."""
     batched: dict[tuple[torch.device, torch.dtype], list[tuple[Tensor, Tensor]]] = defaultdict(list)
+    large: list[tuple[Bytes, Bytes]] = []
     for target, source in zip(targets, sources, strict=True):
         if target.is_cuda and source.is_cuda and source.is_floating_point():  # a few kernels do them all
             batched[source.device, source.dtype].append((target.data, source.data))
+        elif _is_large_block(source) and _is_large_block(target):
+            large.append((_bytes_of(target), _bytes_of(source)))
         else:
             target.data.copy_(source.data)
+    _copy_on_threads(large)
     for pairs in batched.values():
         torch._foreach_copy_([target for target, _ in pairs], [source for _, source in pairs])
+
+
+def _is_large_block(tensor: Tensor) -> bool:
+    is_large = tensor.is_cpu and tensor.nbytes >= LARGE_BYTES and type(tensor.data) is Tensor
+    return (
+        is_large
+        and tensor.is_contiguous()
+        and not (tensor.is_conj() or tensor.is_neg() or tensor.is_quantized)
+    )
+
+
+def _bytes_of(tensor: Tensor) -> Bytes:
+    return tensor.data.view(-1).view(torch.uint8).numpy()
+
+
+def _copy_on_threads(pairs: list[tuple[Bytes, Bytes]]) -> None:
+    """As if the sources lay end to end, and each thread took one stretch."""
+    starts = [*accumulate((len(source) for _, source in pairs), initial=0)]
+    threads = max(1, min(usable_threads(), starts[-1] // BYTES_PER_THREAD))
+
+    def copy(thread: int) -> None:
+        lo, hi = (starts[-1] * each // threads for each in (thread, thread + 1))
+        for (target, source), start in zip(pairs, starts, strict=False):
+            if lo < start + len(source) and start < hi:
+                part = slice(max(lo - start, 0), hi - start)
+                target[part] = source[part]
+
+    side_by_side(copy, [*range(threads)])
 
 
 class AgreedCopy:

@@ -38,6 +38,7 @@ from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.state import unsaved_buffers
 from headrace.trainer.state.agreed_copy import AgreedCopy
 from headrace.trainer.state.model_checks import check_arguments, refuse_sharded
+from headrace.trainer.state.moment_hashes import MomentHashes
 from headrace.trainer.state.other_digests import digests_of
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
@@ -85,6 +86,8 @@ class TorchReplica:
             model, optimizer, scheduler, self._parameters, gradients, clip_norm, ema_decay, restart_schedule
         )
         self.state = WholeState(model, self._stepping, averaged_buffers, clip_norm, ema_decay)
+        self.exposes_mean = not (self.device.pins or self._stepping.hides_mean)
+        self._moments = MomentHashes(self._stepping) if type(self.device) is Device else None
         self._copy: AgreedCopy | None = None
         self._aliases: dict[int, int] = {}  # see `goes_by`
         self.update_under_way: Decision | None = None
@@ -115,16 +118,18 @@ class TorchReplica:
         """The first one after `apply` may use hashes from the step, so take it before the loop runs again."""
         if self.ahead:
             return self._named(self.ahead.digest(self.state.digested, trusting=False))
-        return self._named(self.device.digest(self.state.digested()))
+        return self._named((self._moments or self.device).digest(self.state.digested()))
 
     def check_digest(self) -> int:
         """Good enough to submit a gradient or to `apply`, but not to save.
 
-        It reads every weight. A replica that steps ahead may miss a change to the optimizer's state here,
-        but that change is then either undone by `apply`, or makes it raise `StateChanged`.
+        It reads every weight. It may miss a change to the optimizer's moments. In a replica that steps
+        ahead, that change is then either undone by `apply`, or makes it raise `StateChanged`.
         """
         if self.ahead:
             return self._named(self.ahead.digest(self.state.digested, trusting=True))
+        if self._moments:
+            return self._named(self._moments.quick_digest(self.state.digested()))
         return self.digest()
 
     def goes_by(self, digest: int) -> bool:
@@ -234,6 +239,8 @@ class TorchReplica:
     def _apply(self, vector: NDArray[Any], loss: float, token: int, decision: Decision | None) -> None:
         state = self.state
         state.form.check_strides()
+        if self._moments:
+            self._moments.forget()
         has_grown = self._stepping.adopt()
         if self.ahead:
             if has_grown:
@@ -327,6 +334,8 @@ class TorchReplica:
         """Drops all that was worked out from the present state."""
         if self.ahead:
             self.ahead.void()
+        if self._moments:
+            self._moments.forget()
         self._stream.discard()
         self._clear_gradients()
 
