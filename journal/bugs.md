@@ -1,6 +1,6 @@
 # Bugs, and what found them
 
-The README's [known issues](../docs/known-issues.md) list the open bugs by number, and each bug that was fixed since that review has its own entry, `bug-NUMBER-name.md`.
+The README's [known issues](../docs/known-issues.md) list the open bugs by number, and each bug that was fixed since that review has its own entry, `bugs/bug-NUMBER-name.md`.
 In those entries, K and a number stands for a fault that this project's own documents had admitted, and W and a number for a check that had been weakened. This page has the earlier bugs.
 
 [guarantees.md](../docs/reference/guarantees.md#what-is-not-promised) has the limits that are meant.

@@ -5,7 +5,7 @@ The list was made from the README, `docs/` and `headrace.h`, by somebody who rea
 
 ## The present state
 
-The README's [known issues](../docs/known-issues.md) are what is open now, and [outside-checks.md](outside-checks.md#the-whole-check-at-commit-71b68f3d) ends with the latest checks.
+The [known issues](../docs/known-issues.md) are what is open now, and [outside-checks.md](outside-checks.md#the-whole-check-at-commit-71b68f3d) ends with the latest checks.
 The rest of this section is from before those bugs were listed, and much of it has since been fixed.
 
 In [the fifteenth round](outside-checks.md#the-fifteenth-round-the-check-as-one-command), at 2a7bfb3, **every promise held on real processes, and one simulated seed of 1,500 [dropped samples under a light load](outside-checks.md#seed-3122400-failed).**
@@ -229,12 +229,12 @@ Each was made by somebody new, who had not read the code.
 | [Fourteenth](outside-checks.md#the-fourteenth-round-at-commit-fe3d005) | fe3d005 | Nothing in three chaos runs; in the simulator, [a trainer's mix as a run starts](outside-checks.md#a-trainers-mix-is-uneven-as-a-run-starts) | Left open |
 | [Fifteenth](outside-checks.md#the-fifteenth-round-the-check-as-one-command) | 2a7bfb3 | [A simulated light load dropped samples](outside-checks.md#seed-3122400-failed); two runs missed healed goodput, and one the time for recovery | Left open |
 
-## Where the documents narrowed the brief
+## Where the documents narrowed the goals
 
-A promise that was narrowed is still owed. All of these are in *guarantees*, unless another file is named. Those marked † are allowed by the brief too.
+A promise that was narrowed is still owed. All of these are in *guarantees*, unless another file is named. Those marked † are allowed by the project's goals too.
 The table is as it stood at commit ef7119d, and many of its limits have since been ended. docs/known-issues.md has those that are left.
 
-| Brief | The documents' limit | Rows |
+| Goal | The documents' limit | Rows |
 |---|---|---|
 | P1, 500 ms | Time in which the rank is frozen or waits for a core is left out †, and so is `reserve` †. The plugin's first `Open` with `reserve_mb`, and `headrace_free`, have no bound. | B1, B6 |
 | P1, 500 ms | It holds for about 2,000 puts a step in Python, and not for objects that NumPy is slow to convert. Blocks of 609 ms were seen, and not explained for certain. | B1 |
@@ -254,7 +254,7 @@ The table is as it stood at commit ef7119d, and many of its limits have since be
 
 The fixes since then have brought these, each to keep data from being lost:
 
-| Brief | The documents' limit | Rows |
+| Goal | The documents' limit | Rows |
 |---|---|---|
 | It recovers by itself | After a reboot or a long outage, every keeper must be heard, or `headrace go-on` be run. | R1 |
 | No straggler tail | A pause of most trainers stalls the rest. A silent node with the only current replica stalls them for up to `wait_for_node_s`. | R2, R3 |
