@@ -10,4 +10,10 @@ An evaluation has one shape too, and still claimed all steps.
 **Fix.** Once a kind has had two shapes, a batch first draws one replay, at the odds of `replay_share`. If no fresh sample has its shape, the batch is of that shape alone, and later batches replay that much less.
 An evaluation of such a run names only the steps of the eras that it drew from. Making each misfit wait for a batch of its shape would be exact, but leaves batches short, down to one sample.
 
+| Shapes, one after another | Mean batch, of 128: before, after | Share replayed: before, after | Time for a draw, ms: before, after |
+|---|---|---|---|
+| 4 | 110, 126 | 0.50, 0.50 | 0.4, 0.3 |
+| 40 | 39, 115 | 0.50, 0.54 | 0.6, 0.9 |
+| 400 | 8, 72 | 0.48, 0.59 | 0.6, 7.4 |
+
 **Test.** `tests/stager/test_replay_share.py` and `test_unlike_samples.py`.

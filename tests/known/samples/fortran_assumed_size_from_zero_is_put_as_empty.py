@@ -30,8 +30,8 @@ end program
 def check(tmp):
     built, source = common.build(tmp, fortran=True), tmp / "program.f90"
     source.write_text(PROGRAM)
-    (module,), (library,) = built.rglob("headrace.mod"), built.rglob("libheadrace_fortran.a")
-    linking = [library, f"-L{built / 'c'}", f"-Wl,-rpath,{built / 'c'}", "-lheadrace"]
+    (module,), (library,) = built.rglob("headrace.mod"), built.rglob("libheadrace_fortran.so")
+    linking = [library, f"-Wl,-rpath,{library.parent}"]
     common.shell("gfortran", f"-I{module.parent}", source, "-o", tmp / "program", *linking)
     samples, _, codes, logs = common.run(tmp, [tmp / "program"])
     if codes != {"rank-0": 0} or not samples:

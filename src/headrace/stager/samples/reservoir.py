@@ -9,7 +9,7 @@ The open era's stratum keeps the blocks with the lowest random keys, as they sti
 
 from array import array
 from bisect import bisect_right
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Container, Iterator, Sequence
 from dataclasses import replace
 from itertools import accumulate
@@ -106,7 +106,8 @@ class Reservoir:
         self._consumers = 1
         self.nbytes = self.samples = 0  # the strata's sums
         self.is_refilling = False  # with the samples that a retrain took out: see undone.py
-        self._shapes: defaultdict[str, set[bytes]] = defaultdict(set)  # the schemas that each kind has had
+        self._first_schemas: dict[str, bytes] = {}  # by kind
+        self.reshaped_kinds: set[str] = set()  # they have had another too, as with a later job's larger tile
 
     def __contains__(self, block: StoredBlock) -> bool:
         return block in self.stratum(block.era)
@@ -155,12 +156,8 @@ class Reservoir:
 
     def _count_in(self, block: StoredBlock) -> None:
         self.nbytes += block.nbytes
-        self._shapes[block.span.put.kind].add(block.columns.schema)
-
-    @property
-    def reshaped_kinds(self) -> list[str]:
-        """Those whose samples cannot all share a batch, as when a later job has another tile."""
-        return [kind for kind, schemas in self._shapes.items() if len(schemas) > 1]
+        if not fits(block, self._first_schemas):
+            self.reshaped_kinds.add(block.span.put.kind)
 
     def remove(self, block: StoredBlock) -> None:
         self.stratum(block.era).remove(block)
