@@ -44,6 +44,7 @@ nav:
       - The ledger: ledger.md
       - The guarantees in full: reference/guarantees.md
       - Known issues: known-issues.md
+      - Changelog: CHANGELOG.md
   - Internals:
       - Architecture: architecture.md
       - Protocol: protocol.md

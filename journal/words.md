@@ -154,7 +154,7 @@ These mechanisms are gone. The entry says what took their place, and why.
 
 | Then | Now |
 |---|---|
-| the majority's vote; late votes (`protocol/late_votes.py`); overruling; an unchecked checkpoint | [two computations that agree](two-computations.md) |
+| the majority's vote; late votes (`protocol/late_votes.py`); overruling; probation; an unchecked checkpoint | [two computations that agree](two-computations.md) |
 | dry runs of a schedule (`trainer/dry_run.py`, `side_effects.py`, `loads.py`) | [`load_state_dict`, and `restart_schedule`](resuming.md) |
 | watching passes, writes and hooks (`trainer/passes.py`, `writes.py`, `hook_check.py`) | [`averaged_buffers`, `before_step` and `after_step`](told-not-guessed.md) |
 | exact live losses (`protocol/losses.py`) | [counts from the ledger, or unknown](unknown-in-reports.md) |
