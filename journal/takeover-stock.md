@@ -10,5 +10,6 @@
 | **Thin nothing while the step is unknown, and steer only once every live feeder has reported** | Chosen. It replaces the timer of 2 s. |
 
 The drain had the same fault: finished ranks report no step, so it thinned by the least period of 2 s. It now goes by the last step that was measured.
+A leader that began in the drain had measured none, so it never thinned, and a drain of 36 s at most took 107. So the log state does keep the period, for that case alone.
 
 After the change, a pause of 0.6 s and a kill of the leader, each at a burst's peak, dropped nothing (one run each, in network namespaces).

@@ -59,9 +59,8 @@ class Admission:
         self.throttle = Throttle(commit_log.log_state.keep_rate)
         self._horizon = Horizon(1.0, clock())
         if config.staging.stock == "steps":
-            self._horizon = Horizon(
-                commit_log.log_state.keep_rate, clock(), commit_log.log_state.doubted_load
-            )
+            last = commit_log.log_state
+            self._horizon = Horizon(last.keep_rate, clock(), last.doubted_load, last.doubted_period_s)
         self._steered_in = Phase.RUNNING  # the phase that the horizon's limit is meant for
         self.stocks = balance.Stocks({})
         self.reports: dict[int, FeederReport] = {}
@@ -286,7 +285,9 @@ class Admission:
                         is_full=self.throttle.rate < 1,
                     ),
                 )
-            self._writer.step(SetKeepRate(self.keep_rate, self._horizon.doubted_load))
+            self._writer.step(
+                SetKeepRate(self.keep_rate, self._horizon.doubted_load, self._horizon.known_period_s)
+            )
             self._supply = self.keep_rate * demand
             # An empty buffer cannot say how much of it would be overhead, so go by those that hold something,
             # or that did last. Otherwise a step that finds them all empty overflows the trainers' stagers.

@@ -93,12 +93,12 @@ class Patience:
 
 
 class Horizon:
-    def __init__(self, rate: float, now: float, doubted_load: float = 0.0) -> None:
-        """The rate and the load are the last leader's. The patience with that load begins again."""
+    def __init__(self, rate: float, now: float, doubted_load: float = 0.0, period_s: float = 0.0) -> None:
+        """The rate, the load and its period are the last leader's. The patience begins again."""
         self.rate = rate  # the highest keep rate that it allows; below 1 means overload
         self.period_s = LEAST_PERIOD_S
         self.stocking = Stocking()  # what it asks of the stagers
-        self._known_period_s = 0.0  # the last that rested on a measured step
+        self.known_period_s = period_s if doubted_load else 0.0  # the last that rested on a measured step
         self._trainers, self._joined_at = 0, now
         self._patience, self._updated_at = Patience(doubted_load), now
         self._doubted_at = float("-inf")  # when the load was last above the intake, with nothing shed
@@ -129,7 +129,7 @@ class Horizon:
         period_s = max(step_s, least_s)
         self.period_s, limit_s = period_s, step_s + (RESERVE + EXCESS) * period_s
         if step_s:
-            self._known_period_s = period_s
+            self.known_period_s = period_s
         if flows.demand > 0:
             self._steer(now, tick_s, flows, excessive=flows.stock > limit_s * flows.intake > 0)
         if self.rate < 1:
@@ -154,7 +154,7 @@ class Horizon:
         if patience.load > intake > 0:
             patience.note_heavy(tick_s, patience.load)
         self.stocking = replace(self.stocking, limit_s=0.0)
-        period_s = self._known_period_s  # ranks that have finished report no step
+        period_s = self.known_period_s  # ranks that have finished report no step
         if period_s and patience.load and patience.is_spent(now, period_s):
             self.stocking = replace(
                 self.stocking,

@@ -220,7 +220,8 @@ class CommitLog:
                 log_state.lost_nodes[name] = self.version + (self._proposed is not None)
             case KeepCheckpoint(version):
                 self.history.wanted = version
-            case SetKeepRate(rate, doubted_load):
+            case SetKeepRate(rate, doubted_load, period_s):
+                log_state.doubted_period_s = period_s
                 log_state.keep_rate, log_state.doubted_load = rate, doubted_load
             case SetStop(patience_s, deadline, train_on, undo_at, drains):
                 self._stop_in = log_state.segments + 1

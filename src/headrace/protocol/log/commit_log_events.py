@@ -46,6 +46,7 @@ class NoteLostNode:
 class SetKeepRate:
     rate: float
     doubted_load: float
+    period_s: float
 
 
 @dataclass(slots=True)

@@ -189,6 +189,7 @@ class LogState(Struct):
     starts: StartsOnRecord = field(default_factory=StartsOnRecord)
     stop_drains: bool = True  # no stop has asked to do without
     used_when_cut: int | None = None  # samples in surviving versions, when training on was last cut
+    doubted_period_s: float = 0.0  # that of `doubted_load`, which a new leader cannot measure in a drain
 
     @property
     def closed(self) -> bool:
