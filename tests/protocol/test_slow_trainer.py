@@ -59,7 +59,7 @@ def test_after_one_miss_it_is_not_left_out_again_for_a_small_gain():
 def test_its_deadline_extension_counts_from_the_first_gradient_of_a_round_that_waited_for_samples():
     """Seed 1899. It counted from the round's opening, which was long past."""
     leader, slow = OneRound(32), computing(32, due_in_s=1.2)
-    slow.extension_s = 1.2
+    slow.gradients.extension_s = 1.2
     leader.at(0.0)
     leader.at(10.0, *map(computing, OTHERS), slow)
     leader.at(10.5, *map(sealed, OTHERS))

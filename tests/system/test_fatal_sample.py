@@ -24,7 +24,7 @@ for batch in trainer.batches(8):
     trainer.step(loss)
 """
 KILLED_IN_THE_COPY = """
-import os, headrace.trainer.loop.trainer as module
+import os, headrace.trainer.team.alone as module
 def copy(*arguments, make=module.Batch):
     batch = make(*arguments)
     return os.kill(os.getpid(), 9) if (batch["x"] == 17).any() else batch

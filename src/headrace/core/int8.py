@@ -45,7 +45,7 @@ STEPS = np.array([[_steps((b ^ 128) - 128, m) for b in range(256)] for m in MANT
 RANGES = STEPS[:, 127]
 
 
-class Kernel(IntEnum):
+class BlockKernel(IntEnum):
     """Numbered as in _int8.c."""
 
     PACK, ADD, WIDEN = range(3)
@@ -61,7 +61,7 @@ def pack(source: Array, factor: float, out: Array, seed: int) -> float:
     Block n has the seed `seed + n`. Returns the largest product's square in float32, a test for finiteness.
     """
     _check(out, blocks_for(len(source)), source)
-    largest = run(Kernel.PACK, (np.ascontiguousarray(source),), out, factor, seed)
+    largest = run(BlockKernel.PACK, (np.ascontiguousarray(source),), out, factor, seed)
     with np.errstate(all="ignore"):
         return float(np.float32(largest * largest))
 
@@ -70,13 +70,13 @@ def add(terms: Sequence[Array], out: Array, first: int, divisor: int = 1) -> Non
     """`out` becomes the sum over `divisor`, rounded once. All begin at block `first` of the vector."""
     for packed in (*terms, out):
         _check(packed, len(out) // ELEMENTS, out)
-    run(Kernel.ADD, tuple(terms), out, divisor, first)
+    run(BlockKernel.ADD, tuple(terms), out, divisor, first)
 
 
 def widen(packed: Array, out: Array) -> None:
     """`out` (float32) becomes all the values of these blocks."""
     _check(packed, len(out) / VALUES, out)
-    run(Kernel.WIDEN, (packed,), out, 1, 0)
+    run(BlockKernel.WIDEN, (packed,), out, 1, 0)
 
 
 def _check(packed: Array, blocks: float, other: Array) -> None:
@@ -84,16 +84,18 @@ def _check(packed: Array, blocks: float, other: Array) -> None:
         raise ValueError(f"{packed.dtype}{packed.shape} is not the blocks for {other.dtype}{other.shape}")
 
 
-def run_in_numpy(kernel: Kernel, inputs: tuple[Array, ...], out: Array, number: float, seed: int) -> float:
+def run_in_numpy(
+    kernel: BlockKernel, inputs: tuple[Array, ...], out: Array, number: float, seed: int
+) -> float:
     """`number` is a packing's factor or a sum's divisor. Returns the largest size that was packed, or 0."""
     largest = np.float32(0)
     with np.errstate(all="ignore"):
-        for at in range(0, len(inputs[0] if kernel == Kernel.WIDEN else out) // ELEMENTS, CHUNK):
+        for at in range(0, len(inputs[0] if kernel == BlockKernel.WIDEN else out) // ELEMENTS, CHUNK):
             values, elements = (slice(at * size, (at + CHUNK) * size) for size in (VALUES, ELEMENTS))
-            if kernel == Kernel.WIDEN:
+            if kernel == BlockKernel.WIDEN:
                 out[values] = _decode(inputs[0][elements]).reshape(-1)
                 continue
-            if kernel == Kernel.PACK:
+            if kernel == BlockKernel.PACK:
                 total = inputs[0][values] * np.float32(number)
                 total = np.pad(total, (0, -len(total) % VALUES)).reshape(-1, VALUES)
                 largest = np.maximum(largest, np.abs(total).max())
@@ -145,6 +147,6 @@ def _mix(words: Any) -> Any:
 
 
 NATIVE = find_spec("headrace.core._int8") is not None
-run: Callable[[Kernel, tuple[Array, ...], Array, float, int], float] = (
+run: Callable[[BlockKernel, tuple[Array, ...], Array, float, int], float] = (
     import_module("headrace.core._int8").run if NATIVE else run_in_numpy
 )

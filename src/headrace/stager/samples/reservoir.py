@@ -143,16 +143,21 @@ class Reservoir:
                 self.remove(block)
                 self.add(replace(block, unseen=[], luck=self._random.random()))
             self._count_in(block)
-        block.era = era
+        block.era = self._known(era)
         stratum.note_seen(block, lo, hi)
         stratum.stands_for += (hi - lo) * self._consumers
         self.samples += hi - lo
 
     def add(self, block: StoredBlock) -> None:
         """A block of a closed era, with its `seen` ranges. Call `shrink` afterwards."""
+        block.era = self._known(block.era)
         self.stratum(block.era).add(block)
         self._count_in(block)
         self.samples += sum(hi - lo for lo, hi in block.seen)
+
+    def _known(self, era: int) -> int:
+        """A number that is in no use here now may be given to a later era, so no block may keep it."""
+        return self.eras[place_of(self.eras, era)].number
 
     def _count_in(self, block: StoredBlock) -> None:
         self.nbytes += block.nbytes
