@@ -10,7 +10,9 @@ import torch
 from torch import nn, optim
 
 from headrace import HeadraceError
+from headrace.core.messages import Load, Reached, Update
 from headrace.core.records import Decision
+from headrace.trainer.loop.driver import ReplicaDriver
 from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.state.step_hooks import StepHooks
 from tests.trainer.test_replica import (
@@ -164,3 +166,24 @@ def test_hooks_are_checked_as_the_trainer_is_made():
         StepHooks(after=[print])
     with pytest.raises(HeadraceError, match="step_ahead=False"):
         hooked(after=partial(print), step_ahead=True)
+
+
+@pytest.mark.parametrize("damaged", ["weight", "exp_avg"])
+def test_damage_between_the_last_check_and_the_copy_does_not_confirm_itself(damaged):
+    model, sent = nn.Linear(64, 64), []
+    replica = TorchReplica(model, optimizer := optim.Adam(model.parameters()))
+    replica.apply(mean := mean_of(replica, 1), 1.0)
+    base, saved = replica.digest(), replica.save()
+    driver = ReplicaDriver(1, "trainer", replica, lambda: 0.0, None, None, None, lambda: None)
+    memory = np.frombuffer(bytearray(mean.tobytes() + saved), np.uint8)
+    driver.connected(lambda message, *_: sent.append(message), memory, False)
+    driver.on_message(Load(1, base, mean.nbytes, len(saved)), b"")
+
+    def damage_and_copy():
+        optimizer.state[model.weight].get(damaged, model.weight).data.view(torch.int32)[0, 0] ^= 1 << 20
+        TorchReplica.keep_copy(replica)
+
+    replica.keep_copy = damage_and_copy
+    with pytest.raises(HeadraceError, match="memory is faulty"):
+        driver.on_message(Update(Decision(2, base), 0, 2, keeps_copy=True, is_lone_step=True), b"")
+    assert [message.version for message in sent if isinstance(message, Reached)][-2:] == [1, -1]

@@ -14,7 +14,8 @@ from headrace.core.records import Decision
 class StateChanged(HeadraceError):
     """From `apply`, which has then changed nothing: the state is not what the last digest described.
 
-    Only a replica that steps ahead raises it. It means the same as a digest that differs from the version's.
+    Only a replica that steps ahead raises it there. From `repeat`, it says that the copy is not the update's
+    base. It means the same as a digest that differs from the version's.
     """
 
     def __init__(self) -> None:

@@ -166,7 +166,7 @@ class ApplyUpdate:
 class UpdateApplied:
     update: Update
     state: int  # the digest afterwards
-    refused: bool  # a replica that steps ahead found that it had been changed, and applied nothing
+    refused: bool  # the replica raised `StateChanged`, and applied nothing
 
 
 @dataclass(slots=True)

@@ -248,7 +248,10 @@ class ReplicaDriver(Generic[BatchT]):
             case ev.DropCopy():
                 replica.drop_copy()
             case ev.RepeatUpdate(update):
-                replica.repeat(self._mean(update.offset), update.decision.loss, update.decision)
+                try:
+                    replica.repeat(self._mean(update.offset), update.decision.loss, update.decision)
+                except StateChanged:
+                    return ev.UpdateApplied(update, replica.digest(), refused=True)
                 return ev.UpdateRepeated(update, replica.digest())
             case ev.PutCopyBack(why, has_copy):
                 error = self._explain(why)

@@ -28,7 +28,7 @@ from headrace.storage import snapshot
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.device import Device
 from headrace.trainer.gradients.streaming import GradientStream
-from headrace.trainer.interfaces import GradientSink, Saving
+from headrace.trainer.interfaces import GradientSink, Saving, StateChanged
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.ahead import AheadStepper, check_fitness
 from headrace.trainer.optimizer.progress import applying
@@ -282,6 +282,8 @@ class TorchReplica:
         """The copy has no buffer with `persistent=False`, so those stay as they are now."""
         with unsaved_buffers.put_back(self._model) if self._hooks else nullcontext():
             self.put_back()
+            if decision and decision.base_state and self.digest() != decision.base_state:
+                raise StateChanged  # I3: damage from before the copy was taken would confirm itself
             with optimizing.hooks_suspended(self._optimizer):
                 self.apply(vector, loss, 0, decision)
         self.state.extras.revert()  # it may lie in attributes that went back with such a buffer
