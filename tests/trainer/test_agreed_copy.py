@@ -12,7 +12,9 @@ from torch import nn, optim
 from headrace import HeadraceError
 from headrace.core.messages import Load, Reached, Update
 from headrace.core.records import Decision
+from headrace.trainer import device
 from headrace.trainer.loop.driver import ReplicaDriver
+from headrace.trainer.state import agreed_copy
 from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.state.step_hooks import StepHooks
 from tests.trainer.test_replica import (
@@ -187,3 +189,18 @@ def test_damage_between_the_last_check_and_the_copy_does_not_confirm_itself(dama
     with pytest.raises(HeadraceError, match="memory is faulty"):
         driver.on_message(Update(Decision(2, base), 0, 2, keeps_copy=True, is_lone_step=True), b"")
     assert [message.version for message in sent if isinstance(message, Reached)][-2:] == [1, -1]
+
+
+@pytest.mark.parametrize("threads", [1, 3, 4])
+def test_threads_copy_every_byte(threads, monkeypatch):
+    monkeypatch.setattr(agreed_copy, "BYTES_PER_THREAD", 1)
+    monkeypatch.setattr(agreed_copy, "usable_threads", lambda: threads)
+    kinds = torch.float32, torch.bfloat16, torch.complex64
+    tensors = [torch.randn(rows, 1001, dtype=kind) for kind in kinds for rows in (0, 3, 137, 700)]
+    tensors += [torch.randn(500, 301).t(), tensors[-1].clone().conj(), torch.randn(600, 600) > 0]
+    before, copies = device.hash_tensors(tensors), agreed_copy.TensorCopies()
+    copies.keep(tensors, knows_peak=True)
+    for tensor in tensors:
+        tensor.zero_()
+    copies.put_back(tensors)
+    assert device.hash_tensors(tensors) == before
