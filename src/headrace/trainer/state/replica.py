@@ -29,7 +29,7 @@ from headrace.storage import snapshot
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.device import Device
 from headrace.trainer.gradients.streaming import GradientStream
-from headrace.trainer.interfaces import GradientSink, Saving
+from headrace.trainer.interfaces import GradientSink, Saving, StateChanged
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.ahead import AheadStepper, check_fitness
 from headrace.trainer.optimizer.progress import applying
@@ -39,6 +39,7 @@ from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.state import unsaved_buffers
 from headrace.trainer.state.agreed_copy import AgreedCopy
 from headrace.trainer.state.model_checks import check_arguments, refuse_sharded
+from headrace.trainer.state.moment_hashes import MomentHashes
 from headrace.trainer.state.other_digests import digests_of
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
@@ -88,6 +89,8 @@ class TorchReplica:
             model, optimizer, scheduler, self._parameters, gradients, clip_norm, ema_decay, restart_schedule
         )
         self.state = WholeState(model, self._stepping, averaged_buffers, clip_norm, ema_decay)
+        self.exposes_mean = not (self.device.pins or self._stepping.hides_mean)
+        self._moments = MomentHashes(self._stepping) if type(self.device) is Device else None
         self._copy: AgreedCopy | None = None
         self._aliases: dict[int, int] = {}  # see `goes_by`
         self.update_under_way: Decision | None = None
@@ -118,16 +121,18 @@ class TorchReplica:
         """The first one after `apply` may use hashes from the step, so take it before the loop runs again."""
         if self.ahead:
             return self._named(self.ahead.digest(self.state.digested, trusting=False))
-        return self._named(self.device.digest(self.state.digested()))
+        return self._named((self._moments or self.device).digest(self.state.digested()))
 
     def check_digest(self) -> int:
         """Good enough to submit a gradient or to `apply`, but not to save.
 
-        It reads every weight. A replica that steps ahead may miss a change to the optimizer's state here,
-        but that change is then either undone by `apply`, or makes it raise `StateChanged`.
+        It reads every weight. It may miss a change to the optimizer's moments. In a replica that steps
+        ahead, that change is then either undone by `apply`, or makes it raise `StateChanged`.
         """
         if self.ahead:
             return self._named(self.ahead.digest(self.state.digested, trusting=True))
+        if self._moments:
+            return self._named(self._moments.quick_digest(self.state.digested()))
         return self.digest()
 
     def goes_by(self, digest: int) -> bool:
@@ -237,6 +242,8 @@ class TorchReplica:
     def _apply(self, vector: NDArray[Any], loss: float, token: int, decision: Decision | None) -> None:
         state = self.state
         state.form.check_strides()
+        if self._moments:
+            self._moments.forget()
         has_grown = self._stepping.adopt()
         if self.ahead:
             if has_grown:
@@ -285,6 +292,8 @@ class TorchReplica:
         """The copy has no buffer with `persistent=False`, so those stay as they are now."""
         with unsaved_buffers.put_back(self._model) if self._hooks else nullcontext():
             self.put_back()
+            if decision and decision.base_state and self.digest() != decision.base_state:
+                raise StateChanged  # I3: damage from before the copy was taken would confirm itself
             with optimizing.hooks_suspended(self._optimizer):
                 self.apply(vector, loss, 0, decision)
         self.state.extras.revert()  # it may lie in attributes that went back with such a buffer
@@ -330,6 +339,8 @@ class TorchReplica:
         """Drops all that was worked out from the present state."""
         if self.ahead:
             self.ahead.void()
+        if self._moments:
+            self._moments.forget()
         self._stream.discard()
         self._clear_gradients()
 
