@@ -64,3 +64,8 @@ A GPU packs with plain PyTorch operations, several dozen for each 4 M values. Th
 
 `status` advises int8 only once a run is under way, and a run used to refuse a trainer with another wire. Such a trainer has another fingerprint and the same structure, as one with other hyperparameters has,
 and no checkpoint depends on the wire. So the refusal was deleted, and a run resumes on any wire.
+
+## Speed
+
+`thin` with 4 nodes in place of 8, all on four cores of a busy machine, one run of 20 s each: trainers computed for 0.60 of the time, against 0.34 under DDP and 0.58 with its hook.
+Those are ratios of **1.77 and 1.03,** where the targets, for 8 nodes with cores to spare, are 2.4 and 1.45. The run kept 2.6 of its 4 cores busy on average, so they were probably the limit.
