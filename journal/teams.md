@@ -47,6 +47,21 @@ A signal comes to each trainer between two other collectives. So handlers are he
 
 The file is the one that a lone trainer would write, so `export` did not change.
 
+## Results
+
+97 random mixes of layout, optimizer, schedule and uneven batches gave plain PyTorch's weights to within 2e-13, in float64, through a kill, a resume at another size and an export. That was all of those that were run
+(`HEADRACE_TEAM_MIXES=200 pytest tests/team/test_differential.py`, stopped for lack of time).
+
+`python -m benchmarks teams --only 25m --links 1` was run once, with its eight trainers on four cores of a busy machine, so it shows little more than that the benchmark works.
+The aims are for 100 M and 1 B parameters, where fixed costs weigh less.
+
+| | Hybrid sharding | Teams | Figure | Aim |
+|---|---|---|---|---|
+| A version | 0.74 s | 1.10 s | 1.48 | 1.0 |
+| A stager's processor time, against 124 ms for a lone trainer | | 163 ms | 1.32 | 1.1 |
+| A node's peak memory | 3.13 GB | 4.38 GB | 9.6 copies | 2.5 |
+| Joining | | 5.3 s | 1.83 | 1.5 |
+
 ## What failed on the way
 
 - A team first parted as soon as it had the run's final version. A loop that had prefetched then went on with no team, and so with a scale for each trainer. It now parts once no batch is outstanding.

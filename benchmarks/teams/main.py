@@ -31,6 +31,7 @@ from headrace.launch.team import team_command
 
 CASES = {
     "tiny": Case(1_000_000, 4, 2, 0.05, "bfloat16", 3, keeps_gathered=False),  # to try the benchmark itself
+    "25m": Case(25_000_000, 12, 4, 0.5, "float32", 10, keeps_gathered=True),  # for a small machine
     "100m": Case(100_000_000, 24, 8, 0.5, "float32", 10, keeps_gathered=True),
     "1b": Case(1_000_000_000, 64, 4, 1.0, "bfloat16", 4, keeps_gathered=False),
 }
