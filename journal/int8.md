@@ -65,7 +65,15 @@ A GPU packs with plain PyTorch operations, several dozen for each 4 M values. Th
 `status` advises int8 only once a run is under way, and a run used to refuse a trainer with another wire. Such a trainer has another fingerprint and the same structure, as one with other hyperparameters has,
 and no checkpoint depends on the wire. So the refusal was deleted, and a run resumes on any wire.
 
-## Speed
+## Speed: both targets are missed
 
-`thin` with 4 nodes in place of 8, all on four cores of a busy machine, one run of 20 s each: trainers computed for 0.60 of the time, against 0.34 under DDP and 0.58 with its hook.
-Those are ratios of **1.77 and 1.03,** where the targets, for 8 nodes with cores to spare, are 2.4 and 1.45. The run kept 2.6 of its 4 cores busy on average, so they were probably the limit.
+Three runs of `thin` as frozen. The three systems ran at the same time, each on 10 cores of one machine. The first run lost cores to its host.
+
+| Share of the time spent computing | Runs | Headrace's ratio to it | Target |
+|---|---|---|---|
+| Headrace with int8 | 0.478, 0.487, 0.497 | | |
+| DDP | 0.274, 0.287, 0.287 | **1.70 to 1.75** | 2.4 |
+| DDP with its 16-bit hook | 0.464, 0.484, 0.483 | **1.01 to 1.03** | 1.45 |
+
+A version takes 1.0 s, although its bytes need 0.36 s, so int8 is only 8% faster than bfloat16. **This has not been traced.** Four nodes on four busy cores gave 1.77 and 1.03, which we first blamed on the cores.
+The next thing to try is smaller slices. They are cut by bytes, so 24 of this vector's 26 MB are in eight slices of 3 MB, one for each root. A hop to or from three row-mates then takes 72 ms, and the stages hardly overlap.

@@ -120,7 +120,7 @@ class TrainingSettings(Section, frozen=True):
     # if a step is mostly exchange. See journal/bf16.md.
     # "int8" sends 0.26 of the bytes. It is off because it rounds more coarsely, which cost up to 0.3% of
     # held-out loss. Turn it on when the links limit the round, as `plan` and `status` tell.
-    # See journal/int8.md.
+    # At 25 M parameters and 1 Gbit/s it made 1.7 times DDP's versions. See journal/int8.md.
     wire_dtype: Literal["float32", "bfloat16", "int8"] = "float32"
     # This, and `held_out_members`, give a loss on samples that were never trained on. That is no gain that
     # could be measured. They are off because those samples are lost to training, and the script needs an
