@@ -53,6 +53,7 @@ Heartbeats are still rationed, so it fades out between 32 and 128 stagers.
   Its row-mates were left out in turn, and the healthy nodes had 0.85 of their calm rate in the simulator. A node that is known to be slow now takes the blame.
 - **That random delays would stay under a fixed allowance.** With one node of eight delayed by 30 ms in each round, some had a run of bad luck and were sidelined. Each is now let off what the others are late by.
 - **That twice the usual transit is late on any network.** Where all links are thin, one that carries a stand-in's slices has a queue six times as long as others. Two healthy nodes of six were sidelined for good.
+- **That a held-up round could be judged from the same reports again.** Statuses repeat a round's longest transits, so one hiccup counted at every look, and sidelined nodes that had merely paused once.
 - **That three times another keeper's stumbles marks a slow one.** At a load of 110 on 32 cores, a healthy leader was replaced within 45 s. The margin is now six.
 
 ## What is left

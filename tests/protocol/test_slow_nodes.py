@@ -24,7 +24,8 @@ def rounds(stagers, transit_s, count):
                 if p != me and (p % WIDTH == me % WIDTH or (p - 1) // WIDTH == (me - 1) // WIDTH)
             ]
             slowest = sorted(
-                ((peer, transit_s({peer, me}, slow)) for peer in peers), key=lambda each: each[1]
+                ((peer, transit_s({peer, me}, slow) + 1e-9 * number) for peer in peers),
+                key=lambda each: each[1],
             )
             statuses.append(status(me, transits=tuple(slowest[-3:])))
         slow.judge(statuses, members, ROUND_S, number * ROUND_S)
@@ -50,6 +51,14 @@ def test_one_long_hiccup_moves_nobody():
     for slow in rounds(8, lambda ends, _: transit_s[0] if 1 in ends else 0.002, 10):
         transit_s[0] = 0.002
         assert not slow.relieved
+
+
+def test_nor_does_one_that_statuses_repeat_while_the_round_is_held_up():
+    slow, members = SlowNodes(0.0), range(1, 9)
+    statuses = [status(me, transits=((me % 8 + 1, 30.0 if me == 1 else 0.002),)) for me in members]
+    for look in range(1, 9):
+        slow.judge(statuses, members, ROUND_S, look * ROUND_S, is_held_up=True)
+    assert not slow.relieved
 
 
 def test_delays_that_strike_anybody_cost_no_gradient():

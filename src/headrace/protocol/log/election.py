@@ -269,8 +269,9 @@ class Election:
         if self._slow_term not in (None, pointer.term):
             self._slow_term = None
             self._respite.begin(now)
-        if slow == pointer.keeper:
+        if slow == pointer.keeper and self._slow_term is None:
             self._slow_term = pointer.term
+            return [Notice(logging.WARNING, f"Keeper {slow} leads and is slow: check its link and its load")]
         may_move = self.phase is ElectionPhase.LEADING and now >= self._store_respite.until
         if slow is None or slow != store_leader or not may_move:
             return []

@@ -75,6 +75,7 @@ class SlowNodes:
         self._lost_s: dict[int, float] = {}  # to the silences that began in this round
         self._silent_in: dict[int, int] = {}  # by stager: the last round, while that is recent
         self._silent: set[int] = set()
+        self._counted: set[float] = set()  # the transits that were last judged
         self._rounds, self._judged_at, self._decided_at = 0, now, now
 
     def why(self, stager: int) -> str | None:
@@ -110,7 +111,8 @@ class SlowNodes:
         }
         debts_s = {stager: record.debt_s for stager, record in self._records.items()}
         compute_s = median_low([s.gradients.compute_s for s in statuses if s.gradients.compute_s] or [0.0])
-        late_s = delays_by_stager(reports, self.sidelined, debts_s, compute_s)
+        late_s = delays_by_stager(reports, self.sidelined, debts_s, compute_s, self._counted)
+        self._counted = {seconds for status in statuses for _, seconds in status.sums.transits}
         lost_s, self._lost_s = self._lost_s, {}
         for stager in late_s.keys() | lost_s.keys():
             self._records.setdefault(stager, _Record())

@@ -50,13 +50,18 @@ class Transits:
 
 
 def delays_by_stager(
-    reports: Mapping[int, Slowest], known: Container[int], debts_s: Mapping[int, float], compute_s: float
+    reports: Mapping[int, Slowest],
+    known: Container[int],
+    debts_s: Mapping[int, float],
+    compute_s: float,
+    counted: Container[float],
 ) -> dict[int, float]:
     """The few stagers that explain all late transits, and by how much each one's were late.
 
     A late transit has two ends, and either may be at fault, whichever way the slice went. It is the one that
     is `known` to be slow, or else is late with more peers, or has no other peer, or has been late before. If
-    nothing tells them apart, both are named.
+    nothing tells them apart, both are named. Statuses repeat their transits, so those that have been
+    `counted` are held against nobody again.
     """
     pairs: defaultdict[int, dict[int, float]] = defaultdict(dict)
     for receiver, slowest in reports.items():
@@ -71,7 +76,7 @@ def delays_by_stager(
     usual_s = median_low(heapq.nlargest(2, peers.values())[-1] for peers in pairs.values())
     limit_s = usual_s * (LATE_IF_CROWDED if usual_s > CROWDED_SHARE * compute_s else LATE)
     late = {
-        stager: {peer for peer, seconds in peers.items() if seconds > limit_s}
+        stager: {peer for peer, seconds in peers.items() if seconds > limit_s and seconds not in counted}
         for stager, peers in pairs.items()
     }
     guilt = {
