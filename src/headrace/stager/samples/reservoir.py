@@ -9,7 +9,7 @@ The open era's stratum keeps the blocks with the lowest random keys, as they sti
 
 from array import array
 from bisect import bisect_right
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Container, Iterator, Sequence
 from dataclasses import replace
 from itertools import accumulate
@@ -106,7 +106,8 @@ class Reservoir:
         self._consumers = 1
         self.nbytes = self.samples = 0  # the strata's sums
         self.is_refilling = False  # with the samples that a retrain took out: see undone.py
-        self._shapes: defaultdict[str, set[bytes]] = defaultdict(set)  # the schemas that each kind has had
+        self._first_schemas: dict[str, bytes] = {}  # by kind
+        self.reshaped_kinds: set[str] = set()  # they have had another too, as with a later job's larger tile
 
     def __contains__(self, block: StoredBlock) -> bool:
         return block in self.stratum(block.era)
@@ -142,25 +143,26 @@ class Reservoir:
                 self.remove(block)
                 self.add(replace(block, unseen=[], luck=self._random.random()))
             self._count_in(block)
-        block.era = era
+        block.era = self._known(era)
         stratum.note_seen(block, lo, hi)
         stratum.stands_for += (hi - lo) * self._consumers
         self.samples += hi - lo
 
     def add(self, block: StoredBlock) -> None:
         """A block of a closed era, with its `seen` ranges. Call `shrink` afterwards."""
+        block.era = self._known(block.era)
         self.stratum(block.era).add(block)
         self._count_in(block)
         self.samples += sum(hi - lo for lo, hi in block.seen)
 
+    def _known(self, era: int) -> int:
+        """A number that is in no use here now may be given to a later era, so no block may keep it."""
+        return self.eras[place_of(self.eras, era)].number
+
     def _count_in(self, block: StoredBlock) -> None:
         self.nbytes += block.nbytes
-        self._shapes[block.span.put.kind].add(block.columns.schema)
-
-    @property
-    def reshaped_kinds(self) -> list[str]:
-        """Those whose samples cannot all share a batch, as when a later job has another tile."""
-        return [kind for kind, schemas in self._shapes.items() if len(schemas) > 1]
+        if not fits(block, self._first_schemas):
+            self.reshaped_kinds.add(block.span.put.kind)
 
     def remove(self, block: StoredBlock) -> None:
         self.stratum(block.era).remove(block)

@@ -127,8 +127,7 @@ class ReplicaDriver(Generic[BatchT]):
     ) -> None:
         """`private(offset, nbytes)` gives that part of the memory such that no write to it is shared."""
         self._send, self._memory = send, memory
-        # A GPU, and a replica that steps ahead, never make the mean a `.grad` that the user's code can reach.
-        self._private = None if pins or self._replica.steps_ahead else private
+        self._private = private if self._replica.exposes_mean else None
         self._step(ev.Attached(self._replica.spec, pins, self._replica.state_bytes, self.weights, self.joins))
 
     def disconnected(self) -> None:
@@ -248,7 +247,10 @@ class ReplicaDriver(Generic[BatchT]):
             case ev.DropCopy():
                 replica.drop_copy()
             case ev.RepeatUpdate(update):
-                replica.repeat(self._mean(update.offset), update.decision.loss, update.decision)
+                try:
+                    replica.repeat(self._mean(update.offset), update.decision.loss, update.decision)
+                except StateChanged:
+                    return ev.UpdateApplied(update, replica.digest(), refused=True)
                 return ev.UpdateRepeated(update, replica.digest())
             case ev.PutCopyBack(why, has_copy):
                 error = self._explain(why)

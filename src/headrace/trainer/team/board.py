@@ -1,14 +1,18 @@
 """Shows where each teammate is, even while it is stuck in a collective, and ends one whose team has broken.
 
-A trainer that waits for its team while another waits for it in a collective would wait for ever. No timer is
-needed to find that: each process group counts its collectives, and a thread shares those counts. If
-another's count is higher, it has begun a collective that the one who waits has left out.
+A trainer that waits for its team while another waits for it in a collective would wait for ever. So a thread
+shares each process group's count of its collectives. If another's count is higher, it has begun a collective
+that the one who waits has left out.
+
+Gloo also counts sends and receives, of which trainers may make unequal numbers, so the counts are trusted
+only while they have been equal at every call, from the first step on.
 """
 
 import logging
 import os
 import select
 import threading
+from typing import Any
 
 import numpy as np
 import torch.distributed as dist
@@ -31,14 +35,21 @@ class Board:
         nbytes = 8 * channel.size * (COLLECTIVES + len(self._groups))
         self._rows = channel.shared_memory(nbytes).view(np.int64).reshape(channel.size, -1)
         self._own = self._rows[channel.number]
-        self._stopped, self._counting = threading.Event(), threading.Lock()
-        self._watcher = threading.Thread(target=self._watch, name="headrace-team", daemon=True)
-        self._watcher.start()
+        self._has_stepped = self._have_differed = False
+        self._stopped, self._counting = threading.Event(), threading.RLock()
+        threading.Thread(target=self._watch, name="headrace-team", daemon=True).start()
 
-    def arrive(self) -> None:
-        """At the next call that the team makes together."""
+    def arrive(self) -> dict[Any, int]:
+        """At the next call that the team makes together. Returns its count for each group."""
         self._count_collectives()
         self._own[CALLS] += 1
+        columns = enumerate(self._groups.values(), COLLECTIVES)
+        return {(at, *numbers): int(self._own[at]) for at, numbers in columns}
+
+    def note_meeting(self, counts: list[dict[Any, int]], is_step: bool) -> None:
+        pairs = {pair for each in counts for pair in each.items()}
+        self._have_differed |= len(dict(pairs)) < len(pairs)
+        self._has_stepped |= is_step
 
     def withdraw(self) -> None:
         self._own[CALLS] -= 1
@@ -58,17 +69,19 @@ class Board:
     def leave(self) -> None:
         self._own[HAS_LEFT] = not self._channel.why_broken
         self._stopped.set()
-        self._watcher.join()
-        self._groups = {}
+        with self._counting:
+            self._groups = {}
 
     def _leads(self) -> list[int]:
         """By how many collectives each trainer that shares a group with this one is ahead in it."""
+        if self._have_differed or not self._has_stepped:
+            return [0]
         columns = enumerate(self._groups.values(), COLLECTIVES)
         return [int(self._rows[n, at] - self._own[at]) for at, numbers in columns for n in numbers]
 
     def _count_collectives(self) -> None:
         with self._counting:
-            self._own[COLLECTIVES:] = [
+            self._own[COLLECTIVES : COLLECTIVES + len(self._groups)] = [
                 sum(group._get_backend(each)._get_sequence_number_for_group() for each in group._device_types)  # type: ignore[attr-defined]
                 for group in self._groups
             ]
@@ -77,7 +90,8 @@ class Board:
         looks = 0
         while not (self._stopped.wait(LOOK_EVERY_S) or self._channel.why_broken):
             self._count_collectives()
-            looks += self.has_lost_a_teammate()
+            with self._counting:  # the sockets are closed only after `leave`
+                looks += not self._stopped.is_set() and self.has_lost_a_teammate()
             if looks > GRACE_LOOKS:  # NCCL may wait for a dead peer for ever, and cannot be interrupted
                 log.error(ENDED)
                 os._exit(1)

@@ -14,9 +14,9 @@ from torch import Tensor
 from torch.distributed.tensor import DTensor
 
 from headrace.core.errors import HeadraceError
+from headrace.core.sums import norm as host_norm
 from headrace.trainer.cuda.writer import _norm as device_norm
 from headrace.trainer.gradients.gradients import Gradients, as_real
-from headrace.trainer.gradients.gradients import _norm as host_norm
 from headrace.trainer.gradients.writer import HostWriter
 from headrace.trainer.team.boxes import box_of, distributed_like, shape_of, writers_of
 from headrace.trainer.team.lockstep import Lockstep
@@ -62,6 +62,17 @@ class TeamGradients(Gradients):
         parameter, grad = self.parameters[number], self.parameters[number].grad
         is_distributed = isinstance(parameter, DTensor) and isinstance(grad, DTensor)
         return is_distributed and parameter.placements == grad.placements  # type: ignore[attr-defined, union-attr]
+
+    def refuse_unequal_use(self, names: dict[Tensor, str]) -> None:
+        """FSDP sums the gradients that each trainer has, in order, even if they are of different weights."""
+        unused = {number for number, parameter in enumerate(self.parameters) if parameter.grad is None}
+        everyone = self._lockstep.exchange("the unused weights", unused)
+        if disputed := set.union(*everyone) - set.intersection(*everyone):
+            name = names.get(self.parameters[min(disputed)], "a weight")
+            raise HeadraceError(
+                f"Only some of a team's trainers have a gradient for {name}: have all call the same layers, "
+                "even on no rows, and let the last backward pass synchronise."
+            )
 
     def refuse_unequal_copies(self, names: dict[Tensor, str]) -> None:
         """Only one copy of a box is sent, so each must be the team's mean already."""
