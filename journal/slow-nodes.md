@@ -40,8 +40,27 @@ The worse of those runs led to four more changes.
 
 - **A round is judged while it is held up.** Where a link fell to a thirtieth, single rounds took 2.5 s, and two had to end before anybody was blamed.
 - **One stager's answers do not set the patience.** It is four times what nine answers in ten take, and among eight stagers one gives more than a tenth.
-- **The allowance before sidelining is half a node's share,** and lateness counts from the usual transit, not from twice that. A link at a tenth had stayed in the rounds, and cost the other seven as much as it gave.
+- **Lateness counts from the usual transit,** not from twice that. A link at a tenth had stayed in the rounds, and cost the other seven as much as it gave.
 - **etcd's connections send a lost packet again after 20 ms,** as the others already did. That leaves out the ends that etcd dials itself.
+
+This is what they and vigilance gained together, in three alternating runs with faults of 10 s. Three runs of `grey` shared 20 cores, and 20 s of `fleet` had the other 12.
+
+| Fault | Without | With | Mostly by |
+|---|---|---|---|
+| `link_tenth` | 0.96, 0.98, 0.92 | 0.93, 0.96, 1.00 | no gain |
+| `link_thirtieth` | **0.48**, 1.01, 0.98 | 0.99, 0.96, 1.00 | the first two, which were not timed apart |
+| `link_in` | 1.05, 0.99, 0.94 | 0.96, 0.99, 0.97 | no gain |
+| `link_out` | 0.96, 0.99, 0.93 | 0.97, 0.98, 0.95 | no gain |
+| `lossy` | 1.06, 0.98, 0.96 | 0.95, 0.98, 0.97 | no gain |
+| `leader_lossy` | 0.95, 0.96, 0.87 | 0.95, 0.96, 0.96 | etcd's connections |
+| `leader_throttled` | 0.94, 0.89, 0.91 | 0.88, 0.87, 0.91 | no gain: the change takes about a second, once |
+| `leader_flapping` | 1.02, 0.88, 0.80 | **0.79**, 0.96, **0.85** | see below |
+| `always_paused_briefly` | 0.76, 0.77, 0.72 | **0.78, 0.83, 0.81** | vigilance |
+| `fleet`: the share of the ceiling in calm | 0.82, 0.83, 0.84 | 0.82, 0.83, 0.84 | |
+| and in the weather | 0.73, 0.75, 0.75 | **0.72, 0.74, 0.75** | |
+
+A flapping keeper took the lead back each time that its link returned. It had not heard the leader for a second, and two reads of etcd, 0.1 s apart, found the
+pointer nearly unchanged. If the pointer is well past the leader's last heartbeat, it must now stand still for a quarter of the silence. That was not timed alternately.
 
 **Vigilance.** With one node after another stopped for 0.3 s, each stop cost about 90 ms, most of it the least patience. A quarter of that patience and of the
 heartbeat took the simulator from 0.75 to 0.94 of the gradients, and from 0.77 to 0.98 of the versions. It is on only while pauses are frequent, so calm costs nothing.
@@ -54,10 +73,14 @@ Heartbeats are still rationed, so it fades out between 32 and 128 stagers.
 - **That random delays would stay under a fixed allowance.** With one node of eight delayed by 30 ms in each round, some had a run of bad luck and were sidelined. Each is now let off what the others are late by.
 - **That twice the usual transit is late on any network.** Where all links are thin, one that carries a stand-in's slices has a queue six times as long as others. Two healthy nodes of six were sidelined for good.
 - **That a held-up round could be judged from the same reports again.** Statuses repeat a round's longest transits, so one hiccup counted at every look, and sidelined nodes that had merely paused once.
+- **That half a node's share was the better allowance before sidelining.** The second table's later runs had it. It gained nothing at a tenth, and in `fleet` it sidelined the congested node, at a cost of about 0.01.
 - **That three times another keeper's stumbles marks a slow one.** At a load of 110 on 32 cores, a healthy leader was replaced within 45 s. The margin is now six.
 
 ## What is left
 
+- **`always_paused_briefly` misses 0.9,** though the simulator reaches it. Real rounds take 80 ms for 50 of compute, against 58 there. That likely slows answers, second attempts and
+  catching up alike, but it was not traced. The longest gap is still two rounds.
+- **`fleet` misses 0.9, and so does its calm.** The weather costs about 0.1 more, which was not split among its parts.
 - A keeper whose disk alone is slow sends its heartbeats on time, so nobody accuses it.
 - With two stagers, or when half are slow, nobody is relieved.
 - A new leader knows nothing of who was slow, and finds out again.

@@ -54,3 +54,14 @@ def test_it_does_not_lead_if_its_swap_is_refused():
 
 def test_it_leaves_a_leader_alone_that_it_cannot_hear_but_that_goes_on_swapping():
     assert CompareAndSwap not in Standby().read(replace(LAST_HEARD, serial=15))
+
+
+def test_after_a_cut_of_its_own_it_bids_only_once_the_leader_has_stopped_swapping():
+    standby = Standby()
+
+    def bids(serial, now):
+        standby.step(TICK, now)
+        keys = {POINTER_KEY: msgpack.encode(replace(LAST_HEARD, serial=serial))}
+        return CompareAndSwap in standby.step(StoreRead((42, keys)), now)
+
+    assert [bids(25, 1.0), bids(27, 1.15), bids(27, 1.3), bids(27, 1.6)] == [False, False, False, True]

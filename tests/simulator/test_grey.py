@@ -51,8 +51,8 @@ def test_a_slow_node_owns_nothing_until_it_has_mended(fault):
 
 def test_a_node_that_is_a_little_slow_owns_nothing_and_still_counts():
     with grid(8, compute_s=0.2) as site:
-        grey.thin_link(site, SLOW, 0.045)
-        site.world.run(20, lambda: bool(owning_nothing(site)))
+        grey.thin_link(site, SLOW, 0.08)
+        site.world.run(10, lambda: bool(owning_nothing(site)))
         site.world.run(4)
         assert owning_nothing(site) == {SLOW}
         assert site.posts["trainer-3"].program.contributed_at > site.world.now - 0.5

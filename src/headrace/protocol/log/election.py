@@ -51,6 +51,7 @@ DELAY_MARGIN = 8
 # standby that cannot hear it.
 UNHEARD_SILENCE_S = 2.0
 READ_EVERY_S = 0.1
+STILL_SHARE = 0.25  # of the leader's silence
 JOINING_S = 1.0
 SEARCHING_S = 1.5  # a feeder asks every keeper within this, so one that takes longer is cut off
 MOST_KNOCKS = 2  # in a row that only the leader leaves unanswered
@@ -349,6 +350,9 @@ class Election:
         # The leader that we were hearing may have swapped a few times after its last heartbeat.
         just_stopped = self._heard_at > now - UNHEARD_SILENCE_S and pointer.term == known.term
         just_stopped &= pointer.serial <= known.serial + 4 and peers.leader_heard_at == self._heard_at
+        # If it has swapped more often than that, it may be we who were cut off: see that it stands still now.
+        is_still = now - self._unchanged_since >= STILL_SHARE * (now - self._heard_at)
+        just_stopped &= pointer.serial <= peers.leaders_serial + 4 or is_still
         vacant = pointer.keeper in (-1, peers.index) or now - self._unchanged_since > UNHEARD_SILENCE_S
         still_cut_off = pointer.term <= peers.pointer.term and self._is_better_placed(now)
         if not (just_stopped or vacant or still_cut_off):

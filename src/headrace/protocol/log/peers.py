@@ -137,6 +137,7 @@ class Peers:
         self.pointer = noted  # the newest that we know to have been in etcd
         self.confirmed = False  # one has come from etcd or from a leader, and not only from a disk
         self.leader_heard_at = float("-inf")  # from the keeper that made `pointer`
+        self.leaders_serial = 0  # of the commit pointer in that heartbeat
         self.leader_is_deaf = False
         self.longest_gap_s = 0.0  # between its heartbeats, of late
         self._delays = RecurringDelay()
@@ -246,6 +247,7 @@ class Peers:
             if self.leader_heard_at > float("-inf"):
                 self.longest_gap_s = max(0.99 * self.longest_gap_s, now - self.leader_heard_at)
             self.leader_heard_at, self.leader_is_deaf = now, heartbeat.deaf
+            self.leaders_serial = heartbeat.pointer.serial
         return effects
 
     def _learn(self, pointer: CommitPointer, confirmed: bool) -> list[PeersEffect]:

@@ -20,7 +20,9 @@ from statistics import median_low
 from headrace.core.messages import Status
 from headrace.protocol.round.transits import delays_by_stager
 
-ALLOWANCE = 0.03  # of the time. To be sidelined, a stager must also cost half its share of the gradients.
+ALLOWANCE = (
+    0.03  # of the time. To be sidelined, a stager must also cost more than its share of the gradients.
+)
 LEAST_LIMIT_S, LIMIT_ROUNDS = 0.2, 0.5
 MOST_AT_ONCE = 0.6  # of the limit, so that one hiccup moves nobody
 RELIEVED_S, RELIEVED_ROUNDS = 8.0, 64  # the first time: whichever is longer
@@ -123,7 +125,7 @@ class SlowNodes:
         for stager, record in self._records.items():
             others_s = next((min(late_s[other], limit_s) for other in latest if other != stager), 0.0)
             record.others_s += (others_s - record.others_s) / AVERAGED_ROUNDS
-            allowance = max(ALLOWANCE, 0.5 / len(members)) if stager in self.relieved else ALLOWANCE
+            allowance = max(ALLOWANCE, 1 / len(members)) if stager in self.relieved else ALLOWANCE
             cost_s = late_s.get(stager, 0.0) + lost_s.get(stager, 0.0)
             cost_s -= allowance * elapsed_s + record.others_s
             if stager in self.sidelined and stager in self._silent:
