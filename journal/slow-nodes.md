@@ -74,6 +74,8 @@ Heartbeats are still rationed, so it fades out between 32 and 128 stagers.
 - **That twice the usual transit is late on any network.** Where all links are thin, one that carries a stand-in's slices has a queue six times as long as others. Two healthy nodes of six were sidelined for good.
 - **That a held-up round could be judged from the same reports again.** Statuses repeat a round's longest transits, so one hiccup counted at every look, and sidelined nodes that had merely paused once.
 - **That half a node's share was the better allowance before sidelining.** The second table's later runs had it. It gained nothing at a tenth, and in `fleet` it sidelined the congested node, at a cost of about 0.01.
+- **That one late link in a round is evidence.** On a network whose delays have a long tail, some healthy node of four was nearly always relieved, and `test_lockout.py` saw one sidelined.
+  A stager must now be late with two peers, and in a held-up round twice, a round apart. Both tables are from before that.
 - **That three times another keeper's stumbles marks a slow one.** At a load of 110 on 32 cores, a healthy leader was replaced within 45 s. The margin is now six.
 
 ## What is left

@@ -61,6 +61,7 @@ class _Record:
     debt_s: float = 0.0
     others_s: float = 0.0  # the most that any other owner is late by in a round, on average
     why: str = ""
+    is_holding_up: bool = False  # it has run up debt while the open round was overdue
     relieved: _Term = field(default_factory=_Term)
     sidelined: _Term = field(default_factory=_Term)
 
@@ -92,8 +93,9 @@ class SlowNodes:
         self._silent_in.update(dict.fromkeys(silent, self._rounds))
 
     def is_due(self, round_s: float, now: float) -> bool:
-        """Whether to judge a round that is still being summed."""
-        return round_s > 0 and now > max(self._decided_at + round_s, self._judged_at) + _limit_s(round_s) / 2
+        """Whether to judge a round that is still being summed. A delay of less than a round can wait."""
+        every_s = max(round_s, LEAST_LIMIT_S / 2)
+        return round_s > 0 and now > max(self._decided_at + round_s, self._judged_at) + every_s
 
     def judge(
         self,
@@ -105,7 +107,7 @@ class SlowNodes:
     ) -> None:
         """Call as each version is decided. `round_s` is what a round takes when nothing holds it up.
 
-        If the round `is_held_up` instead, a stager goes down both steps at once, so that it can end.
+        If the round `is_held_up` instead, a stager that is late twice in it goes down both steps at once.
         """
         elapsed_s, self._judged_at = now - self._judged_at, now
         reports = {
@@ -131,7 +133,9 @@ class SlowNodes:
             if stager in self.sidelined and stager in self._silent:
                 cost_s = elapsed_s
             record.debt_s = max(0.0, record.debt_s + min(cost_s, MOST_AT_ONCE * limit_s))
-            if record.debt_s >= limit_s and cost_s > 0:
+            is_proven = cost_s > 0 and (record.is_holding_up or not is_held_up)
+            record.is_holding_up = is_held_up and (record.is_holding_up or cost_s > 0)
+            if record.debt_s >= limit_s and is_proven:
                 record.debt_s, record.why = limit_s / 2, LATE_SLICES if stager in late_s else SILENCES
                 record.relieved.impose(max(RELIEVED_S, RELIEVED_ROUNDS * round_s), now)
                 if stager in self.relieved or is_held_up:

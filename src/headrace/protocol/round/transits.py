@@ -54,7 +54,7 @@ def delays_by_stager(
     known: Container[int],
     debts_s: Mapping[int, float],
     compute_s: float,
-    counted: Container[float],
+    counted: set[float],
 ) -> dict[int, float]:
     """The few stagers that explain all late transits, and by how much each one's were late.
 
@@ -76,7 +76,7 @@ def delays_by_stager(
     usual_s = median_low(heapq.nlargest(2, peers.values())[-1] for peers in pairs.values())
     limit_s = usual_s * (LATE_IF_CROWDED if usual_s > CROWDED_SHARE * compute_s else LATE)
     late = {
-        stager: {peer for peer, seconds in peers.items() if seconds > limit_s and seconds not in counted}
+        stager: {peer for peer, seconds in peers.items() if seconds > limit_s}
         for stager, peers in pairs.items()
     }
     guilt = {
@@ -85,7 +85,8 @@ def delays_by_stager(
         if peers
     }
     explained = {
-        stager: [pairs[stager][peer] for peer in late[stager] if guilt[peer] <= guilt[stager]]
+        stager: {pairs[stager][peer] for peer in late[stager] if guilt[peer] <= guilt[stager]} - counted
         for stager in guilt
+        if stager in known or len(late[stager]) >= min(2, len(pairs[stager]))  # one of several is only jitter
     }
     return {stager: max(transits_s) - usual_s for stager, transits_s in explained.items() if transits_s}
