@@ -32,6 +32,7 @@ EXCESS = 1.0  # more than this, on top of the reserve and a step, is thinned
 THINNED_RESERVE = 0.25  # what a thinning leaves of the reserve. Later steps make it up, a little each.
 OVERDUE = 2.0  # samples that have waited this long are drawn first
 BACKLOG_AFTER = 1.0  # or, while the load is in doubt, those that have waited this long are drawn last
+BACKLOG_LASTS = 1.25  # after the doubt: until the last step that a rank kept whole has joined the backlog
 CORRECT_OVER = 6.0  # the time in which a wrong stock is put right. Faster would favour some steps.
 LOAD_OVER = 16.0  # the load is judged over this long, so that a burst in a light load is no overload
 LEAST_PATIENCE = 4.0
@@ -136,13 +137,13 @@ class Horizon:
             self._patience.note_shedding(now)
         elif flows.trainers and self._is_without_backlog(now, flows):
             self._patience.note_light(tick_s)
+        has_backlog = now - self._doubted_at < BACKLOG_LASTS * period_s
         self.stocking = Stocking(
             overdue_s=OVERDUE * max(usual_s, least_s) if step_s else 0.0,
             limit_s=limit_s if self.rate < 1 and step_s else 0.0,
             reserve_s=THINNED_RESERVE * period_s,
             step_s=step_s,
-            # This outlasts the doubt, so that stagers can still tell the backlog when they come to thin it.
-            backlog_after_s=BACKLOG_AFTER * period_s if now - self._doubted_at < period_s else 0.0,
+            backlog_after_s=BACKLOG_AFTER * period_s if has_backlog else 0.0,
         )
 
     def drain(self, now: float, intake: float) -> None:

@@ -26,7 +26,7 @@ from headrace.core.samples import Span
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.reservoir import Reservoir
-from headrace.stager.samples.sampling import DrawOrder, Sieve, Thresholds, threshold_for
+from headrace.stager.samples.sampling import DrawOrder, Shares, Sieve, Thresholds, threshold_for
 from headrace.stager.samples.undone import UndoneSamples
 
 MIX = 16  # blocks that each half of a batch is drawn from
@@ -40,7 +40,8 @@ class ReplayBuffer:
         usual = divide_trainer_node(config, USUAL_NODE_BYTES, Models())  # until `resize`
         self._config, self._random, self._drop = config, random, drop
         self._unseen = BlockPool(usual.unseen_bytes, lambda block: block.priority)
-        self._order: DrawOrder[StoredBlock] = DrawOrder(random)  # those of them that are not open
+        self._order = DrawOrder(random, self._taken_share)  # those of them that are not open
+        self._shares = Shares()
         self._backlog_after_s = 0.0
         self._thresholds, self._sievings = Thresholds(), 0
         self._first_steps: dict[int, int] = {}  # by rank: the first that came here
@@ -115,6 +116,7 @@ class ReplayBuffer:
         block.deaths = died
         self.schemas[put.kind] = columns.schema
         self._first_steps.setdefault(put.rank, put.step)
+        self._shares.note_arrival(put, len(span))
         self._count_ready(block, len(span))
         self._add_unseen(block)
 
@@ -156,12 +158,13 @@ class ReplayBuffer:
         stood for twice and others not at all. So all round by one draw, each shifted by its place, and
         together leave a whole number of each step. It is a power of two, so that they seldom disagree on it.
         """
-        blocks = sorted(filter(self._is_overdue, self._unseen.blocks), key=lambda block: block.born)
+        backlog = (block for block in self._unseen.blocks if self._is_overdue(block) and not block.is_sifted)
+        blocks = sorted(backlog, key=lambda block: block.born)
         total = sum(block.bytes_of(_unseen_in(block)) for block in blocks)
         if total <= nbytes:
             return
         share = nbytes / total
-        self._sievings += 1  # a sample that passes twice must have had two draws
+        self._sievings += 1
         for number, own in self._stretches(blocks, stagers * share * sum(map(_unseen_in, blocks))).items():
             samples = sum(map(_unseen_in, own))
             left_by_all = 1 << int(log2(max(1.0, stagers * share * samples)))
@@ -191,7 +194,7 @@ class ReplayBuffer:
                     self._drop(replace(draw, lo=lo, hi=hi), Reason.BUFFER_FULL)
             if kept:  # as a block apart, since what is out in batches keeps the chance that it had
                 left = replace(block, unseen=kept, seen=[], used=0, stands_for=0.0, luck=random())
-                left.chance, left.thinnings = chance, self._thresholds.count
+                left.chance, left.thinnings, left.is_sifted = chance, self._thresholds.count, True
                 left.priority = (1 - random()) * chance / block.weight
                 self._count_ready(left, sum(hi - lo for lo, hi in kept))
                 self._add_unseen(left)
@@ -372,6 +375,9 @@ class ReplayBuffer:
         """What the drop policy favours joins the backlog that much later, and so is drawn more often."""
         return block.born + (block.weight - 1) * self._backlog_after_s
 
+    def _taken_share(self, block: StoredBlock) -> float:
+        return self._shares.taken(block.span.put) / block.weight
+
     def _is_overdue(self, block: StoredBlock) -> bool:
         return self._order.is_overdue(self._waits_from(block))
 
@@ -390,6 +396,7 @@ class ReplayBuffer:
 
     def _count_ready(self, block: StoredBlock, more: int) -> None:
         self.ready += more
+        self._shares.note_waiting(block.span.put, more)
         self._ready_bytes += block.bytes_of(more)
 
     def _empty(self, block: StoredBlock) -> list[Draw]:

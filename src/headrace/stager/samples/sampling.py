@@ -6,7 +6,8 @@ rows, by kind and band of ranks, each row in order of arrival. The picks follow 
 square evenly: one coordinate chooses the row, by its size, and the other the place in it. The sequence starts
 at random, so every block has the same chance. Random picks alone leave a few blocks waiting many times the
 mean, so `DrawOrder` picks among the blocks that are overdue, while there are any. While a backlog grows, they
-go last instead, or training would fall ever further behind the simulation (keeper/flow/horizon.py).
+go last instead, or training would fall ever further behind the simulation (keeper/flow/horizon.py). Most of a
+backlog may never be drawn, so of two picks it is then the one whose put has had the smaller share (`Shares`).
 
 *Thinning* drops blocks by priority sampling, so that each survivor's chance of having been kept is known. A
 block that has come this far with chance c draws a priority uniformly from 0 to c / w, where w is its weight
@@ -17,8 +18,8 @@ then an unbiased estimate of the sum over all that were offered.
 """
 
 from bisect import bisect_left, bisect_right
-from collections import deque
-from collections.abc import Hashable
+from collections import Counter, deque
+from collections.abc import Callable, Hashable
 from heapq import heappop, heappush
 from itertools import accumulate, count
 from math import inf
@@ -104,7 +105,7 @@ class Strata(Generic[Block]):
 class DrawOrder(Generic[Block]):
     """The blocks that wait to be drawn from."""
 
-    def __init__(self, random: Random) -> None:
+    def __init__(self, random: Random, taken_share: Callable[[Block], float]) -> None:
         self._recent: Strata[Block] = Strata(random)
         self._overdue: Strata[Block] = Strata(random)
         self._overdue_before, self._overdue_last = -inf, False
@@ -113,6 +114,7 @@ class DrawOrder(Generic[Block]):
         self._serials: dict[Block, int] = {}
         self._blocks: dict[int, tuple[Block, PutId, float]] = {}
         self._counter = count()
+        self._taken_share = taken_share
 
     @property
     def has_only_postponed(self) -> bool:
@@ -141,7 +143,8 @@ class DrawOrder(Generic[Block]):
     def take(self) -> Block:
         """The next block to draw from. There must be at least one."""
         first, second = (self._recent, self._overdue) if self._overdue_last else (self._overdue, self._recent)
-        block = (first or second).pick()
+        picks = [(first or second).pick() for _ in range(1 + self._overdue_last)]
+        block = min(picks, key=self._taken_share) if self._overdue_last else picks[0]
         self.discard(block)
         return block
 
@@ -153,6 +156,25 @@ class DrawOrder(Generic[Block]):
                 block, put, _ = waiting
                 self.discard(block)
                 self._overdue.add(block, put)
+
+
+class Shares:
+    """For each put with unseen blocks here: how much of what has come of it has been drawn."""
+
+    def __init__(self) -> None:
+        self._come: Counter[PutId] = Counter()
+        self._waiting: Counter[PutId] = Counter()
+
+    def note_arrival(self, put: PutId, samples: int) -> None:
+        self._come[put] += samples
+
+    def note_waiting(self, put: PutId, more: int) -> None:
+        self._waiting[put] += more
+        if self._waiting[put] <= 0:
+            del self._waiting[put], self._come[put]
+
+    def taken(self, put: PutId) -> float:
+        return 1 - self._waiting[put] / max(self._come[put], self._waiting[put])
 
 
 class Thresholds:

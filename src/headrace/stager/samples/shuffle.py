@@ -378,11 +378,13 @@ class Shuffler:
 
     def _thin(self) -> None:
         stocking = self._stocking
-        if self.buffer.ready_bytes > self._bytes_for(stocking.limit_s) > 0:
-            if stocking.backlog_after_s:  # the backlog's steps have had their share
-                stagers = sorted(self._view.members)
-                left_bytes = self._bytes_for(BACKLOG_LEFT * stocking.reserve_s)
-                self.buffer.thin_backlog_to(left_bytes, bisect_left(stagers, self._view.me), len(stagers))
+        if not (limit_bytes := self._bytes_for(stocking.limit_s)):
+            return
+        if stocking.backlog_after_s:  # the backlog's steps have had their share
+            stagers = sorted(self._view.members)
+            left_bytes = self._bytes_for(BACKLOG_LEFT * stocking.reserve_s)
+            self.buffer.thin_backlog_to(left_bytes, bisect_left(stagers, self._view.me), len(stagers))
+        if self.buffer.ready_bytes > limit_bytes:
             next_step_in_s = max(0.0, self._stocked_at + stocking.step_s - self._view.clock())
             self.buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
 
