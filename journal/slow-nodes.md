@@ -60,7 +60,7 @@ This is what they and vigilance gained together, in three alternating runs with 
 | and in the weather | 0.73, 0.75, 0.75 | **0.72, 0.74, 0.75** | |
 
 A flapping keeper took the lead back each time that its link returned. It had not heard the leader for a second, and two reads of etcd, 0.1 s apart, found the
-pointer nearly unchanged. If the pointer is well past the leader's last heartbeat, it must now stand still for a quarter of the silence. That was not timed alternately.
+pointer nearly unchanged. If the pointer is well past the leader's last heartbeat, it must now stand still for a quarter of the silence. One run then had a single change of leader, but it was not timed alternately.
 
 **Vigilance.** With one node after another stopped for 0.3 s, each stop cost about 90 ms, most of it the least patience. A quarter of that patience and of the
 heartbeat took the simulator from 0.75 to 0.94 of the gradients, and from 0.77 to 0.98 of the versions. It is on only while pauses are frequent, so calm costs nothing.
@@ -83,6 +83,7 @@ Heartbeats are still rationed, so it fades out between 32 and 128 stagers.
 - **`always_paused_briefly` misses 0.9,** though the simulator reaches it. Real rounds take 80 ms for 50 of compute, against 58 there. That likely slows answers, second attempts and
   catching up alike, but it was not traced. The longest gap is still two rounds.
 - **`fleet` misses 0.9, and so does its calm.** The weather costs about 0.1 more, which was not split among its parts.
+- On an overloaded machine the rules are dull. With all of `grey` on four busy cores, a link at a tenth went unnoticed and left 0.82, and `always_paused_briefly` left 0.37.
 - A keeper whose disk alone is slow sends its heartbeats on time, so nobody accuses it.
 - With two stagers, or when half are slow, nobody is relieved.
 - A new leader knows nothing of who was slow, and finds out again.
