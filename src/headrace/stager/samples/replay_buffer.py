@@ -26,7 +26,7 @@ from headrace.core.samples import Span
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.reservoir import Reservoir
-from headrace.stager.samples.sampling import DrawOrder, Shares, Sieve, Thresholds, threshold_for
+from headrace.stager.samples.sampling import DrawnShares, DrawOrder, Sieve, Thresholds, threshold_for
 from headrace.stager.samples.undone import UndoneSamples
 
 MIX = 16  # blocks that each half of a batch is drawn from
@@ -41,7 +41,7 @@ class ReplayBuffer:
         self._config, self._random, self._drop = config, random, drop
         self._unseen = BlockPool(usual.unseen_bytes, lambda block: block.priority)
         self._order = DrawOrder(random, self._taken_share)  # those of them that are not open
-        self._shares = Shares()
+        self._shares = DrawnShares()
         self._backlog_after_s = 0.0
         self._thresholds, self._sievings = Thresholds(), 0
         self._first_steps: dict[int, int] = {}  # by rank: the first that came here

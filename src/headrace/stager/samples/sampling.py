@@ -7,7 +7,7 @@ square evenly: one coordinate chooses the row, by its size, and the other the pl
 at random, so every block has the same chance. Random picks alone leave a few blocks waiting many times the
 mean, so `DrawOrder` picks among the blocks that are overdue, while there are any. While a backlog grows, they
 go last instead, or training would fall ever further behind the simulation (keeper/flow/horizon.py). Most of a
-backlog may never be drawn, so of two picks it is then the one whose put has had the smaller share (`Shares`).
+backlog may never be drawn, so of two picks it is then the one whose put has had the smaller share.
 
 *Thinning* drops blocks by priority sampling, so that each survivor's chance of having been kept is known. A
 block that has come this far with chance c draws a priority uniformly from 0 to c / w, where w is its weight
@@ -158,7 +158,7 @@ class DrawOrder(Generic[Block]):
                 self._overdue.add(block, put)
 
 
-class Shares:
+class DrawnShares:
     """For each put with unseen blocks here: how much of what has come of it has been drawn."""
 
     def __init__(self) -> None:
