@@ -292,8 +292,9 @@ class TorchReplica:
         """The copy has no buffer with `persistent=False`, so those stay as they are now."""
         with unsaved_buffers.put_back(self._model) if self._hooks else nullcontext():
             self.put_back()
+            # I3: damage from before the copy was taken would confirm itself
             if decision and decision.base_state and self.digest() != decision.base_state:
-                raise StateChanged  # I3: damage from before the copy was taken would confirm itself
+                raise StateChanged
             with optimizing.hooks_suspended(self._optimizer):
                 self.apply(vector, loss, 0, decision)
         self.state.extras.revert()  # it may lie in attributes that went back with such a buffer
