@@ -17,6 +17,21 @@ A small run also copies the state, which is 6 more, and a lone trainer puts it b
 
 ## What was kept
 
+Three runs each of afc759f3 and 8283da78, in turn, in ms. The first pair ran on a busy host. The parts come from traces of the same runs.
+
+| | Before | After |
+|---|---|---|
+| **A version, 8 trainers** | 691, 684, 672 | 678, 664, 661 |
+| The check, with moments on trust | 22, 23, 21 | 10, 8, 8 |
+| The optimizer, with no private mapping | 68, 70, 70 | 69, 61, 57 |
+| **A version, a lone trainer** | 701, 671, 670 | 634, 633, 640 |
+| The copy, on threads | 37, 33, 31 | 21, 19, 21 |
+| The repeat, with both of the last two changes | 67, 56, 57 | 44, 37, 39 |
+
+[Bug 582](bugs/bug-582-a-spoilt-copy-confirms-itself.md) has since added a digest to the repeat. **Every target against DDP is still missed,** and a small run's copy is cheaper, but not hidden.
+The quick check gains less than it saves, since the update now waits for the last slices, which arrive 30 to 50 ms after the last `step`.
+With real products the trainers use less processor time than DDP's (5.3 s a version, against 5.9), but the stagers add 2.1 s on the same cores. Lightning and Accelerate were not timed.
+
 **The mean is no longer mapped privately.** A mean lies in the stager's memory, and became the parameters' `.grad`, to which any thread of the script might write. So each update mapped it anew, copied on write.
 That was taken to be free. But reading 100 MB through a new mapping took 15 to 17 ms in place of 5, and unmapping it 4 to 6 more. `MADV_POPULATE_READ` made no difference.
 Now PyTorch's own optimizers step *stand-ins*, which share the parameters' memory and have a `.grad` that the script cannot reach. Any other optimizer had a copy already. Only a team still maps the mean.
@@ -24,7 +39,6 @@ Now PyTorch's own optimizers step *stand-ins*, which share the parameters' memor
 **The quick check takes the moments on trust,** if their address and PyTorch's count of writes are as they were. No gradient comes from them, and wrong ones give a wrong digest at the next version, which is outvoted.
 They are still read before a save, a load or a copy, by a replica that has a copy, and at every 32nd version. So a small run is checked as before.
 One case is left: in a large run, a script that changes every replica's moments alike, through `.data`. That raises or acts as in plain PyTorch. The digest's definition is unchanged, so stored runs open as before.
-The check takes 8 ms in place of 20.
 
 **The copy is made on up to four threads,** each of which takes one long stretch.
 
