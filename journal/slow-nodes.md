@@ -76,6 +76,7 @@ Heartbeats are still rationed, so it fades out between 32 and 128 stagers.
 - **That half a node's share was the better allowance before sidelining.** The second table's later runs had it. It gained nothing at a tenth, and in `fleet` it sidelined the congested node, at a cost of about 0.01.
 - **That one late link in a round is evidence.** On a network whose delays have a long tail, some healthy node of four was nearly always relieved, and `test_lockout.py` saw one sidelined.
   A stager must now be late with two peers, and in a held-up round twice, a round apart. Both tables are from before that.
+- **That a shorter patience could cost only time.** A stager that is alone may decide with one copy, and in seed 3500143 a hiccup of 20 ms made one so (I9). That now takes the full patience.
 - **That three times another keeper's stumbles marks a slow one.** At a load of 110 on 32 cores, a healthy leader was replaced within 45 s. The margin is now six.
 
 ## What is left

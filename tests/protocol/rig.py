@@ -75,6 +75,7 @@ class Leader:
             suspected=lambda now: set(self.silent),
             silent=lambda now: set(self.silent),
             fallen_silent=lambda *_: set(self.silent),
+            are_gone=lambda *_: True,
             answering=lambda now: self.rounds.statuses(),
             patience_s=0.08,
             answer_s=0.001,

@@ -343,7 +343,8 @@ class Coordinator:
             self.vote.state,
             membership.patience_s,
             membership.answer_s,
-            alone=len(membership.seen) - len(left_out) <= 1,
+            alone=len(membership.seen) - len(left_out) <= 1
+            and membership.are_gone(left_out - self._quarantined, now),
             rows_are_whole=not self._quarantine.lately(now),
             sidelined=sidelined,
         )

@@ -189,6 +189,13 @@ class Membership:
         """Those of them that have answered this leader before."""
         return {stager for stager in self.silent(now, at_least_s) if self.seen[stager].status}
 
+    def are_gone(self, suspected: set[int], now: float) -> bool:
+        """False if any may be suspected only in haste, which is no reason to decide with one copy (I9)."""
+        if self.suspects_after_s == self.patience_s:
+            return True
+        rest = (suspected & self.seen.keys()) - self.silent(now, self.patience_s)
+        return not any(self.seen[stager].status and stager in self._members for stager in rest)
+
     def suspected(self, now: float) -> set[int]:
         """The silent, and the ones that have not been heard from yet or have just been declared dead."""
         unheard = {s for s, seen in self.seen.items() if seen.status is None or s not in self._members}
