@@ -168,8 +168,7 @@ def _overhead(run: Situation, evidence: str) -> Finding:
         advice = "do less after trainer.step, such as logging or plotting, or use larger batches"
         return Finding("loop", "the rest of the training loop", evidence, advice)
     heavy = run.config.training.wire_dtype != "int8" and run.current.model_bytes > HEAVY_MODEL_BYTES
-    narrower = 'set training.wire_dtype = "int8" in a new run'
-    other = narrower if heavy else "see that stagers have cores to themselves"
+    other = 'set training.wire_dtype = "int8"' if heavy else "see that stagers have cores to themselves"
     evidence += f", and {shares['exchanging']:.0%} of the time spent in rounds"
     return Finding("exchange", "gradient exchange", evidence, f"use larger batches, or {other}")
 

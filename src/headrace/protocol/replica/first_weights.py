@@ -28,8 +28,7 @@ OLD_NEWS_S = 1.0  # for the leader to hear that a trainer has come or gone, and 
 WRONG_MODEL = (
     "This trainer's model, optimizer or scheduler does not reproduce the run's known step: "
     "use the same code, settings, PyTorch build and kind of processor (CPU or GPU) as its first trainer. "
-    "To change the hyperparameters or the model, use `headrace retrain`. "
-    "If you have changed wire_dtype in run.toml, put it back: that needs a new run."
+    "To change the hyperparameters or the model, use `headrace retrain`."
 )
 OTHER_WEIGHTS = (
     "The run has first weights that it has not trained yet, and this trainer has others: stop the run and "
