@@ -20,7 +20,9 @@ from statistics import median_low
 from headrace.core.messages import Status
 from headrace.protocol.round.transits import delays_by_stager
 
-ALLOWANCE = 0.03  # of the time. To be sidelined, a stager must also cost half its share of the gradients.
+ALLOWANCE = (
+    0.03  # of the time. To be sidelined, a stager must also cost more than its share of the gradients.
+)
 LEAST_LIMIT_S, LIMIT_ROUNDS = 0.2, 0.5
 MOST_AT_ONCE = 0.6  # of the limit, so that one hiccup moves nobody
 RELIEVED_S, RELIEVED_ROUNDS = 8.0, 64  # the first time: whichever is longer
@@ -59,6 +61,7 @@ class _Record:
     debt_s: float = 0.0
     others_s: float = 0.0  # the most that any other owner is late by in a round, on average
     why: str = ""
+    is_holding_up: bool = False  # it has run up debt while the open round was overdue
     relieved: _Term = field(default_factory=_Term)
     sidelined: _Term = field(default_factory=_Term)
 
@@ -75,6 +78,7 @@ class SlowNodes:
         self._lost_s: dict[int, float] = {}  # to the silences that began in this round
         self._silent_in: dict[int, int] = {}  # by stager: the last round, while that is recent
         self._silent: set[int] = set()
+        self._counted: set[float] = set()  # the transits that were last judged
         self._rounds, self._judged_at, self._decided_at = 0, now, now
 
     def why(self, stager: int) -> str | None:
@@ -89,8 +93,9 @@ class SlowNodes:
         self._silent_in.update(dict.fromkeys(silent, self._rounds))
 
     def is_due(self, round_s: float, now: float) -> bool:
-        """Whether to judge a round that is still being summed."""
-        return round_s > 0 and now > max(self._decided_at + round_s, self._judged_at) + _limit_s(round_s) / 2
+        """Whether to judge a round that is still being summed. A delay of less than a round can wait."""
+        every_s = max(round_s, LEAST_LIMIT_S / 2)
+        return round_s > 0 and now > max(self._decided_at + round_s, self._judged_at) + every_s
 
     def judge(
         self,
@@ -102,7 +107,7 @@ class SlowNodes:
     ) -> None:
         """Call as each version is decided. `round_s` is what a round takes when nothing holds it up.
 
-        If the round `is_held_up` instead, a stager goes down both steps at once, so that it can end.
+        If the round `is_held_up` instead, a stager that is late twice in it goes down both steps at once.
         """
         elapsed_s, self._judged_at = now - self._judged_at, now
         reports = {
@@ -110,7 +115,8 @@ class SlowNodes:
         }
         debts_s = {stager: record.debt_s for stager, record in self._records.items()}
         compute_s = median_low([s.gradients.compute_s for s in statuses if s.gradients.compute_s] or [0.0])
-        late_s = delays_by_stager(reports, self.sidelined, debts_s, compute_s)
+        late_s = delays_by_stager(reports, self.sidelined, debts_s, compute_s, self._counted)
+        self._counted = {seconds for status in statuses for _, seconds in status.sums.transits}
         lost_s, self._lost_s = self._lost_s, {}
         for stager in late_s.keys() | lost_s.keys():
             self._records.setdefault(stager, _Record())
@@ -121,13 +127,15 @@ class SlowNodes:
         for stager, record in self._records.items():
             others_s = next((min(late_s[other], limit_s) for other in latest if other != stager), 0.0)
             record.others_s += (others_s - record.others_s) / AVERAGED_ROUNDS
-            allowance = max(ALLOWANCE, 0.5 / len(members)) if stager in self.relieved else ALLOWANCE
+            allowance = max(ALLOWANCE, 1 / len(members)) if stager in self.relieved else ALLOWANCE
             cost_s = late_s.get(stager, 0.0) + lost_s.get(stager, 0.0)
             cost_s -= allowance * elapsed_s + record.others_s
             if stager in self.sidelined and stager in self._silent:
                 cost_s = elapsed_s
             record.debt_s = max(0.0, record.debt_s + min(cost_s, MOST_AT_ONCE * limit_s))
-            if record.debt_s >= limit_s and cost_s > 0:
+            is_proven = cost_s > 0 and (record.is_holding_up or not is_held_up)
+            record.is_holding_up = is_held_up and (record.is_holding_up or cost_s > 0)
+            if record.debt_s >= limit_s and is_proven:
                 record.debt_s, record.why = limit_s / 2, LATE_SLICES if stager in late_s else SILENCES
                 record.relieved.impose(max(RELIEVED_S, RELIEVED_ROUNDS * round_s), now)
                 if stager in self.relieved or is_held_up:

@@ -50,13 +50,18 @@ class Transits:
 
 
 def delays_by_stager(
-    reports: Mapping[int, Slowest], known: Container[int], debts_s: Mapping[int, float], compute_s: float
+    reports: Mapping[int, Slowest],
+    known: Container[int],
+    debts_s: Mapping[int, float],
+    compute_s: float,
+    counted: set[float],
 ) -> dict[int, float]:
     """The few stagers that explain all late transits, and by how much each one's were late.
 
     A late transit has two ends, and either may be at fault, whichever way the slice went. It is the one that
     is `known` to be slow, or else is late with more peers, or has no other peer, or has been late before. If
-    nothing tells them apart, both are named.
+    nothing tells them apart, both are named. Statuses repeat their transits, so those that have been
+    `counted` are held against nobody again.
     """
     pairs: defaultdict[int, dict[int, float]] = defaultdict(dict)
     for receiver, slowest in reports.items():
@@ -80,7 +85,8 @@ def delays_by_stager(
         if peers
     }
     explained = {
-        stager: [pairs[stager][peer] for peer in late[stager] if guilt[peer] <= guilt[stager]]
+        stager: {pairs[stager][peer] for peer in late[stager] if guilt[peer] <= guilt[stager]} - counted
         for stager in guilt
+        if stager in known or len(late[stager]) >= min(2, len(pairs[stager]))  # one of several is only jitter
     }
     return {stager: max(transits_s) - usual_s for stager, transits_s in explained.items() if transits_s}
