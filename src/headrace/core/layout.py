@@ -181,6 +181,8 @@ def cut_into_slices(model: ModelSpec, width: int, groups: int, least: int, most:
     change only after a whole turn of the grid, so that every stager has as much to do.
     """
     itemsize, grid = model.nbytes // model.elements, width * groups
+    if model.blocks:  # int8 is for thin links, where a hop is slow: about as many slices as float32 has
+        most = max(2 * least, most // 4)
     edges, size = [0], 2 * least // itemsize
     while 0 < size * itemsize < most and model.elements - edges[-1] >= GROWTH * size * grid:
         edges += range(edges[-1] + size, edges[-1] + size * grid + 1, size)
