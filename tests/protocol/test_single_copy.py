@@ -6,6 +6,7 @@ from headrace.core.messages import GroupReport, Slice
 from headrace.protocol.invariants import InvariantViolation
 from headrace.protocol.round.attempt import MEAN
 from headrace.protocol.round.copies import Copies
+from headrace.protocol.run.membership import Membership
 from tests.protocol.machines import OneRound
 from tests.protocol.rig import sealed
 from tests.protocol.script import KEEPERS, story
@@ -69,3 +70,22 @@ def test_the_monitor_still_wants_two_copies_from_the_two_that_are_left(monkeypat
         run.hold(Slice, lambda piece: piece.stage == MEAN)
         with pytest.raises(InvariantViolation, match="I9"):
             run.train(3)
+
+
+def versions_during_a_hiccup_after_pauses() -> int:
+    with story(homes=(0,), stagers=2, compute_s=0.002) as run:
+        for pause_s in 0.3, 0.3, 0.3, 0.075:
+            run.train(10)
+            run.wait(0.2)
+            run.pause("stager-1")
+            before = run.version
+            run.wait(pause_s)
+            run.resume("stager-1")
+        return run.version - before
+
+
+def test_a_stager_that_is_suspected_in_haste_is_still_owed_its_copy(monkeypatch):
+    """Seed 3500143, in which frequent pauses had shortened the leader's patience."""
+    assert versions_during_a_hiccup_after_pauses() <= 1  # whose mean it had already
+    monkeypatch.setattr(Membership, "are_gone", lambda *_: True)
+    assert versions_during_a_hiccup_after_pauses() > 1

@@ -73,6 +73,14 @@ def test_nor_once_the_other_has_died_unless_a_second_node_agrees():
     assert count([twice(A)], [once(A)], vote=vote).state == A
 
 
+@pytest.mark.parametrize(("stager", "state"), [(1, A), (2, 0)], ids=["withdrawn", "restarted"])
+def test_only_the_stager_that_reported_a_rival_can_take_it_back(stager, state):
+    vote = count([once(A, may_repeat=True)], [once(B, may_repeat=True)])
+    statuses = [status(0, ballots=[twice(A)]), status(stager)]
+    vote.count(Voters(dict(zip("01", statuses, strict=True)), statuses, 2), True, 0.1, 0.0)
+    assert vote.state == state
+
+
 def test_a_new_leader_takes_one_nodes_word_only_after_a_moment():
     vote = Vote(0)
     assert [count([twice(A)], [], vote=vote, now=now).state for now in (5.0, 5.3, 5.6)] == [0, 0, A]

@@ -81,7 +81,7 @@ def test_large_batches_take_their_room_from_the_buffers_and_are_cut_to_fit(tmp_p
         until(lambda: buffers(run)["unseen"]["mb"], "for the buffer's size")
         lines = (tmp_path / "logs/trainer-0.log").read_text().splitlines()
         batch_bytes = max(int(line) for line in lines if line.isdigit())
-        buffers_bytes = 2 * buffers(run)["unseen"]["mb"] * MIB  # the reservoir is as large
         assert batch_bytes > 16 * MIB
-        assert PROCESS_BYTES + buffers_bytes + 5 * batch_bytes < 320 * MIB
+        room_mb = (320 - (PROCESS_BYTES + 5 * batch_bytes) / MIB) / 2  # the reservoir is as large
+        until(lambda: 0 < buffers(run)["unseen"]["mb"] < room_mb, "for a report from after that batch")
         assert "raise staging.memory_mb" in (tmp_path / "logs/stager-0.log").read_text()

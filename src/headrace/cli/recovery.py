@@ -1,6 +1,7 @@
 """The verbs for a training that has gone wrong: their options, and what they tell the user."""
 
 import json
+import signal
 import time
 from typing import Annotated
 
@@ -48,5 +49,8 @@ def retrain(
     ] = "latest",
 ) -> None:
     """Replace the trainers, while the simulation and the buffers go on."""
+    for number in signal.SIGTERM, signal.SIGHUP:  # they call it off, as Ctrl-C does
+        if signal.getsignal(number) is not signal.SIG_IGN:
+            signal.signal(number, signal.default_int_handler)
     version = headrace.retrain(run_dir, training=training, source=source)
     print(f"The new training has taken over at version {version}, which is committed.")

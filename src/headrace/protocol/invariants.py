@@ -22,7 +22,7 @@ from headrace.core.records import CommitPointer, FileRef, Lost, PartialSum, Phas
 from headrace.core.samples import PutId, Span
 from headrace.protocol.round.attempt import MEAN, PARTIAL
 
-PROMPT_S = 0.05  # a leader never suspects a stager that answers every heartbeat within this
+PROMPT_S = 0.05  # a stager that answers every heartbeat within this is owed its copy of the mean
 
 Process = Hashable
 GradientId = tuple[int, int]  # a trainer, and its count of gradients

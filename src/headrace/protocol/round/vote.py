@@ -62,6 +62,7 @@ class Vote:
         self.is_split = False  # two digests have each been computed twice, by as many replicas
         self.awaited_since: float | None = None  # something has been waiting for the digest since then
         self._wants_repeats = self._was_split = False
+        self._cast: dict[str, Status] = {}  # by node. A new stager's silence takes no ballot back.
 
     @property
     def terms(self) -> VoteTerms:
@@ -111,7 +112,12 @@ class Vote:
     def _tally(self, voters: Voters) -> dict[int, _Computations]:
         tallies: defaultdict[int, _Computations] = defaultdict(_Computations)
         for node, status in voters.by_node.items():
-            for ballot in status.node.ballots if status.version == self.version else ():
+            if status.node.ballots and status.version == self.version:
+                self._cast[node] = status
+            elif self._cast.get(node, status).stager == status.stager:
+                self._cast.pop(node, None)
+        for node, status in self._cast.items():
+            for ballot in status.node.ballots:
                 tally = tallies[ballot.state]
                 tally.nodes.add(node)
                 tally.replicas += 1

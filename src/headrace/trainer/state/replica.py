@@ -292,7 +292,7 @@ class TorchReplica:
         """The copy has no buffer with `persistent=False`, so those stay as they are now."""
         with unsaved_buffers.put_back(self._model) if self._hooks else nullcontext():
             self.put_back()
-            # Damage from before the copy was taken would confirm itself (I3).
+            # I3: damage from before the copy was taken would confirm itself.
             if decision and decision.base_state and self.digest() != decision.base_state:
                 raise StateChanged
             with optimizing.hooks_suspended(self._optimizer):
