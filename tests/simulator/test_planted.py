@@ -64,12 +64,12 @@ def evictions_are_blamed_on_the_keep_rate(patch):
     )
 
 
-@plant("P1", "in no open range", first_seed=9)
+@plant("P1", "in no open range", first_seed=116)
 def no_rank_is_ever_in_doubt(patch):
     patch.setattr(fates.Fates, "_ranks_in_doubt", lambda *_: set())
 
 
-@plant("P1", "no feeder was lost")
+@plant("P1", "all their starts are on record", first_seed=10)
 def any_loss_puts_every_rank_in_doubt(patch):
     def in_doubt(original, self, declared):
         summary = self._summary

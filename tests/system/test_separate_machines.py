@@ -81,7 +81,7 @@ def test_any_start_order_works_with_no_shared_file(rig, tmp_path, order):
     assert [(p.name, p.stat().st_size) for p in logs.iterdir() if p not in notes] == [("feeder-0.feeder", 20)]
     assert re.fullmatch(r"(\n0 \d+\n)?", "".join(path.read_text() for path in notes))
     for index in range(3):
-        ledger = rig.check(headrace.Ledger.open(_with_secret(tmp_path / f"keeper-{index}", secret)))
+        ledger = rig.check(headrace.Ledger.open(_with_secret(tmp_path / f"keeper-{index}", secret), close=1))
         assert ledger.totals()["dropped"] == {}
 
 
