@@ -9,6 +9,7 @@ WORKERS ?= $(shell n=$$(( $$(nproc) / 3 )); echo $$(( n < 1 ? 1 : n > 10 ? 10 : 
 # These start no run and wait for no clock, so each core can take one.
 PURE := $(addprefix tests/,simulator protocol trainer stager model ledger core storage keeper)
 QUICK := $(PURE) $(addprefix tests/,packaging transport windows)
+ON_EVERY_CORE := OMP_NUM_THREADS=2 $(BIN)/pytest -n $(shell nproc) --dist worksteal
 
 .PHONY: setup lint quick test demo docs
 
@@ -21,10 +22,10 @@ lint: setup
 	$(BIN)/mypy
 
 quick: lint
-	$(BIN)/pytest -n $$(nproc) --dist worksteal -m 'not long' $(QUICK)
+	$(ON_EVERY_CORE) -m 'not long' $(QUICK)
 
 test: lint docs
-	$(BIN)/pytest -n $$(nproc) --dist worksteal $(PURE)
+	$(ON_EVERY_CORE) $(PURE)
 	$(BIN)/pytest -n $(WORKERS) --dist worksteal $(addprefix --ignore=,$(PURE))  # or one worker ends with all of tests/slurm
 
 demo: .venv/.installed-demo

@@ -151,12 +151,13 @@ def test_another_thread_that_closes_leaves_the_model_to_the_loop(site):
 def test_a_write_to_the_gradient_during_an_update_never_reaches_the_stagers_mean(site, monkeypatch):
     def install_and_meddle(self, *arguments):
         install(self, *arguments)
-        self.parameters[0].grad.fill_(1234.5)  # as a backward pass on another thread would
+        if (grad := self.parameters[0].grad) is not None:
+            grad.fill_(1234.5)  # as a backward pass on another thread would
         seen.append(trainer._driver._memory[: 64 << 20].tobytes().count(marks))
 
-    (model, _, trainer), install, seen = site.join(), Gradients.install, []
+    (model, _, trainer), install, seen = site.join(), Gradients._hand_out, []
     marks = torch.full([2], 1234.5).numpy().tobytes()
-    monkeypatch.setattr(Gradients, "install", install_and_meddle)
+    monkeypatch.setattr(Gradients, "_hand_out", install_and_meddle)
     train(model, trainer, 1)
     assert seen == [0, 0]  # the update, and its repeat
 

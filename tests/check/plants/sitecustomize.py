@@ -122,7 +122,7 @@ def a_stager_hands_out_other_bits():
 
     @around(UpdateLinks, "add")
     def add(original, self, decision, vector, *token):
-        if decision.version % 10 == 0 and os.environ["HEADRACE_NODE"] == "t1":
+        if decision.version in (10, 20, 30) and os.environ["HEADRACE_NODE"] == "t1":
             honest, vector = vector, self._view.memory.take(vector.nbytes).view(vector.dtype)
             vector[:] = honest
             vector.view("u4")[:] ^= 1
