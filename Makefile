@@ -8,7 +8,7 @@ WORKERS ?= $(shell n=$$(( $$(nproc) / 3 )); echo $$(( n < 1 ? 1 : n > 10 ? 10 : 
 
 # These start no run and wait for no clock, so each core can take one.
 PURE := $(addprefix tests/,simulator protocol trainer stager model ledger core storage keeper)
-QUICK := $(PURE) $(addprefix tests/,packaging transport windows)
+QUICK := $(filter-out tests/simulator tests/model,$(PURE)) $(addprefix tests/,packaging transport windows)
 ON_EVERY_CORE := OMP_NUM_THREADS=2 $(BIN)/pytest -n $(shell nproc) --dist worksteal
 
 .PHONY: setup lint quick test demo docs
@@ -23,6 +23,7 @@ lint: setup
 
 quick: lint
 	$(ON_EVERY_CORE) -m 'not long' $(QUICK)
+	$(BIN)/python -m tests.simulator --seeds 0:8 --jobs $(shell nproc)
 
 test: lint docs
 	$(ON_EVERY_CORE) $(PURE)

@@ -15,6 +15,39 @@
 
 The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives its conditions.
 
+## What is open
+
+**Bugs with a test** are in [the known issues](../docs/known-issues.md): 460 and 566 can give a wrong answer, and 706, 818, 822 and 860 break other promises. 747 and 824 have no test.
+
+**Faults that were seen, and have no test**
+
+- One teammate once never returned from its last `step`, in early code under heavy load ([teams](teams.md)). Under DDP, an error that the loop catches in `backward` ends the team.
+- A follower's count of lost samples may be many seconds old, and does not show its age.
+- If a bridge's `--writer` fails at once, the other bridges wait out `wait_s`. Fortran leaves `errmsg` blank when a text is passed as an array.
+- A launch that has never trained still ends its simulation when it gives up. Ensembles cannot run as two jobs.
+- A keeper whose disk alone is slow is not replaced. A stager that is paused nine tenths of the time is not sidelined.
+- With five or more nodes, an even split goes back to the last checkpoint. After much churn, heavy ranks get about 3% too little replay.
+- For particles matched by id, `plan` allowed 201 MB of ring where 268 were used on busy cores.
+- A run of d9f578cf with pairs, held-out steps and the default `held_out_steps` resumes, but its ranks can declare no more pairs.
+
+**Missed targets.** [Performance](../docs/performance.md) has the current figures.
+
+| Subject | What is missed | Entry |
+|---|---|---|
+| A calm version | Every ratio to DDP. The copy of the state in small runs is not hidden, and new moments are hashed in line. | [calm version](calm-version.md) |
+| Thin links | Both ratios with int8, and a stager's processor time | [int8](int8.md), [slices](cheap-slices.md) |
+| Bad links and weather | A throttled leader, a node that is always briefly paused, `bad_link_ratio`, and the fleet's share | [slow nodes](slow-nodes.md) |
+| Teams | Time, the stager's cost, memory and joining. Nothing has run at 1 B. | [teams](teams.md) |
+| Uneven work | Huge samples (with a bias by size of about 0.5), jitter, bursts, a late start and the first step. Only the workloads exist. | [uneven](uneven.md) |
+| Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
+| Size | `src/` has 69,700 lines, against 55,000 before new features. The manual has grown by an eighth. | |
+
+**Not built:** strikes within rows, the keepers' votes, striped links, several models on one stream, `follow`, and the work on scale. `plan` and the outside check know nothing of teams.
+
+**Not checked on the present code:** any GPU; 5,000 fresh seeds of the simulator and 20 of the outside check; most mutants; `benchmarks check` and `soak`; the old bugs' scripts.
+The TLA+ models lack the guards of bugs 562, 564 and 582, and the check that trusts the moments. Some rewritten tests have had no second reader, among them those of the Slurm jobs and
+`test_leaving.py`, `test_memory_setting.py`, `test_separate_machines.py` and both `test_planted.py`. `test_fair_over_time.py` still judges some reasons only from second 36.
+
 ## Every entry
 
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.

@@ -10,10 +10,13 @@ import sysconfig
 import venv
 from pathlib import Path
 
+import pytest
 from packaging.requirements import Requirement
 
 import headrace
 from headrace.storage.etcd.process import find_etcd
+
+pytestmark = pytest.mark.long
 
 ROOT = Path(__file__).parents[2]
 NOT_SOURCE = shutil.ignore_patterns(".*", "__pycache__", "*.so", "*.egg-info", "build", "dist", "runs")

@@ -7,6 +7,8 @@ from headrace.core.records import Phase, TrainOn
 from headrace.stager.stager import Stager
 from tests.protocol.script import KEEPERS, Run, story
 
+pytestmark = pytest.mark.long
+
 SPARSE = {"step_s": 1.0, "lost_after_s": 1.0}  # so that waiting costs few events
 
 

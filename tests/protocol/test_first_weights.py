@@ -12,6 +12,8 @@ from headrace.core.records import FirstWeights
 from headrace.protocol.replica.first_weights import OTHER_WEIGHTS, WRONG_MODEL, fits
 from tests.protocol.script import KEEPERS, story
 
+pytestmark = pytest.mark.long
+
 BY_HAND, ANOTHER_JOB = 0, 2
 
 

@@ -9,6 +9,8 @@ from headrace.core.records import Phase
 from headrace.protocol.log import election
 from tests.protocol.script import KEEPERS, story
 
+pytestmark = pytest.mark.long
+
 
 def test_a_leader_that_no_feeder_reaches_is_replaced_before_it_writes_one_off():
     with story() as run:

@@ -12,6 +12,8 @@ from headrace.stager.past.sharing import PAUSES_S
 from tests.protocol.script import KEEPERS, story
 from tests.simulator.saved import DAMAGES
 
+pytestmark = pytest.mark.long
+
 STAGERS, TRAINERS = ("stager-0", "stager-1"), ("trainer-0", "trainer-1")
 HOLDING_OUT = {"held_out_share": 0.3, "evaluate_every": 2}
 

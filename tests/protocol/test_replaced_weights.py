@@ -9,6 +9,8 @@ from headrace.core.messages import Save
 from headrace.protocol.replica.first_weights import STILL_HELD
 from tests.protocol.script import KEEPERS, Run, story
 
+pytestmark = pytest.mark.long
+
 TRAINERS = "trainer-0", "trainer-1"
 
 

@@ -17,6 +17,8 @@ from tests.protocol.test_remembering import share_from
 from tests.simulator.retraining import retrain
 from tests.simulator.training import NO_SOURCE
 
+pytestmark = pytest.mark.long
+
 OLD = "trainer-0", "trainer-1"
 
 

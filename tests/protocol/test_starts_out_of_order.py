@@ -10,6 +10,8 @@ from headrace.ledger.members import rank_states
 from tests.protocol.script import KEEPERS, story
 from tests.simulator.world import Process
 
+pytestmark = pytest.mark.long
+
 ENDINGS = [("finishes", "dies"), ("dies", "finishes")]
 
 

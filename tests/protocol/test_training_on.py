@@ -11,6 +11,8 @@ from headrace.protocol.log.log_state import FinalAttendance
 from headrace.watch.overview import compose
 from tests.protocol.script import story
 
+pytestmark = pytest.mark.long
+
 VERSIONS = 130
 
 

@@ -11,6 +11,8 @@ from headrace.protocol.recovery.restores import EVENLY_SPLIT
 from tests.protocol.script import KEEPERS, Run, story
 from tests.simulator.model import CHANGED, NOT_REPRODUCIBLE
 
+pytestmark = pytest.mark.long
+
 LARGE = (0, 1, 2, 3, 4)
 
 

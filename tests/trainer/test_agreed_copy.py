@@ -29,7 +29,7 @@ from tests.trainer.test_replica import (
     mlp,
 )
 
-pytestmark = pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
+pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")]
 
 
 def mean_of(replica, version):

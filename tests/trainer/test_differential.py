@@ -18,7 +18,7 @@ from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.state.step_hooks import StepHooks
 from tests.trainer.test_like_pytorch import FORMATS, exported
 
-pytestmark = pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
+pytestmark = [pytest.mark.long, pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")]
 OPTIMIZERS = [
     (optim.SGD, {}),
     (optim.SGD, {"momentum": 0.9, "nesterov": True, "weight_decay": 0.1}),

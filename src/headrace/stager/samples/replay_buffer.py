@@ -26,7 +26,7 @@ from headrace.core.samples import Span
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.reservoir import Reservoir
-from headrace.stager.samples.sampling import DrawnShares, DrawOrder, Sieve, Thresholds, threshold_for
+from headrace.stager.samples.sampling import DrawnShares, DrawOrder, Sieve, Thresholds, rounded, threshold_for
 from headrace.stager.samples.undone import UndoneSamples
 
 MIX = 16  # blocks that each half of a batch is drawn from
@@ -165,23 +165,13 @@ class ReplayBuffer:
             return
         share = nbytes / total
         self._sievings += 1
-        for number, own in self._stretches(blocks, stagers * share * sum(map(_unseen_in, blocks))).items():
+        left = stagers * share * sum(map(_unseen_in, blocks))
+        for number, own in _stretches(blocks, self._first_steps, left).items():
             samples = sum(map(_unseen_in, own))
             left_by_all = 1 << int(log2(max(1.0, stagers * share * samples)))
             draw = Random(f"{self._config.run.seed} {self._sievings} {number}").random()
             phase = (draw + place / stagers) % 1
             self._sift(own, Sieve(left_by_all / stagers / samples, self._random, phase))
-
-    def _stretches(self, blocks: list[StoredBlock], most: float) -> dict[int, list[StoredBlock]]:
-        """By step, or by several if they are too many. Ranks may have begun at different steps."""
-        steps = [abs(block.span.put.step - self._first_steps[block.span.put.rank]) for block in blocks]
-        distinct, shift = set(steps), 0
-        while len({step >> shift for step in distinct}) > max(1.0, most):
-            shift += 1
-        stretches = defaultdict(list)
-        for block, step in zip(blocks, steps, strict=True):
-            stretches[step >> shift].append(block)
-        return stretches
 
     def _sift(self, blocks: list[StoredBlock], sieve: Sieve) -> None:
         random = self._random.random
@@ -227,15 +217,19 @@ class ReplayBuffer:
         if draws := self._draw_former_shape(size, 1.0 if fill else share):
             self._replays_owed -= 0 if fill else (1 - share) * _count(draws)
             return draws
-        due = self._rounded(max(0.0, size * share + self._replays_owed))
+        due = rounded(self._random, max(0.0, size * share + self._replays_owed))
         ahead = max(0.0, -size * share - self._replays_owed)
         replays = min(size, due)
         if replays == size > self.seen:  # a batch with nothing fresh must at least be whole
             replays -= 1
         draws = self._draw_fresh(size - replays, schemas)
         if (fresh := _count(draws)) < size - replays:
-            replays = size - fresh if fill else min(size - fresh, self._rounded(fresh * share / (1 - share)))
-        redone = self.undone.draw(self._redone_in(replays), schemas) if self.undone.samples else []
+            replays = (
+                size - fresh
+                if fill
+                else min(size - fresh, rounded(self._random, fresh * share / (1 - share)))
+            )
+        redone = self.undone.draw(self.undone.due_among(replays), schemas) if self.undone.samples else []
         draws += redone + self.reservoir.draw(replays - _count(redone), MIX, schemas)
         replayed = _count(draws) - fresh
         # While there is little to replay the batch is short, but not of one sample: BatchNorm refuses that.
@@ -260,14 +254,6 @@ class ReplayBuffer:
             return []
         draws = self.reservoir.draw_like(first, size, MIX)
         return draws if _count(draws) > 1 else []
-
-    def _redone_in(self, replays: int) -> int:
-        """Their share of what is held, but at least half, or the last of them would wait for long."""
-        share = max(0.5, self.undone.samples / self.seen)
-        return max(self._rounded(replays * share), replays - self.reservoir.samples)
-
-    def _rounded(self, number: float) -> int:
-        return int(number + self._random.random() if number % 1 else number)
 
     def mark_used(self, draws: list[Draw], version: int) -> None:
         era = self.reservoir.era_of(version)
@@ -451,6 +437,20 @@ class ReplayBuffer:
         elif not block.unseen:
             self._empty(block)
         return Draw(block, lo, stop, True, self._chance(block))
+
+
+def _stretches(
+    blocks: list[StoredBlock], first_steps: dict[int, int], most: float
+) -> dict[int, list[StoredBlock]]:
+    """By step, or by several if they are too many. Ranks may have begun at different steps."""
+    steps = [abs(block.span.put.step - first_steps[block.span.put.rank]) for block in blocks]
+    distinct, shift = set(steps), 0
+    while len({step >> shift for step in distinct}) > max(1.0, most):
+        shift += 1
+    stretches = defaultdict(list)
+    for block, step in zip(blocks, steps, strict=True):
+        stretches[step >> shift].append(block)
+    return stretches
 
 
 def _unseen_in(block: StoredBlock) -> int:

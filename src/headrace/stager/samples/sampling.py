@@ -217,6 +217,11 @@ class Sieve:
         return [(a, b) for a, b in through if a < b], [(a, b) for a, b in caught if a < b]
 
 
+def rounded(random: Random, number: float) -> int:
+    """Up or down, at the odds that keep its mean."""
+    return int(number + random.random() if number % 1 else number)
+
+
 def threshold_for(nbytes: float, sizes: NDArray[np.float64], bounds: NDArray[np.float64]) -> float:
     """The threshold that is expected to leave `nbytes` of blocks whose priorities are uniform below `bounds`.
 

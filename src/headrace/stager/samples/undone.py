@@ -16,6 +16,7 @@ from pyroaring import BitMap
 from headrace.core.records import Retraining
 from headrace.stager.samples.blocks import Draw, StoredBlock, fits
 from headrace.stager.samples.reservoir import Reservoir
+from headrace.stager.samples.sampling import rounded
 
 Ranges = list[tuple[int, int]]
 
@@ -75,6 +76,11 @@ class UndoneSamples:
                 used.add_range(lo, hi)
                 block.used_in = version
         return _runs(held & used), _runs(held - used)
+
+    def due_among(self, replays: int) -> int:
+        """Their share of what is held, but at least half, or the last of them would wait for long."""
+        share = max(0.5, self.samples / (self._reservoir.samples + self.samples))
+        return max(rounded(self._random, replays * share), replays - self._reservoir.samples)
 
     def draw(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
         draws: list[Draw] = []
