@@ -67,7 +67,7 @@ and no checkpoint depends on the wire. So the refusal was deleted, and a run res
 
 ## Speed: both targets are missed
 
-Three runs of `thin` as frozen. The three systems ran at the same time, each on 10 cores of one machine. The first run lost cores to its host.
+With slices of up to 4 MiB, as float32 has: three runs of `thin` as frozen. The three systems ran at the same time, each on 10 cores of one machine. The first run lost cores to its host.
 
 | Share of the time spent computing | Runs | Headrace's ratio to it | Target |
 |---|---|---|---|
@@ -75,5 +75,17 @@ Three runs of `thin` as frozen. The three systems ran at the same time, each on 
 | DDP | 0.274, 0.287, 0.287 | **1.70 to 1.75** | 2.4 |
 | DDP with its 16-bit hook | 0.464, 0.484, 0.483 | **1.01 to 1.03** | 1.45 |
 
-A version takes 1.0 s, although its bytes need 0.36 s, so int8 is only 8% faster than bfloat16. **This has not been traced.** Four nodes on four busy cores gave 1.77 and 1.03, which we first blamed on the cores.
-The next thing to try is smaller slices. They are cut by bytes, so 24 of this vector's 26 MB are in eight slices of 3 MB, one for each root. A hop to or from three row-mates then takes 72 ms, and the stages hardly overlap.
+A version took 1.0 s, although its bytes need 0.36 s, so int8 was only 8% faster than bfloat16. Four nodes on four busy cores gave 1.77 and 1.03, which we first blamed on the cores.
+
+### Smaller slices
+
+Slices are cut by bytes, so 24 of this vector's 26 MB were in eight slices of 3 MB, one for each root. A hop to or from three row-mates then takes 72 ms, and the stages hardly overlap.
+We timed a lower limit with `weather --only thin --systems headrace --seconds 15`, alternately, on 32 idle cores.
+
+| Largest slice | Share of the time spent computing | Median gap between versions, ms | Stagers' processor time in the window, s |
+|---|---|---|---|
+| 4 MiB (2570e2a5) | 0.513, 0.510, 0.512 | 959, 983, 972 | 38, 43, 38 |
+| **1 MiB (6c1b0e9b)** | 0.632, 0.636, 0.630 | 794, 783, 790 | 50, 48, 49 |
+
+That gains 23% by itself, for about the same processor time a version. The limit is lower for int8 alone. A large model then has about as many slices as in float32, and the other wires are cut as before.
+Int8 on fast links was not timed with it, and nor were still smaller slices.

@@ -1,12 +1,23 @@
 import math
 from collections import Counter, defaultdict
+from itertools import pairwise
 from random import Random
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
+from headrace.core import int8
+from headrace.core.layout import (
+    MAX_SLICE_BYTES,
+    MIN_SLICE_BYTES,
+    Layout,
+    Member,
+    ModelSpec,
+    Routes,
+    arrange,
+    cut_into_slices,
+)
 
 
 def members(ids):
@@ -96,3 +107,13 @@ def test_stand_ins_need_few_peers_however_much_of_their_rows_is_missing(rows, mi
             peers[root].add(owner := routes.owner(g, piece))
             peers[owner].add(root)
     assert max(map(len, peers.values())) <= 6 * math.sqrt(512)
+
+
+def test_an_int8_gradient_has_small_slices_and_about_as_many_as_float32():
+    limits = MIN_SLICE_BYTES, MAX_SLICE_BYTES
+    for blocks in 200_000, 8_000_000:
+        packed = ModelSpec(blocks * int8.ELEMENTS + 100, "float32", 1, blocks=blocks)
+        edges = cut_into_slices(packed, 4, 2, *limits)
+        plain = cut_into_slices(ModelSpec(blocks * 128 + 100, "float32", 1), 4, 2, *limits)
+        assert max(b - a for a, b in pairwise(edges)) <= (1 << 18) + int8.ELEMENTS
+        assert len(edges) <= 1.05 * len(plain)
