@@ -40,8 +40,9 @@ class ReplayBuffer:
         usual = divide_trainer_node(config, USUAL_NODE_BYTES, Models())  # until `resize`
         self._config, self._random, self._drop = config, random, drop
         self._unseen = BlockPool(usual.unseen_bytes, lambda block: block.priority)
-        self._order = DrawOrder(random, self._taken_share)  # those of them that are not open
-        self._shares = DrawnShares()
+        self._shares = shares = DrawnShares()
+        # Those of them that are not open.
+        self._order = DrawOrder[StoredBlock](random, lambda each: shares.taken(each.span.put) / each.weight)
         self._backlog_after_s = 0.0
         self._thresholds, self._sievings = Thresholds(), 0
         self._first_steps: dict[int, int] = {}  # by rank: the first that came here
@@ -360,9 +361,6 @@ class ReplayBuffer:
     def _waits_from(self, block: StoredBlock) -> float:
         """What the drop policy favours joins the backlog that much later, and so is drawn more often."""
         return block.born + (block.weight - 1) * self._backlog_after_s
-
-    def _taken_share(self, block: StoredBlock) -> float:
-        return self._shares.taken(block.span.put) / block.weight
 
     def _is_overdue(self, block: StoredBlock) -> bool:
         return self._order.is_overdue(self._waits_from(block))
