@@ -37,7 +37,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | A calm version | Every ratio to DDP. The copy of the state in small runs is not hidden, and new moments are hashed in line. | [calm version](calm-version.md) |
 | Thin links | Both ratios with int8, and a stager's processor time | [int8](int8.md), [slices](cheap-slices.md) |
 | Bad links and weather | A throttled leader, a node that is always briefly paused, `bad_link_ratio`, and the fleet's share | [slow nodes](slow-nodes.md) |
-| Teams | Time, the stager's cost, memory and joining. Nothing has run at 1 B. | [teams](teams.md) |
+| Teams | Time at 25 M, the stager's cost, memory and joining. Nothing has run at 1 B. | [teams](teams.md) |
 | Uneven work | Huge samples (with a bias by size of about 0.5), jitter, bursts, a late start and the first step. Only the workloads exist. | [uneven](uneven.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Size | `src/` has 69,700 lines, against 55,000 before new features. The manual has grown by an eighth. | |

@@ -89,3 +89,5 @@ We timed a lower limit with `weather --only thin --systems headrace --seconds 15
 
 That gains 23% by itself, for about the same processor time a version. The limit is lower for int8 alone. A large model then has about as many slices as in float32, and the other wires are cut as before.
 Int8 on fast links was not timed with it, and nor were still smaller slices.
+
+One run of `thin` as frozen then gave 0.639, against DDP's 0.292 and 0.498 with its hook. The systems took turns on all 32 cores. Both targets need a share of about 0.72, or a version of 0.69 s in place of 0.78.

@@ -79,6 +79,10 @@ Heartbeats are still rationed, so it fades out between 32 and 128 stagers.
 - **That a shorter patience could cost only time.** A stager that is alone may decide with one copy, and in seed 3500143 a hiccup of 20 ms made one so (I9). That now takes the full patience.
 - **That three times another keeper's stumbles marks a slow one.** At a load of 110 on 32 cores, a healthy leader was replaced within 45 s. The margin is now six.
 
+## One bad link, on idle cores
+
+Two runs of `bad_link` as frozen, at af117537, kept 0.612 and 0.643 of the ceiling, and DDP 0.298 and 0.299. The longest gaps between versions were 1.6 and 1.5 s.
+
 ## What is left
 
 - **`always_paused_briefly` misses 0.9,** though the simulator reaches it. Real rounds take 80 ms for 50 of compute, against 58 there. That likely slows answers, second attempts and

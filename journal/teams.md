@@ -62,6 +62,10 @@ The aims are for 100 M and 1 B parameters, where fixed costs weigh less.
 | A node's peak memory | 3.13 GB | 4.38 GB | 9.6 copies | 2.5 |
 | Joining | | 5.3 s | 1.83 | 1.5 |
 
+`--only 100m --short` was then run twice, on 32 cores that ran nothing else. [The second run](../docs/performance.md#teams) is the published one, and in it a stager spent 1.2 s of processor time on a version.
+In the first, a version took 4.14 s against hybrid sharding's 4.77, joining took 26 s, and two links were the peer's better setting. We do not count its ratio of 0.87: its cores waited
+388 s in all for their host, against 1 s in the second. Our limit of 270 s also ended it before the final check of the weights.
+
 ## What failed on the way
 
 - A team first parted as soon as it had the run's final version. A loop that had prefetched then went on with no team, and so with a scale for each trainer. It now parts once no batch is outstanding.
