@@ -21,6 +21,8 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 **Faults that were seen, and have no test**
 
+- Seed 943364 of the simulator, one of 2,320 fresh ones, fails its check of P4. A lone trainer's step gives two results, and its successor loads the version before a millisecond ahead of the restore.
+  The undone version was never confirmed or committed. Whether the leader or the check is wrong has not been settled.
 - One teammate once never returned from its last `step`, in early code under heavy load ([teams](teams.md)). Under DDP, an error that the loop catches in `backward` ends the team.
 - A follower's count of lost samples may be many seconds old, and does not show its age.
 - If a bridge's `--writer` fails at once, the other bridges wait out `wait_s`. Fortran leaves `errmsg` blank when a text is passed as an array.
@@ -36,7 +38,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 |---|---|---|
 | A calm version | Every ratio to DDP. The copy of the state in small runs is not hidden, and new moments are hashed in line. | [calm version](calm-version.md) |
 | Thin links | Both ratios with int8, and a stager's processor time | [int8](int8.md), [slices](cheap-slices.md) |
-| Bad links and weather | A throttled leader, a node that is always briefly paused, `bad_link_ratio`, and the fleet's share | [slow nodes](slow-nodes.md) |
+| Bad links and weather | A throttled leader, a node that is always briefly paused, and the fleet's share | [slow nodes](slow-nodes.md) |
 | Teams | Time at 25 M, the stager's cost, memory and joining. Nothing has run at 1 B. | [teams](teams.md) |
 | Uneven work | Huge samples (with a bias by size of about 0.5), jitter, bursts, a late start and the first step. Only the workloads exist. | [uneven](uneven.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
@@ -44,7 +46,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 **Not built:** strikes within rows, the keepers' votes, striped links, several models on one stream, `follow`, and the work on scale. `plan` and the outside check know nothing of teams.
 
-**Not checked on the present code:** any GPU; 5,000 fresh seeds of the simulator and 20 of the outside check; most mutants; `benchmarks check` and `soak`; the old bugs' scripts.
+**Not checked on the present code:** any GPU; the rest of 5,000 fresh seeds of the simulator, and 20 of the outside check; most mutants; `benchmarks check` and `soak`; the old bugs' scripts.
 The TLA+ models lack the guards of bugs 562, 564 and 582, and the check that trusts the moments. Some rewritten tests have had no second reader, among them those of the Slurm jobs and
 `test_leaving.py`, `test_memory_setting.py`, `test_separate_machines.py` and both `test_planted.py`. `test_fair_over_time.py` still judges some reasons only from second 36.
 
