@@ -35,6 +35,7 @@ REGRESSIONS = {
     201664: "undeclared ranks whose feeders never reached a keeper",
     413857: "a burst of wrong steps that was taken for a step that is not reproducible",
     900095: "a rank that ended while its last incarnations waited for a slot",
+    943364: "a restore that began as a joiner was sent for a snapshot that its stager had kept",
     1250105: "a trainer far behind, whose digest neither its stager nor the leader had seen",
     2050021: "a start that came and went before a resumed run's feeder",
     2050264: "a second start before a resumed run's feeder",
@@ -43,6 +44,7 @@ REGRESSIONS = {
     3014622: "a loop that fetches ahead and has missed, holding the last fresh samples of a drain",
     3122400: "loops that fetch ahead, timed at nothing, whose peers' batches were cut to match",
     3500143: "a mean that was decided with one copy, as the other stagers were suspected in haste",
+    7710006: "loops that fetch ahead and fail, whose other batches the check of `fatal` overlooked",
 }
 
 

@@ -53,6 +53,8 @@ class TrainingLoop(Receiver):
         self.outcomes: list[Outcome] = []
         self.failures: list[str] = []
         self._stepping: int | None = None  # the batch of a step that has not returned
+        self._copied: list[int] = []  # batches
+        self._failed_with: set[int | None] = set()  # those that the loop had when an error ended it
         self._version, self._submissions, self._wake_at = -1, 0, 0.0
         self._began_on = -1  # the version that the present gradient is computed on
         self._meddled = False
@@ -125,6 +127,7 @@ class TrainingLoop(Receiver):
             return self._give_up(error)
         self._process.world.say(f"fails: {error}")
         self.failures.append(str(error))
+        self._failed_with |= {self._stepping, *filter(self.driver.machine.has_batch, self._copied)}
         self._hang_up()
         self._inbox.clear()
         self._waiting = None
@@ -309,6 +312,7 @@ class TrainingLoop(Receiver):
 
     def _copy(self, ref: BatchRef, memory: Bytes) -> list[Part]:
         self._truth.served(ref.parts, memory)
+        self._copied.append(ref.batch)
         for part in ref.parts:
             if part.fresh:
                 self._truth.takers[part.span.put].append(
@@ -318,7 +322,7 @@ class TrainingLoop(Receiver):
 
     def _died_with(self, batch: int) -> bool:
         """It had taken that batch, and had neither submitted it nor given it back, or its step failed."""
-        if self.failures and batch == self._stepping:
+        if batch in self._failed_with:
             return True
         return not self._process.alive and self.driver.machine.has_batch(batch)
 

@@ -186,7 +186,8 @@ class Broadcaster(Receiver):
                     snapshot_donors={
                         s.stager: d
                         for s in heard
-                        if s.catch_up.blank and (d := donors.of_snapshot(s, near)) is not None
+                        if s.catch_up.blank and not rounds.is_restoring  # it would load what is being undone
+                        if (d := donors.of_snapshot(s, near)) is not None
                     },
                     leave_answers={each: leave_answers[each] for each in leavers if each in leave_answers},
                 ),

@@ -89,7 +89,7 @@ class Restores:
             self._replica_seen_at = now.awake
             return [LookUpDigest(unknown)]
         best = None if donors else self._worth_salvaging(statuses)
-        vote, is_patient = self._rounds.vote, self._absences.is_patient
+        vote = self._rounds.vote
         at_hand = best[0] if best else self._commits.newest_saved
         is_lacking = not any(s.node.replicas for s in statuses) and self._absences.is_out_of_reach(
             at_hand, now.awake
@@ -97,7 +97,7 @@ class Restores:
         self.lacks_after = at_hand if is_lacking else None
         if (
             self._absences.holding_more_than(at_hand)  # I20: it is only busy
-            or (is_patient and any(s.catch_up.lacks and s.catch_up.catching_up for s in statuses))
+            or self._is_catching_up(statuses)
         ):
             self._replica_seen_at = now.awake
         gone = not donors and now.awake - self._replica_seen_at > self._wait_for_replicas_s(statuses)
@@ -131,6 +131,14 @@ class Restores:
         if is_coming:
             return []
         return self._begin_restore(now)
+
+    def _is_catching_up(self, statuses: list[Status]) -> bool:
+        """Whether a trainer is being sent updates, or can have a snapshot that a stager has kept."""
+        parts = [status.catch_up for status in statuses]
+        return self._absences.is_patient and (
+            any(each.lacks and each.catching_up for each in parts)
+            or (any(each.blank for each in parts) and any(each.passes_on for each in parts))
+        )
 
     def _salvage(self, version: int, holder: Status, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         if version <= self._commits.newest_saved:  # its commit is on its way into the pointer
@@ -198,7 +206,9 @@ class Restores:
         revived = self._commits.donors(statuses) or self._commit_log.version != version
         # A holder may have been heard of while the checkpoint was being read.
         awaited = self._absences.holding_more_than(self._commits.newest_saved)
-        revived = revived or bool(awaited or self._worth_salvaging(statuses))
+        revived = (
+            revived or bool(awaited or self._worth_salvaging(statuses)) or self._is_catching_up(statuses)
+        )
         if (
             not found  # C5: a version never restores a checkpoint that cannot be read
             or revived

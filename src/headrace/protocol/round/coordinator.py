@@ -183,6 +183,10 @@ class Coordinator:
         return self.phase is not CoordinatorPhase.OPEN
 
     @property
+    def is_restoring(self) -> bool:
+        return self.phase is CoordinatorPhase.RESTORING
+
+    @property
     def cycle_s(self) -> float:
         """The least time lately from one version to the next, so with no wait for samples; or 0."""
         return min(self._cycles_s, default=0.0)
@@ -485,7 +489,7 @@ class Coordinator:
         return [*effects, Propose(Decision(self.version + 1, restores=commit.file.number), [], commit.state)]
 
     def _on_decided(self, now: float) -> list[CoordinatorEffect]:
-        restored = [Restored()] if self.phase is CoordinatorPhase.RESTORING else []
+        restored = [Restored()] if self.is_restoring else []
         full_s = [status.gradients.batch_s for status in self.statuses() if status.gradients.batch_s > 0]
         self._cycles_s.append(now - self.decided_at)
         self._overheads_s.append(max(0.0, now - self.decided_at - (self.batch_s or max(full_s, default=0.0))))
