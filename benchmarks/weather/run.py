@@ -18,6 +18,7 @@ from benchmarks.harness.records import Desk
 from benchmarks.harness.watcher import Watcher
 from benchmarks.sst.goodput import summarize
 from benchmarks.sst.launch import PeerRun, Tuning
+from benchmarks.weather.causes import causes
 from benchmarks.weather.figures import by_stretch
 from benchmarks.weather.machine import Machine, Trial
 from benchmarks.weather.means import wrong_means
@@ -42,6 +43,9 @@ def run_headrace(trial: Trial, desk: Desk, machine: Machine) -> dict[str, Any]:
     for label, value in diagnostics(evidence).items():
         print(f"  {label:28}{str(value)[:200]}")
     names, history = {o.trainer: t.name for t in evidence.trainers for o in t.offers}, evidence.claims.history
+    for stretch in trial.stretches:
+        shares = causes(workload, stretch, evidence.trainers, evidence.opens_at, history)
+        print(f"  time in {stretch.name:20}", *(f"{name}={share}" for name, share in shares.items()))
     # The ledger's word for who is in a version is held to the trainers' by `failures`.
     versions = {
         v.version: [
