@@ -61,3 +61,10 @@ Each failed once on a busy machine, and the kept run showed that the system had 
 - The checkpoint benchmark's crash struck when etcd had commit 7 and the disks only commit 2. The run went on from 7, and the test wanted 2. It now takes the latest commit before the crash from the resumed ledger, and requires that to be no earlier than the disks' or than any that was seen. A second reader found that as strict, and asked for the commit to go by its time.
 
 A third such failure was [a bug in the plugin](bugs/bug-842-plugin-loses-its-first-step.md).
+
+## Two races of the tests' own
+
+- `test_new_run.py` ended its first run as soon as the rank had opened. The rank's program waited for its first put to be `staged`, which a put that is on its way at that moment never is, so it put nothing more.
+  With ten copies on two cores, four ranks were left waiting. The rank now waits for no receipt.
+- `test_strangers.py` replayed a handshake at once after making it. If the keeper had not yet read the first one's proof, it refused the replay for its greeting, in other words than the test looked for.
+  We infer that from the code. The test now waits for the first link to end. The assertions of both are unchanged.

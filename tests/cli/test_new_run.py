@@ -8,14 +8,16 @@ import headrace
 from tests.cli.programs import simulation, training
 from tests.system.rig import until
 
-STEADY = "for step in range(1, 3000): out.put(step, x=np.ones((8, 2), 'f4')); time.sleep(0.1)"
+# It waits for no receipt: a put that is on its way as the first run ends is lost, and never turns `staged`.
+STEADY = "out = headrace.Producer()\n"
+STEADY += "for step in range(9000): out.put(step, x=np.ones((8, 2), 'f4')); time.sleep(0.1)"
 
 
 def test_it_says_why_it_gets_no_samples_and_gets_them_with_the_old_settings_and_secret(tmp_path):
     directory, old = tmp_path / "run", tmp_path / "old"
     env = os.environ | {"HEADRACE_RUN": str(directory), "HEADRACE_NODE": "feeder-0"}
     with headrace.LocalRun(directory) as run:
-        rank = subprocess.Popen(simulation(close="", then=STEADY), env=env)
+        rank = subprocess.Popen(simulation(producers=0, then=STEADY), env=env)
         until(lambda: run.status().get("ranks"))
     try:
         directory.rename(old)

@@ -43,8 +43,8 @@ def attack_link(target, address, random):
     stop = framed(Stop(0.0))
     with raw(address) as sock, pytest.raises(Refused):
         shake_hands(sock, replace(target.run, secret=b"a guess at the secret"))
-    with raw(address) as sock:
-        overheard = shake_hands(sock, target.run)
+    overheard = shake_hands(sock := raw(address), target.run)
+    say_and_leave(sock, b"")  # until the proof has been read, the replay is refused for its greeting instead
     say(sock := raw(address), overheard + stop)
     await_hang_up(sock)
     damaged = [header(2**32 - 1, 0), header(8, 2**64 - 1)]
