@@ -46,6 +46,23 @@ The second was written first, on the guess that rows must beat cells. In 3D it g
 most tiles touch an edge. Void rows wrap for free along every axis but the densest, where they are split in up to three runs.
 Being right at the edges cost about half of the figure above.
 
+### In C
+
+The target became four times the feeder's rate. `core/_tiles.c` takes a table of offsets for each axis, joins adjacent cells into runs, and asks for rows before it needs them.
+It also writes a Fortran-ordered tile straight in C order, where NumPy made a second pass. It replaced the plan of void rows, so without a compiler each cell is indexed again (0.2 to 0.4 GB/s).
+GB/s of CPU time in the kernel alone, one run each, on a loaded Xeon whose plain copy of a bunch reaches 3.8 GB/s:
+
+| Rows asked for ahead | 32^3 | The same, Fortran | 128^2 | 16^2 |
+|---|---|---|---|---|
+| One | 1.83 | 0.97 | 3.79 | 1.05 |
+| 2 KB | 2.82 | 1.40 | 3.91 | 1.43 |
+| 6 KB; 16 KB | 2.67; 2.66 | 1.38; 1.33 | 3.59; 3.71 | 1.43; 1.32 |
+| **6 KB, into the second cache** | 3.23 | 1.31 | 4.05 | 1.64 |
+| The same on huge pages, which a ring cannot count on | 3.82 | 1.43 | 4.74 | 1.69 |
+
+We guessed that page walks were most of the cost; huge pages show them to be a sixth. With 2 KB ahead, `benchmarks cutting` went from 0.90 to 1.58 GB/s for 32^3 tiles with a halo, from 0.68 to 0.99 in Fortran order,
+and from 0.58 to 0.90 for 16^2. About 0.3 ms of Python for each block of 1 MB is now nearly half of the time. **Four times is missed,** and one core cannot reach it here: sending is another copy, so even free cutting would give under 2 GB/s.
+
 ## Large samples
 
 A block is at least one sample, and openPMD's meshes are by default one sample each. Indexing 256 MB in one call took 0.2 to 1.2 s

@@ -1,18 +1,19 @@
 """Cuts whole arrays, where they lie in a ring, into the columns of a block.
 
 Each block is cut as it is sent, so a sample that is dropped first is never cut, and the feeder holds no
-second copy of a step. The work is a few indexing calls for each field, however many samples there are.
+second copy of a step. The work is a few calls for each field, however many samples there are.
 Large samples go to slabs.py instead.
 """
 
 import math
-from collections.abc import Callable, Generator, Hashable, Sequence
+from collections.abc import Callable, Generator, Sequence
 from itertools import accumulate, islice, pairwise
 
 import numpy as np
 
 from headrace.core.columns import LENGTH, Array, Bytes, Indices, as_raw
 from headrace.core.samples import Permutation
+from headrace.core.tiles import take_tiles
 from headrace.feeder.matching import NO_ROW, Population
 from headrace.feeder.slabs import Reach, cut_out, interleave
 from headrace.ring.declaration import MAX_NUMBER, Cut, Recipe
@@ -115,22 +116,13 @@ class Cutter:
         cut, sizes = self._cut, self._own.sizes
         by_cells = cut.tile and not self._by_slabs
         cells = [_cells(cut, axis, sizes[axis], at) for axis, at in enumerate(corners)] if by_cells else []
-        plans: dict[Hashable, _TilePlan] = {}  # of the last array only, since a plan may outweigh its tiles
-
-        def tiles_of(array: Array, data: Bytes) -> Array:
-            """With their axes in the order in which the user put them."""
-            if (layout := (array.shape, array.strides, array.itemsize)) not in plans:
-                plans.clear()
-                plans[layout] = _TilePlan(array, cells)
-            tiles = plans[layout].cut(array, data)
-            return tiles.transpose(0, *cut.as_put(range(1, tiles.ndim))) if cut.along else tiles
 
         def pieces_of(array: Array, data: Bytes) -> Pieces:
             if not array.size:
                 return []
             if not self._by_slabs:
                 if cut.tile:
-                    return [tiles_of(array, data)]
+                    return [take_tiles(array, data, cells, cut.order(array.ndim))]
                 return [_bunches(array, cut.bunch, indices) if cut.bunch else array[indices]]
             pieces = []
             for corner in zip(*(corner.tolist() for corner in corners), strict=True):
@@ -210,47 +202,6 @@ def _cells(cut: Cut, axis: int, size: int, corners: Indices) -> Indices:
     if not cut.periodic[axis]:
         return inside
     return np.where(cells == inside, cells, ghosts + (cells - ghosts) % (size - 2 * ghosts))
-
-
-class _TilePlan:
-    """Where a block's tiles lie in any array that has this one's shape and strides.
-
-    It moves runs along the axis that is densest in memory, not cells. Finding the runs costs more than moving
-    a few tiles, so the steps of a window share one plan.
-    """
-
-    def __init__(self, array: Array, cells: list[Indices]) -> None:
-        count, mesh_axes, strides = len(cells[0]), len(cells), array.strides
-        cells = [*cells, *(np.arange(size)[None] for size in array.shape[mesh_axes:])]
-        order = sorted(range(array.ndim), key=lambda at: -strides[at] if array.shape[at] > 1 else -math.inf)
-        outer, item = list(order), array.itemsize
-        while outer[-1] >= mesh_axes and strides[outer[-1]] == item:  # adjacent components move as one
-            item *= array.shape[outer.pop()]
-        dense = outer.pop()
-        along = np.broadcast_to(cells[dense] * strides[dense], (count, cells[dense].shape[1]))
-        rows = np.zeros((count, 1), np.int64)
-        for axis in outer:
-            rows = (rows[:, :, None] + cells[axis][:, None, :] * strides[axis]).reshape(count, -1)
-
-        self._runs: list[tuple[Indices, slice, Indices]] = []  # tiles, bytes of their rows, and the sources
-        gaps = np.diff(along) != item  # where a halo wraps round, or repeats the edge
-        broken = gaps.any(axis=1)
-        for tiles in (np.flatnonzero(~broken), np.flatnonzero(broken)):
-            ends = [0, *(1 + np.flatnonzero(gaps[tiles].any(axis=0))).tolist(), along.shape[1]]
-            for lo, hi in pairwise(ends) if len(tiles) else ():
-                self._runs.append((tiles, slice(lo * item, hi * item), rows[tiles] + along[tiles, lo, None]))
-        self._bytes_shape = (*rows.shape, along.shape[1] * item)
-        self._shape_in_memory_order = (count, *(cells[axis].shape[1] for axis in order))
-        self._axes = (0, *(1 + np.argsort(order)).tolist())
-
-    def cut(self, array: Array, data: Bytes) -> Array:
-        """`data` starts where `array` does."""
-        out = np.empty(self._bytes_shape, np.uint8)
-        for tiles, part, sources in self._runs:
-            run = np.dtype((np.void, part.stop - part.start))
-            at_every_byte = np.ndarray(len(data) - run.itemsize + 1, run, data, strides=(1,))
-            out[..., part].view(run)[..., 0][tiles] = at_every_byte[sources]
-        return out.view(array.dtype).reshape(self._shape_in_memory_order).transpose(self._axes)
 
 
 def _bunches(array: Array, bunch: int, indices: Indices) -> Array:
