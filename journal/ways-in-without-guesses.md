@@ -30,10 +30,10 @@ A field outlived its array, and the module wrapped `free` to see that. An argume
 | A section of a component's pointer, in another procedure | The wrong address, and a span larger than its element | Refused |
 | `transpose(cells%x)` | The transpose of the records | Refused |
 | `transpose(psi%re)` | Just as `transpose(psi)` | Both are refused |
-| `"text"` | An integer of one byte, and one hidden length too many, so `errmsg` gets that of `kind` | Single bytes are refused; the sentence is lost to `errmsg` |
+| `"text"` | An integer of one byte, and one hidden length too many, so `errmsg` gets that of `kind` | Single bytes are refused. `errmsg` is `class(*)`, which carries its own length |
 | `psi%im` | The compiler crashes | `aimag` |
 | `a(n, *)`, `a(2:*)`, `a(-2:*)` | Its own lower bounds, and a last upper bound of -1 | Refused |
-| `a(0:*)`, `a(0:n, 0:*)` | Bounds `0:-1`, just as an empty `particles%x` | Refused for a kind with a `tile`; **otherwise put as empty** |
+| `a(0:*)`, `a(0:n, 0:*)` | Bounds `0:-1`, just as an empty `particles%x` | Refused for a kind with a `tile`; **otherwise put as empty**, until [the compiler was made to refuse it](bugs/bug-460-fortran-assumed-size-from-zero.md) |
 
 Two guesses were wrong. The check of the span was expected to catch `transpose(psi%re)`, but with no declared type there is nothing to compare it with.
 And "refuse a last extent of -1" was expected to end 438, but that holds only for a lower bound of 1: `a(-2:*)` arrived as two values. The last row is what

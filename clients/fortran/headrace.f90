@@ -21,7 +21,11 @@ module headrace
         character(:), allocatable :: meshes  ! the kinds that have a `tile`, each between two nulls
     contains
         procedure :: open => open_producer, close => close_producer, member => member_of
-        procedure :: reserve, put, staged, free
+        procedure :: reserve, staged, free
+        ! Generic, because gfortran then refuses to compile a call with an assumed-size array.
+        ! At run time, `a(0:*)` cannot be told from an empty one.
+        procedure, private :: put_fields
+        generic :: put => put_fields
         ! One for each kind of `origin`: to CLASS(*), gfortran 12 passes `axis%first` with the address of `axis`.
         procedure, private :: declare_at_int32, declare_at_int64
         generic :: declare => declare_at_int32, declare_at_int64
@@ -160,13 +164,14 @@ contains
     !> `component_axes` says for each field how many of its last axes are components, as in `u(nx, ny, 3)`.
     !> With `offsets`, sample i of an array is `array(..., offsets(i) + 1 : offsets(i + 1))`. If the fields differ in
     !> that, `offsets` has several sets end to end, and `ragged` has the number of each field's, or 0 for none.
-    subroutine put(self, step, name1, array1, name2, array2, name3, array3, name4, array4, name5, array5, &
-                   name6, array6, name7, array7, name8, array8, name9, array9, name10, array10, name11, array11, &
-                   name12, array12, name13, array13, name14, array14, name15, array15, name16, array16, &
-                   name17, array17, name18, array18, name19, array19, name20, array20, name21, array21, &
-                   name22, array22, name23, array23, name24, array24, name25, array25, name26, array26, &
-                   name27, array27, name28, array28, name29, array29, name30, array30, name31, array31, &
-                   name32, array32, kind, origin, component_axes, offsets, ragged, receipt, stat, errmsg)
+    subroutine put_fields(self, step, name1, array1, name2, array2, name3, array3, name4, array4, name5, array5, &
+                          name6, array6, name7, array7, name8, array8, name9, array9, name10, array10, &
+                          name11, array11, name12, array12, name13, array13, name14, array14, name15, array15, &
+                          name16, array16, name17, array17, name18, array18, name19, array19, name20, array20, &
+                          name21, array21, name22, array22, name23, array23, name24, array24, name25, array25, &
+                          name26, array26, name27, array27, name28, array28, name29, array29, name30, array30, &
+                          name31, array31, name32, array32, kind, origin, component_axes, offsets, ragged, &
+                          receipt, stat, errmsg)
         class(headrace_producer), intent(inout) :: self
         class(*), intent(in) :: step
         character(*), intent(in), optional :: name1, name2, name3, name4, name5, name6, name7, name8, name9, name10, &
@@ -182,13 +187,21 @@ contains
         integer(c_int64_t), intent(in), optional, contiguous, target :: offsets(:)
         type(headrace_receipt), intent(out), optional :: receipt
         integer, intent(out), optional :: stat
-        character(*), intent(inout), optional :: errmsg
+        class(*), intent(inout), optional, target :: errmsg  ! a text among the arrays shifts the lengths of CHARACTER(*)
         type(field_list), target :: list
         type(headrace_receipt) :: got
         character(:, c_char), allocatable, target :: name
         integer(c_int64_t), target :: reversed(max_axes)
         type(c_ptr) :: named, placed
         integer(c_int) :: origin_axes
+        character(:), pointer :: message  ! absent, unless it is associated
+        message => null()
+        if (present(errmsg)) then
+            select type (errmsg)
+            type is (character(*))
+                message => errmsg
+            end select
+        end if
         list%count = 0
         list%mistake = 0
         list%is_mesh = is_mesh(self, kind)
@@ -237,10 +250,10 @@ contains
             placed = c_loc(reversed)
         end if
         if (mistake_in(list, component_axes) /= "") then
-            call fail(self, HEADRACE_BAD_ARGUMENT, trim(mistake_in(list, component_axes)), stat, errmsg)
+            call fail(self, HEADRACE_BAD_ARGUMENT, trim(mistake_in(list, component_axes)), stat, message)
         else
             call report(self, c_put(self%handle, wide(step), named, placed, origin_axes, list%fields, list%count, got), &
-                        stat, errmsg)
+                        stat, message)
         end if
         if (present(receipt)) receipt = got
     end subroutine

@@ -21,12 +21,12 @@ program mistakes
     call put_assumed_sizes(phi, phi, phi, phi)
     call out%put(0, "phi", phi, "fields", stat=stat, errmsg=message)
     call expect("`kind=`")
-    call out%put(0, "phi", phi, "note", "text", stat=stat)
-    if (stat /= HEADRACE_BAD_ARGUMENT) error stop "a text was taken"
-    call out%put(0, "phi", phi, "note", words(1), stat=stat)
-    if (stat /= HEADRACE_BAD_ARGUMENT) error stop "a text was taken"
-    call out%put(0, "words", words, stat=stat)
-    if (stat /= HEADRACE_BAD_ARGUMENT) error stop "a text was taken"
+    call out%put(0, "phi", phi, "note", "text", stat=stat, errmsg=message)
+    call expect("Give an array of real")
+    call out%put(0, "phi", phi, "note", words(1), kind="notes", stat=stat, errmsg=message)
+    call expect("Give an array of real")
+    call out%put(0, "words", words, "phi", phi, stat=stat, errmsg=message)
+    call expect("Give an array of real")
     call out%put(0, "dust", dust, stat=stat, errmsg=message)
     call expect("Give an array of real")
     call out%put(0, "any", anything, stat=stat, errmsg=message)
@@ -61,16 +61,20 @@ contains
 
     subroutine put_assumed_sizes(from_one, from_zero, from_below, from_two)
         real, intent(in) :: from_one(4, *), from_zero(0:3, 0:*), from_below(-2:*), from_two(2:*)
-        call out%put(0, "phi", from_one, stat=stat, errmsg=message)
-        call expect("its last bound")
-        call out%put(0, "phi", from_below, stat=stat, errmsg=message)
-        call expect("its last bound")
-        call out%put(0, "phi", from_two, stat=stat, errmsg=message)
-        call expect("its last bound")
+        call pass_on(from_one, "default")
+        call pass_on(from_below, "default")
+        call pass_on(from_two, "default")
         call out%declare("tiles", tile=[2, 2])
-        call out%put(0, "phi", from_zero, kind="tiles", stat=stat, errmsg=message)
-        call expect("its last bound")
+        call pass_on(from_zero, "tiles")
         call out%put(0, "phi", from_one(:, :6), kind="bounded")
+    end subroutine
+
+    !> Hides the assumed size from the compiler, which would refuse it.
+    subroutine pass_on(array, kind)
+        real, intent(in) :: array(..)
+        character(*), intent(in) :: kind
+        call out%put(0, "phi", array, kind=kind, stat=stat, errmsg=message)
+        call expect("its last bound")
     end subroutine
 
     subroutine expect(words)

@@ -289,3 +289,20 @@ def test_a_fortran_mistake_names_its_fix_and_without_stat_aborts_the_rank(world,
         ("bounded", 6),
         ("default", 6),
     ]
+
+
+@pytest.mark.parametrize("bounds", ["0:*", "0:3, 0:*", "4, *", "-2:*"])
+@pytest.mark.parametrize("arguments", ['"a", a', '"n", 1, "a", a, kind="k", stat=stat', '"n", 1, origin=a'])
+def test_a_put_of_an_assumed_size_array_does_not_compile(tmp_path, clients, bounds, arguments):
+    need("gfortran", "pkg-config")
+    (source := tmp_path / "output.f90").write_text(f"""
+        subroutine output(out, a)
+            use headrace
+            type(headrace_producer) :: out
+            integer :: a({bounds}), stat
+            call out%put(0, {arguments})
+        end subroutine
+    """)
+    command = ["gfortran", "-fsyntax-only", source, *clients.flags("headrace-fortran")]
+    done = subprocess.run(command, capture_output=True, text=True, env=os.environ | {"LC_ALL": "C"})
+    assert done.returncode and "upper bound in the last dimension must appear" in done.stderr

@@ -1,4 +1,4 @@
-"""In Fortran, an assumed-size array whose lower bounds are all 0 is put as empty, and the put succeeds.
+"""In Fortran, `a(0:*)` is put as empty if the program's own assumed-rank argument hides it from the compiler.
 
 Promise: an array arrives, or the call fails and names the fix.
 Cause: gfortran 12 passes it just as it does an empty `particles%x`, which must not be refused.
@@ -19,6 +19,11 @@ program main
 contains
     subroutine output(a)
         real :: a(0:3, 0:*)
+        call pass_on(a)
+    end subroutine
+
+    subroutine pass_on(a)
+        real :: a(..)
         integer :: stat
         call out%put(0, "rows", a, kind="unbounded", stat=stat)
         print "(a, i0)", "stat=", stat
