@@ -7,7 +7,17 @@ Seven wrong results came from a guess about what a simulation meant. Each guess 
 A pair that outlasted a stretch of held-out steps was held out by its first step, and every feeder had to hear of it, since a neighbour's halo shows the
 same cells. What was sent before that news could not be called back. Holding every block until each node has been heard from would stall on a dead one.
 So a pair is a window with one target: `declare` wants a stretch of two spans, and whether a step is held out depends on the settings alone.
-The ledger never knew of long pairs, so stored runs read as before. **Cost:** the setting is fixed as a run begins, so an older run with such pairs takes no more of them.
+The ledger never knew of long pairs, so stored runs read as before. The setting is fixed as a run begins, so at first an older run with such pairs took no more of them. That broke a stored run.
+
+| For a stored run with too short a stretch | |
+|---|---|
+| Hold new pairs out by their first step, as before | Another kind shows the target, which is bug 405 again. |
+| A new setting with the span, so that every feeder avoids the target | Scores new pairs, but the run needs an edit to go on. Not built. |
+| Ranks look for an old note in the keepers' directories | A far machine sees none, and format 5's note is today's. |
+| **`run.toml` says in which `format` it was made, and only such a run is refused** | Chosen. The others follow the rule of windows, so nothing new leaks. |
+
+**Cost:** such a run holds out almost no new pairs, as its scores' steps show, and drops up to three times `held_out_share` of them. Pairs that begin at an old pair's target are among those, in case it is put again.
+Another kind that is put again at that step is trained on. A `run.toml` that was written by hand has no `format` either.
 
 ## Halos
 

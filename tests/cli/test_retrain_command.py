@@ -28,6 +28,7 @@ def retrain(monkeypatch, failure, lands):
     monkeypatch.setattr(command, "time", SimpleNamespace(sleep=slept.append, monotonic=lambda: sum(slept)))
     monkeypatch.setattr(command, "Run", Mock())
     monkeypatch.setattr(command, "has_launcher", lambda _: True)
+    monkeypatch.setattr(command, "withdraw_orphan", lambda *_: False)
     monkeypatch.setattr(command, "order_training", lambda *_: nullcontext(SimpleNamespace(failure=failure)))
     monkeypatch.setattr(command, "_ask_leader", ask)
     return command.retrain()

@@ -50,7 +50,7 @@ def test_boxes_take_turns_in_a_ring_that_holds_the_windows_of_only_some(make_wor
 
 
 def test_a_window_that_makes_no_sense_is_refused(make_world):
-    out = make_world("[training]\nheld_out_share = 0.1\nheld_out_steps = 79").producer()
+    out = make_world("format = 6\n[training]\nheld_out_share = 0.1\nheld_out_steps = 79").producer()
     for how, words in [
         ({"tile": (2,), "targets": 2}, "only with `target_after`"),
         ({"targets": 2}, "only with `target_after`"),
@@ -69,6 +69,14 @@ def test_a_window_that_makes_no_sense_is_refused(make_world):
     assert out.put(0, "k", x=np.ones(4, "f4")).kept == 1
     with pytest.raises(ValueError, match="before its first put"):
         out.declare("k", bunch=1 << 26, target_after=13, targets=2, match="@row")
+
+
+def test_a_run_of_an_earlier_release_goes_on_with_pairs_that_outlast_its_stretch(make_world):
+    out = make_world("[training]\nheld_out_share = 0.1").producer()
+    out.declare("pairs", tile=(2,), target_after=3)
+    assert out.put(0, "pairs", x=np.ones(4, "f4")).kept == 2
+    with pytest.raises(ValueError, match="held_out_steps at 12 or more"):  # as it always was
+        out.declare("windows", tile=(2,), target_after=3, targets=2)
 
 
 def test_a_window_has_at_most_256_targets(world):

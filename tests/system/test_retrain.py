@@ -140,7 +140,13 @@ def test_a_launcher_keeps_its_trainers_if_the_new_script_fails_and_else_replaces
         user.see_commits(1)
         assert user.run.pids() == before
 
-        ended(user.verb("retrain", "--training", wider, "--from", "scratch"), 0)
+        # A command is killed while its script starts. The next one calls that off.
+        never = [sys.executable, "-c", "import signal; signal.pause()"]
+        killed = user.verb("retrain", "--training", shlex.join(never), "--from", "scratch")
+        until(lambda: "new-trainer-0" in user.run.pids())
+        killed.kill()
+        killed.wait()
+        assert "Calling off" in ended(user.verb("retrain", "--training", wider, "--from", "scratch"), 0)
         user.see_commits(2)
         assert {name for name, _ in user.run.pids().items() ^ before.items()} == {"trainer-0"}
         user.finish(width=5)

@@ -244,6 +244,16 @@ def test_no_state_of_a_held_out_pair_is_in_a_pair_that_is_trained_on(after, stre
     assert len(steps[True]) >= 20 and len(steps[False]) >= 200
 
 
+@pytest.mark.parametrize(("after", "stretch"), [(1, 1), (3, 1), (3, 4)])
+def test_an_earlier_releases_run_trains_on_no_state_of_a_pair_that_it_held_out(after, stretch):
+    config = Config(training=TrainingSettings(held_out_share=0.1, held_out_steps=stretch))
+    bench, holdout = bench_of(after, None, config=config), Holdout(config)
+    held_out = {step for step in range(300) if PutId(0, 1, step, "k", 8) in holdout}
+    trained = {each.step for each in run(bench, range(300))[:-after] if bench.delivered(each)} - held_out
+    assert not {s + d for s in trained for d in (0, after)} & {s + d for s in held_out for d in (0, after)}
+    assert len(trained) >= 200
+
+
 @pytest.mark.parametrize("feeders_die", [False, True])
 @pytest.mark.parametrize(("after", "stretch"), [(1, 4), (3, 6), (7, 14)])
 def test_no_kind_trains_on_the_target_of_a_held_out_pair(after, stretch, feeders_die):

@@ -92,6 +92,7 @@ static bool note_setting(void *context, const TomlPath *path, const char *value)
     double number;
     if (is(path, 2, "run", "seed")) return read_integer(value, (int64_t *)&settings->seed);
     if (is(path, 2, "run", "id")) return read_integer(value, &settings->run_id);
+    if (is(path, 2, "run", "format")) return read_integer(value, &settings->format);
     if (is(path, 2, "training", "held_out_share")) return read_amount(value, 0.5, &settings->held_out_share);
     if (is(path, 2, "training", "held_out_steps")) return read_integer(value, &settings->held_out_steps);
     if (is(path, 2, "simulation", "deadline_ms")) {
@@ -275,6 +276,7 @@ double hr_weight(const Settings *settings, const char *kind) {
 headrace_status hr_check_held_out(const Settings *settings, const headrace_declaration *declared) {
     if (!declared || !settings->held_out_share) return HEADRACE_OK;
     int64_t targets = MAX(1, declared->targets);
+    if (!settings->format && targets == 1) return HEADRACE_OK; /* as in producer/kinds.py */
     if (settings->held_out_steps / 2 / targets >= declared->target_after) return HEADRACE_OK;
     return hr_fail(HEADRACE_BAD_ARGUMENT,
                    "Start a new run with training.held_out_steps at %.0f or more, which is twice the steps "

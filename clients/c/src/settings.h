@@ -24,7 +24,7 @@ typedef struct {
     int64_t start;                          /* the number in HEADRACE_START, or 0 */
     bool has_ring_mb;
     uint64_t seed;
-    int64_t run_id; /* 0 if run.toml has none */
+    int64_t run_id, format; /* 0 if run.toml has none */
     double deadline_s, held_out_share;
     int64_t held_out_steps;
     KindWeight *kind_weights;

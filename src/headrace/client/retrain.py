@@ -10,7 +10,7 @@ from pathlib import Path
 
 from headrace.client.client import GIVE_UP_S, REPLY_S
 from headrace.client.close_detector import latest_pointer
-from headrace.client.training_order import has_launcher, order_training
+from headrace.client.training_order import has_launcher, order_training, withdraw_orphan
 from headrace.core.checkpoints import choose
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Answer, Ask
@@ -50,6 +50,11 @@ def retrain(
     _require_open(pointer)
     if pointer.commit is None:
         raise HeadraceError("No trainer has joined the run yet, so there is none to replace: wait for one.")
+    if has_launcher(run) and withdraw_orphan(run, pointer.retrains + 1):
+        print("Calling off the retrain of a command that was killed.", file=sys.stderr, flush=True)
+        with suppress(HeadraceError):  # its takeover may be under way, and must not pass for this one's
+            _await_takeover(run, RetrainRequest(pointer.retrains + 1, "latest"), lambda: "killed")
+        pointer = _ask_leader(run, Ask()).pointer
     request, file = _request(pointer, source)
     env = as_variable(request, file)
     if has_launcher(run):

@@ -7,7 +7,7 @@ order has *landed* once the pointer counts that many retrains, even if it was wi
 
 import os
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -54,6 +54,16 @@ def has_launcher(run: Run) -> bool:
     return bool(exits.job) or is_held(run.directory / LAUNCHER_LOCK)  # a job's lock may not be seen from here
 
 
+def withdraw_orphan(run: Run, number: int) -> bool:
+    """Withdraw the order for that retrain, if a command that was killed has left one out."""
+    with _sole_command(run):
+        orders = read_orders(run)
+        if not orders or orders[-1].number != number or orders[-1].is_withdrawn:
+            return False
+        try_to_write(_path(run), [*orders[:-1], replace(orders[-1], is_withdrawn=True)])
+        return True
+
+
 @contextmanager
 def order_training(
     run: Run, number: int, argv: Sequence[str] | None, env: Mapping[str, str]
@@ -63,7 +73,7 @@ def order_training(
     `argv` is run in the caller's working directory. With None, it is the current command again.
     """
     directory = run.directory / ORDERS_DIRECTORY
-    with locked(directory / "lock", "wait for the other `headrace retrain` to end"):
+    with _sole_command(run):
         current = landed_order(read_orders(run), number - 1)
         name = os.urandom(8).hex()
         order = TrainingOrder(name, number, None, None, {**env, ORDER_VARIABLE: name})
@@ -111,6 +121,10 @@ def landed_order(orders: Sequence[TrainingOrder], retrains: int) -> TrainingOrde
 
 def forget_orders(run: Run) -> None:
     _path(run).unlink(missing_ok=True)
+
+
+def _sole_command(run: Run) -> AbstractContextManager[None]:
+    return locked(run.directory / ORDERS_DIRECTORY / "lock", "wait for the other `headrace retrain` to end")
 
 
 def _path(run: Run) -> Path:

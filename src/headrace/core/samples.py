@@ -159,8 +159,14 @@ class Holdout:
         return self._has(put, put.step)
 
     def splits(self, put: PutId, target_after: int, targets: int) -> bool:
-        """Whether the window that begins with this put has some steps that are held out, and some not."""
-        steps = range(put.step, put.step + targets * target_after + 1, target_after)
+        """Whether the window that begins with this put has some steps that are held out, and some not.
+
+        Earlier releases held a pair out by its first step if the stretch was too short for it. Such a run
+        may put those steps again, so there the pair before counts too.
+        """
+        reach = targets * target_after
+        first = put.step - target_after if self._stretch < 2 * reach and put.step >= reach else put.step
+        steps = range(first, put.step + reach + 1, target_after)
         return self._below > 0 and len({self._has(put, step) for step in steps}) > 1
 
     def _has(self, put: PutId, step: int) -> bool:

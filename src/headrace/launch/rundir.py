@@ -18,6 +18,7 @@ from headrace.client.exits import LAUNCHER_LOCK
 from headrace.core.config import Config, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
+from headrace.core.migrations import FORMAT
 from headrace.core.run import Run, check_path, create_secret, is_held, locked
 from headrace.transport.keepers import ask
 from headrace.transport.local import count_ours
@@ -27,6 +28,7 @@ Settings = Mapping[str, Mapping[str, Any]]
 NOTES = {
     "keepers": "1, 3 or 5 of host:port. Each keeper's etcd member takes the next two ports.",
     "id": "Tells this run from any other that has the same secret. Leave it as it is.",
+    "format": "Says which release made the run. Leave it as it is.",
     "seed": "Keys the permutation that decides which samples go first.",
     "lost_after_s": "A node that is silent for this long is declared lost, with the samples that it held.",
     "tls": 'Control and file links are always under TLS. With "all", so are samples and gradients.',
@@ -113,7 +115,7 @@ def check_not_live(run: Run) -> None:
 def create_run(directory: Path, settings: Settings) -> None:
     run = settings.get("run", {})
     if isinstance(run, Mapping):  # or else `render` says what is wrong
-        settings = {**settings, "run": {"id": 1 + secrets.randbelow((1 << 63) - 1), **run}}
+        settings = {**settings, "run": {"id": 1 + secrets.randbelow((1 << 63) - 1), "format": FORMAT, **run}}
     text = render(settings)
     draft = directory / "run.toml.new"
     try:

@@ -42,7 +42,12 @@ class Kinds:
         self.declared[kind] = declaration
 
     def _check_held_out(self, cut: Cut) -> None:
-        """A window is dropped if only some of its steps are held out, so enough must fit in a stretch."""
+        """A window is dropped if only some of its steps are held out, so enough must fit in a stretch.
+
+        A run of an earlier release cannot change its stretch, so it goes on: see `Holdout.splits`.
+        """
+        if not self._config.run.format and cut.later_steps == 1:
+            return
         training, least = self._config.training, 2 * cut.later_steps * cut.target_after
         if training.held_out_share and training.held_out_steps < least:
             raise ValueError(
