@@ -7,6 +7,6 @@
 **Cause.** The trial looked only at the optimizer's own attributes, and only during its three steps.
 
 **Fix.** It also looks inside those three. After each update, an attribute that has its first tensor like a weight must have it in the `state_dict` too.
-State in a closure or a global variable, and a number that first changes late, still show only when a repeat or a peer gets another result.
+Closures and global variables came with [566](bug-566-state-in-a-closure.md).
 
 **Test.** `tests/trainer/test_foreign_parts.py`.

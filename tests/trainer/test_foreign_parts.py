@@ -1,7 +1,10 @@
 """Other people's optimizers, wrappers and buffers resume and export as in plain PyTorch, or are refused."""
 
 import copy
+import functools
 import itertools
+import sys
+import types
 
 import numpy as np
 import pytest
@@ -96,6 +99,110 @@ def test_so_is_state_that_is_kept_further_away_or_made_later(where, at):
         script.train(range(at), script.replica())
 
 
+SLOW = None
+
+
+def in_a_closure(slow):
+    return lambda: slow
+
+
+def in_a_global(slow):
+    global SLOW
+    SLOW = slow
+    return lambda: SLOW
+
+
+def in_a_module(slow):
+    module = sys.modules[__name__]
+    module.SLOW = slow
+    return lambda: module.SLOW
+
+
+def in_a_class(slow):
+    kind = type("Store", (), {"kept": slow})
+    return lambda: kind.kept
+
+
+def in_a_slot(slow):
+    (store := type("Store", (), {"__slots__": ["kept"]})()).kept = slow
+    return lambda: store.kept
+
+
+def in_a_generator(slow):
+    def again(kept):
+        while True:
+            yield kept
+
+    values = again(slow)
+    return lambda: next(values)
+
+
+KEEPERS = [
+    *(in_a_closure, in_a_global, in_a_module, in_a_class, in_a_slot, in_a_generator),
+    lambda slow: lambda kept=slow: kept,
+    lambda slow: functools.partial(lambda kept: kept, slow),
+]
+
+
+def pulled_back(keep, is_patched=False, saves=False):
+    """A Lookahead whose count is saved, and whose slow weights lie wherever `keep` puts them."""
+    script = Script()
+    weight = script.model.weight.data
+    slow = keep(weight.clone())
+
+    class Outside(optim.SGD):
+        @torch.no_grad()
+        def step(self):
+            optim.SGD.step(self)
+            self.param_groups[0]["count"] += 1
+            if self.param_groups[0]["count"] % 10 == 0:
+                weight.copy_(slow().lerp_(weight, 0.5))
+
+        def state_dict(self):
+            return super().state_dict() | ({"slow": slow()} if saves else {})
+
+        def load_state_dict(self, saved):
+            super().load_state_dict(saved)
+            if saves:
+                slow().copy_(saved["slow"])
+
+    groups = [{"params": script.model.parameters(), "count": 0}]
+    script.optimizer = (optim.SGD if is_patched else Outside)(groups, 0.1)
+    if is_patched:
+        script.optimizer.step = types.MethodType(Outside.step, script.optimizer)
+    return script
+
+
+@pytest.mark.parametrize("is_patched", [False, True])
+@pytest.mark.parametrize("keep", KEEPERS)
+def test_so_is_state_that_is_in_no_attribute(keep, is_patched):
+    with pytest.raises(HeadraceError, match=r"`(slow|SLOW|kept|args)` outside its state_dict"):
+        pulled_back(keep, is_patched).replica()
+
+
+def test_so_is_state_that_a_closure_gets_later():
+    script, kept = Script(), []
+    script.optimizer = Hiding(script.model, lambda _, model: kept.append(model.weight), 9)
+    script.train(range(8), replica := script.replica())
+    with pytest.raises(HeadraceError, match="`kept` outside its state_dict"):
+        script.train(range(8, 9), replica)
+
+
+def test_so_is_a_count_in_a_schedulers_function():
+    calls = itertools.count()
+    with pytest.raises(HeadraceError, match="`count` outside its state_dict"):
+        scheduled(lambda o: schedules.LambdaLR(o, lambda _: 0.5 ** (next(calls) // 50))).replica()
+
+
+def beside_an_average():
+    """The schedule reads an object of the script's, which also holds a copy of the model and its data."""
+    script = Script()
+    run = Helper(copy.deepcopy(script.model))
+    run.warmup, run.data = 5, np.broadcast_to(0.0, 1 << 40)
+    script.scheduler = schedules.LambdaLR(script.optimizer, lambda n: min(1, n / run.warmup, len(run.data)))
+    return script
+
+
 def test_so_is_a_schedulers():
     class Forgetful(Decay):
         def state_dict(self):
@@ -116,6 +223,8 @@ def with_muon(scheduler):
 SCRIPTS = {
     "lookahead": lambda: looking_ahead(("count", "slow"), False),
     "lazy lookahead": lambda: looking_ahead(("count", "slow"), True),
+    "a closure that is saved": lambda: pulled_back(in_a_closure, saves=True),
+    "a schedule beside an average": beside_an_average,
     "one scheduler for all": lambda: with_muon(lambda o: schedules.CosineAnnealingLR(o, 30)),
     "a scheduler each": lambda: with_muon(
         lambda o: Named(a=schedules.StepLR(o.parts[0], 5), b=schedules.LambdaLR(o.parts[1], lambda n: 0.9**n))

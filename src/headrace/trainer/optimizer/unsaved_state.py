@@ -1,11 +1,13 @@
-"""Finds state that an optimizer or a scheduler keeps in its attributes, and not in its `state_dict`.
+"""Finds state that an optimizer or a scheduler keeps elsewhere than in its `state_dict`.
 
-Such state may first act long after the trial's few steps, as a Lookahead's slow weights do. So the attributes
-themselves are compared, around two trials that take the same steps from the same saved state. Two kinds are
-state: one that the trials leave different, as they do a count; and a tensor like a weight that neither a load
-nor a step renews, unless it is a constant of the script's, such as a mask.
+Such state may first act long after the trial's few steps, as a Lookahead's slow weights do. So its
+attributes, and the other variables that its code can reach (variables.py), are compared around two trials
+that take the same steps from the same saved state. Two kinds are state: one that the trials leave different,
+as they do a count; and a tensor like a weight that neither a load nor a step renews, unless it is a constant
+of the script's, such as a mask.
 """
 
+import math
 from collections.abc import Iterator
 from types import SimpleNamespace
 from typing import Any
@@ -19,6 +21,11 @@ from headrace.storage import snapshot
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.schedulers import parts_of
 from headrace.trainer.optimizer.stepping import Stepping
+from headrace.trainer.optimizer.variables import Path, Variable, Variables, package_of
+
+DATA_ELEMENTS = (
+    1 << 24
+)  # an array that is this much larger than the model is the script's data: it is not read
 
 
 class UnsavedState:
@@ -27,36 +34,37 @@ class UnsavedState:
         self._stepping = stepping
         holders = [*optimizing.optimizers_in(stepping.optimizer), *parts_of(stepping.scheduler)]
         self._holders = [each for each in holders if not type(each).__module__.startswith("torch.")]
-        self._packages = {*map(_package, self._holders)} - {"headrace"}
+        self._packages = {package_of(type(each)) for each in self._holders} - {"headrace"}
         self._holders += stepping.gradients.parameters if self._packages else []  # state may be put on them
-        self._judged: set[tuple[int, str]] = set()  # the attributes that have had tensors like weights
-        self._constants = {
-            id(v): v for _, _, values in self._attributes() for v in values if self._is_constant(v)
-        }
-        self._digests: dict[tuple[int, str], list[int]] = {}  # of each attribute, after the first trial
+        self._variables = Variables(holders, stepping.parameters)
+        self._most_elements = DATA_ELEMENTS + sum(each.numel() for each in stepping.gradients.parameters)
+        self._judged: set[Path] = set()  # the places that have had tensors like weights
+        self._constants = {id(v): v for place in self._data() for v in place.values if self._is_constant(v)}
+        self._digests: dict[Path, list[int]] = {}  # of each place, after the first trial
         self._tensors: dict[int, tuple[Tensor, int]] = {}  # those like weights, with their counts of writes
 
     def note_first_trial(self) -> None:
-        for holder, name, values in self._attributes():
-            self._digests[id(holder), name] = sorted(map(snapshot.digest, values))
+        self._judged = set()
+        for _, path, values in self._data():
+            self._digests[path] = sorted(map(snapshot.digest, values))
             suspects = (v for v in values if self._weights_like(v) and id(v) not in self._constants)
             self._tensors |= {id(value): (value, value._version) for value in suspects}
 
     def check_second_trial(self) -> None:
-        for holder, name, values in self._attributes():
+        for holder, path, values in self._data():
             is_kept = any(id(v) in self._tensors and self._tensors[id(v)][1] == v._version for v in values)
-            if is_kept or sorted(map(snapshot.digest, values)) != self._digests.get((id(holder), name), []):
-                raise _unsaved(holder, name)
-        self._judged = {(id(holder), name) for holder, name in self._places() if self._arrays(holder, name)}
+            if is_kept or sorted(map(snapshot.digest, values)) != self._digests.get(path, []):
+                raise _unsaved(holder, path[-1])
+        self._judged = {path for _, path, values in self._places() if self._arrays(values)}
         self._constants, self._tensors = {}, {}
 
     def check_update(self) -> None:
         """After each one, for state that is first made at a later step than the trial's."""
-        for holder, name in self._places():
-            if (id(holder), name) not in self._judged and (arrays := self._arrays(holder, name)):
+        for holder, path, values in self._places():
+            if arrays := self._arrays(values):
                 if not (isinstance(holder, Tensor) or self._are_saved(arrays)):  # the loop may mark weights
-                    raise _unsaved(holder, name)
-                self._judged.add((id(holder), name))
+                    raise _unsaved(holder, path[-1])
+                self._judged.add(path)
 
     def _are_saved(self, arrays: list[Tensor]) -> bool:
         """Each is a view of a weight, or has its equal in the `state_dict`, which may make copies."""
@@ -65,21 +73,29 @@ class UnsavedState:
         saved = {snapshot.digest(each) for each in state if self._weights_like(each)}
         return all(each.data_ptr() in weights or snapshot.digest(each) in saved for each in arrays)
 
-    def _places(self) -> list[tuple[Any, str]]:
-        return [(holder, name) for holder in self._holders for name in _attributes_of(holder)]
+    def _places(self) -> Iterator[Variable]:
+        """Those that are not yet judged."""
+        for holder in self._holders:
+            for name in [*_attributes_of(holder)]:
+                if (path := (id(holder), name)) not in self._judged:
+                    yield Variable(holder, path, self._reach(holder, name))
+        yield from (each for each in self._variables.find() if each.path not in self._judged)
 
-    def _arrays(self, holder: Any, name: str) -> list[Tensor]:
-        return [each for each in self._reach(holder, name) if self._weights_like(each)]
+    def _arrays(self, values: list[Any]) -> list[Tensor]:
+        return [each for each in values if self._weights_like(each)]
 
-    def _saved(self) -> dict[int, Tensor]:
-        whole = [self._stepping.state(), self._stepping.tensors()] if self._holders else []
-        return {id(each): each for each in optimizing.contents(whole) if isinstance(each, Tensor)}
-
-    def _attributes(self) -> Iterator[tuple[Any, str, list[Any]]]:
+    def _data(self) -> list[Variable]:
         """With the numbers and arrays in each, but for the tensors that are saved as they are."""
-        saved = self._saved()
-        for holder, name in self._places():
-            yield holder, name, [v for v in self._reach(holder, name) if _is_data(v) and id(v) not in saved]
+        places = [(place, [*filter(self._is_data, place.values)]) for place in self._places()]
+        whole = [self._stepping.state(), self._stepping.tensors()] if places else []
+        saved = {id(each): each for each in optimizing.contents(whole) if isinstance(each, Tensor)}
+        return [place._replace(values=[v for v in data if id(v) not in saved]) for place, data in places]
+
+    def _is_data(self, value: Any) -> bool:
+        """Not a flag, as PyTorch's own load adds some."""
+        if isinstance(value, Tensor | np.ndarray):
+            return math.prod(value.shape) <= self._most_elements
+        return isinstance(value, int | float | np.number) and not isinstance(value, bool)
 
     def _reach(self, holder: Any, name: str) -> list[Any]:
         """All that an attribute holds, also inside the holder's helper objects."""
@@ -94,7 +110,9 @@ class UnsavedState:
         """A copy of the model, a namespace, or an object of a class from the same package as a holder."""
         if isinstance(value, nn.Module):
             return set(self._stepping.parameters).isdisjoint(value.parameters())
-        is_own = _package(value) in self._packages and not any(value is each for each in self._holders)
+        is_own = package_of(type(value)) in self._packages and not any(
+            value is each for each in self._holders
+        )
         return is_own or isinstance(value, SimpleNamespace)
 
     def _weights_like(self, value: Any) -> list[Tensor]:
@@ -116,18 +134,9 @@ def _attributes_of(holder: Any) -> dict[str, Any]:
     return getattr(holder, "__dict__", {})
 
 
-def _package(value: Any) -> str:
-    return type(value).__module__.partition(".")[0]
-
-
 def _unsaved(holder: Any, name: str) -> HeadraceError:
     who = "The optimizer" if isinstance(holder, Tensor) else type(holder).__name__
     return HeadraceError(
         f"{who} is not reproducible, as it keeps `{name}` outside its state_dict, where a trainer that joins "
         "or resumes would lack it: save it in state_dict, and restore it in load_state_dict."
     )
-
-
-def _is_data(value: Any) -> bool:
-    """Not a flag, as PyTorch's own load adds some."""
-    return isinstance(value, Tensor | np.ndarray | int | float | np.number) and not isinstance(value, bool)

@@ -1,0 +1,155 @@
+"""The variables that a step's own code can reach, other than the attributes of the optimizer or scheduler.
+
+They are closures, globals, default arguments, a generator's locals, and attributes of classes, modules and
+other objects. The script shares many of those, and keeps other things there, such as an average of the model.
+So only names that the step's code mentions are followed, and the code of other libraries is not read.
+"""
+
+import dis
+import sys
+import sysconfig
+from collections import deque
+from contextlib import suppress
+from functools import cache, partial
+from itertools import count
+from types import CodeType, FunctionType, GeneratorType, MemberDescriptorType, MethodType, ModuleType
+from typing import Any, NamedTuple
+
+from torch import nn
+
+# What Headrace or PyTorch calls in a step, and where PyTorch's schedulers keep the script's functions.
+ENTRIES = frozenset({"step", "get_lr", "lr_lambdas", "_scale_fn_custom", "__call__", "__getitem__"})
+_LIBRARIES = tuple(sysconfig.get_path(each) for each in ("stdlib", "purelib", "platlib"))
+
+
+Path = tuple[
+    Any, ...
+]  # a holder's `id`, and the names that lead from it: a load may replace what lies between
+
+
+class Variable(NamedTuple):
+    holder: Any  # the optimizer or scheduler from which it is reached
+    path: Path
+    values: list[Any]  # all that it holds
+
+
+class Variables:
+    def __init__(self, holders: list[Any], parameters: list[Any]) -> None:
+        self._holders, self._parameters = holders, set(parameters)
+        self._packages = {package_of(type(each)) for each in holders} - {"torch", "headrace"}
+        self._longest = 1024 + 4 * len(parameters)  # a longer list is the script's data, and is not read
+        self._names = set(ENTRIES)
+
+    def find(self) -> list[Variable]:
+        while True:
+            known = len(self._names)
+            found = self._walk()
+            if len(self._names) == known:  # or an object may have been passed before its attribute was named
+                return found
+
+    def _walk(self) -> list[Variable]:
+        found: dict[Path, Variable] = {}
+        owners: list[tuple[Any, Path, Any]] = [(each, (id(each),), each) for each in self._holders]
+        entered = {*map(id, self._holders)}
+        for holder, way, owner in owners:
+            for name, value in self._entries(owner).items():
+                path, values = (*way, name), self._contents(value)
+                for each in values:
+                    if id(each) not in entered and not isinstance(each, _PLAIN):
+                        entered.add(id(each))
+                        owners.append((holder, path, each))
+                if owner is not holder:
+                    found.setdefault(path, Variable(holder, path, [])).values.extend(values)
+        return [*found.values()]
+
+    def _contents(self, value: Any) -> list[Any]:
+        found, entered = [value], set()
+        for each in found:
+            if id(each) in entered:
+                continue
+            entered.add(id(each))
+            if isinstance(each, _CONTAINERS) and len(each) <= self._longest:
+                found += each.values() if isinstance(each, dict) else each
+            elif isinstance(each, nn.Module) and self._parameters.isdisjoint(each.parameters()):
+                found += each.parameters()  # it may be a copy of the model
+        return found
+
+    def _entries(self, owner: Any) -> dict[str, Any]:
+        if isinstance(owner, MethodType):
+            return {"self": owner.__self__, "function": owner.__func__}
+        if isinstance(owner, staticmethod | classmethod | property):
+            return {"function": owner.fget if isinstance(owner, property) else owner.__func__}
+        if isinstance(owner, partial):
+            return {"function": owner.func, "args": owner.args, **owner.keywords}
+        if isinstance(owner, GeneratorType) and (frame := owner.gi_frame):
+            return self._globals(frame.f_code, frame.f_globals) | dict(frame.f_locals)
+        if isinstance(owner, FunctionType):
+            return self._of_function(owner) | self._attributes(owner)
+        if isinstance(owner, count):
+            return {"count": hash(repr(owner))}
+        if isinstance(owner, type | ModuleType):
+            is_read = self._is_own(owner.__module__ if isinstance(owner, type) else owner.__name__)
+        else:
+            is_read = package_of(type(owner)) != "headrace"
+        return self._attributes(owner) if is_read else {}
+
+    def _attributes(self, owner: Any) -> dict[str, Any]:
+        """Without running any of its code."""
+        own = getattr(owner, "__dict__", {}) if type(owner).__dictoffset__ else {}
+        if isinstance(owner, nn.Module):
+            own = {**owner._modules, **own}
+        found = {name: own[name] for name in sorted(own.keys() & {*self._names, "__wrapped__"})}
+        kinds = owner.__mro__[1:] if isinstance(owner, type) else type(owner).__mro__
+        found["__class__"] = kinds = tuple(kind for kind in kinds if self._is_own(kind.__module__))
+        for kind in () if isinstance(owner, type) else kinds:
+            for name in sorted(vars(kind).keys() & self._names):
+                if isinstance(slot := vars(kind)[name], MemberDescriptorType):
+                    with suppress(AttributeError):  # it is not set yet
+                        found[name] = slot.__get__(owner)
+        return found
+
+    def _of_function(self, function: FunctionType) -> dict[str, Any]:
+        if not self._is_own(function.__globals__.get("__name__", "")):
+            return {}
+        code, defaults = function.__code__, function.__defaults__ or ()
+        found = self._globals(code, function.__globals__) | (function.__kwdefaults__ or {})
+        found |= zip(reversed(code.co_varnames[: code.co_argcount]), reversed(defaults), strict=False)
+        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+            with suppress(ValueError):  # it is not set yet
+                found[name] = cell.cell_contents
+        return found
+
+    def _globals(self, code: CodeType, namespace: dict[str, Any]) -> dict[str, Any]:
+        names, of_globals = _names_in(code)
+        self._names |= names
+        return {name: namespace[name] for name in of_globals if name in namespace}
+
+    def _is_own(self, module: str) -> bool:
+        """Whether it is a part of the script, or of the package that the optimizer or scheduler is from."""
+        package = module.partition(".")[0]
+        if package in self._packages or package == "__main__":
+            return True
+        if package in ("torch", "headrace") or package in sys.stdlib_module_names:
+            return False
+        return not (getattr(sys.modules.get(module), "__file__", None) or "").startswith(_LIBRARIES)
+
+
+_CONTAINERS = (dict, list, tuple, deque, set)
+_PLAIN = (*_CONTAINERS, int, float, str, bytes, type(None))
+
+
+def package_of(kind: type) -> str:
+    return kind.__module__.partition(".")[0]
+
+
+@cache
+def _names_in(code: CodeType) -> tuple[frozenset[str], tuple[str, ...]]:
+    """The attributes that it and the functions inside it mention, also as for `getattr`; and the globals."""
+    names = {*code.co_names, *(each for each in code.co_consts if isinstance(each, str))}
+    of_globals = [each.argval for each in dis.get_instructions(code) if each.opname.endswith("_GLOBAL")]
+    for inner in code.co_consts:
+        if isinstance(inner, CodeType):
+            more, more_globals = _names_in(inner)
+            names |= more
+            of_globals += more_globals
+    return frozenset(names), tuple(of_globals)
