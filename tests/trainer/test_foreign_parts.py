@@ -182,7 +182,7 @@ def test_so_is_state_that_is_in_no_attribute(keep, is_patched):
 
 def test_so_is_state_that_a_closure_gets_later():
     script, kept = Script(), []
-    script.optimizer = Hiding(script.model, lambda _, model: kept.append(model.weight), 9)
+    script.optimizer = Hiding(script.model, lambda _, model: kept or kept.append(model.weight), 9)
     script.train(range(8), replica := script.replica())
     with pytest.raises(HeadraceError, match="`kept` outside its state_dict"):
         script.train(range(8, 9), replica)

@@ -8,10 +8,11 @@ So only names that the step's code mentions are followed, and the code of other 
 import dis
 import sys
 import sysconfig
-from collections import deque
+from collections import ChainMap, deque
+from collections.abc import Mapping
 from contextlib import suppress
 from functools import cache, partial
-from itertools import count
+from itertools import count, pairwise
 from types import CodeType, FunctionType, GeneratorType, MemberDescriptorType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
@@ -82,7 +83,7 @@ class Variables:
         if isinstance(owner, partial):
             return {"function": owner.func, "args": owner.args, **owner.keywords}
         if isinstance(owner, GeneratorType) and (frame := owner.gi_frame):
-            return self._globals(frame.f_code, frame.f_globals) | dict(frame.f_locals)
+            return self._named_in(frame.f_code, frame.f_globals) | dict(frame.f_locals)
         if isinstance(owner, FunctionType):
             return self._of_function(owner) | self._attributes(owner)
         if isinstance(owner, count):
@@ -111,18 +112,18 @@ class Variables:
     def _of_function(self, function: FunctionType) -> dict[str, Any]:
         if not self._is_own(function.__globals__.get("__name__", "")):
             return {}
-        code, defaults = function.__code__, function.__defaults__ or ()
-        found = self._globals(code, function.__globals__) | (function.__kwdefaults__ or {})
-        found |= zip(reversed(code.co_varnames[: code.co_argcount]), reversed(defaults), strict=False)
+        code, defaults, cells = function.__code__, function.__defaults__ or (), {}
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             with suppress(ValueError):  # it is not set yet
-                found[name] = cell.cell_contents
+                cells[name] = cell.cell_contents
+        found = self._named_in(code, ChainMap(cells, function.__globals__)) | (function.__kwdefaults__ or {})
+        found.update(zip(reversed(code.co_varnames[: code.co_argcount]), reversed(defaults), strict=False))
         return found
 
-    def _globals(self, code: CodeType, namespace: dict[str, Any]) -> dict[str, Any]:
-        names, of_globals = _names_in(code)
+    def _named_in(self, code: CodeType, namespace: Mapping[str, Any]) -> dict[str, Any]:
+        names, variables = _names_in(code)
         self._names |= names
-        return {name: namespace[name] for name in of_globals if name in namespace}
+        return {name: namespace[name] for name in variables if name in namespace}
 
     def _is_own(self, module: str) -> bool:
         """Whether it is a part of the script, or of the package that the optimizer or scheduler is from."""
@@ -144,12 +145,18 @@ def package_of(kind: type) -> str:
 
 @cache
 def _names_in(code: CodeType) -> tuple[frozenset[str], tuple[str, ...]]:
-    """The attributes that it and the functions inside it mention, also as for `getattr`; and the globals."""
+    """The attributes that it and the functions inside it mention, also as for `getattr`; and the variables.
+
+    A variable that is only appended to is a log, which cannot act on a step.
+    """
     names = {*code.co_names, *(each for each in code.co_consts if isinstance(each, str))}
-    of_globals = [each.argval for each in dis.get_instructions(code) if each.opname.endswith("_GLOBAL")]
+    variables = [
+        each.argval
+        for each, following in pairwise(i for i in dis.get_instructions(code) if i.opname != "EXTENDED_ARG")
+        if each.opname.endswith(("_GLOBAL", "_DEREF")) and following.argval != "append"
+    ]
     for inner in code.co_consts:
         if isinstance(inner, CodeType):
-            more, more_globals = _names_in(inner)
-            names |= more
-            of_globals += more_globals
-    return frozenset(names), tuple(of_globals)
+            names |= _names_in(inner)[0]
+            variables += _names_in(inner)[1]
+    return frozenset(names), tuple(variables)
