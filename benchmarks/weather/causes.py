@@ -1,4 +1,4 @@
-"""Where the trainers' time goes in each stretch: what the share of the ceiling is short of 1, cause by cause."""
+"""Where the trainers' time goes in each stretch, and so what keeps its share of the ceiling from 1."""
 
 from collections import Counter, defaultdict
 
