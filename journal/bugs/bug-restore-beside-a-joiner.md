@@ -11,4 +11,4 @@ a millisecond before a restore undid that. No promise was broken, since the vers
 
 **Cost.** A restore may come up to 2 s later, which is how long a snapshot is kept.
 
-**Test.** The seed, in `tests/simulator/test_seeds.py`.
+**Test.** The seed, and the last story in `tests/protocol/test_outdated_snapshot.py`.

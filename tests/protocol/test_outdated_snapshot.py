@@ -80,3 +80,19 @@ def test_nor_does_a_donor_keep_it_waiting_for_an_update_that_a_restore_has_made_
     run = RunFacts(1, 5.0, SimpleNamespace(backlog_updates=4), assignment, MODEL, version=5)
     answers = SnapshotDonor().step(ReaderAsked("joiner", WantSnapshot(5)), run, [session], now=0.0)
     assert answers == [AnswerReader("joiner", Unavailable())]
+
+
+def test_no_restore_begins_while_a_joiner_can_have_a_snapshot_that_a_stager_has_kept():
+    """Seed 943364 found the leader undoing a version as it sent a joiner for it (I20)."""
+    with story(homes=(0,), stagers=2) as run:
+        run.train(2)
+        joiner = run.add_trainer(stager=1)
+        run.until("it contributes", lambda: joiner in run.contributors(run.version))
+        answer = run.hold(Snapshot, to="stager-0")
+        run.kill("trainer-0", joiner)
+        run.start("trainer-0")
+        run.until("it has been sent for the snapshot", lambda: answer.caught)
+        run.wait(1.2)
+        answer.release()
+        run.train(3)
+        assert not run.restores

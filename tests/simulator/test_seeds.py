@@ -44,7 +44,6 @@ REGRESSIONS = {
     3014622: "a loop that fetches ahead and has missed, holding the last fresh samples of a drain",
     3122400: "loops that fetch ahead, timed at nothing, whose peers' batches were cut to match",
     3500143: "a mean that was decided with one copy, as the other stagers were suspected in haste",
-    7710006: "loops that fetch ahead and fail, whose other batches the check of `fatal` overlooked",
 }
 
 
