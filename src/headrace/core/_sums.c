@@ -13,6 +13,9 @@
 #include <math.h>
 #include <stdint.h>
 #include <string.h>
+#ifdef __x86_64__
+#include <xmmintrin.h>
+#endif
 
 #define INLINE static inline __attribute__((always_inline))
 
@@ -22,9 +25,9 @@ typedef double f64 __attribute__((aligned(1), may_alias));
 typedef uint32_t u32 __attribute__((aligned(1), may_alias));
 typedef uint16_t u16 __attribute__((aligned(1), may_alias));
 
-enum { BLOCK = 32, SQUARES_RUN = 1 << 12, AHEAD_BYTES = 1024, LINE = 64 };
-typedef enum { ADD_F32, ADD_F64, ADD_PAIRS, SCALE_F32, SCALE_F64, NARROW, WIDEN, KERNELS } Kernel;
-static const Py_ssize_t IN_BYTES[KERNELS] = {4, 8, 4, 4, 8, 4, 2}, OUT_BYTES[KERNELS] = {4, 8, 4, 4, 8, 2, 4};
+enum { BLOCK = 32, SQUARES_RUN = 1 << 12, STREAM_RUN = 256, AHEAD_BYTES = 1024, LINE = 64 };
+typedef enum { ADD_F32, ADD_F64, ADD_PAIRS, SCALE_F32, SCALE_F64, NARROW, WIDEN, STREAM_F32, KERNELS } Kernel;
+static const Py_ssize_t IN_BYTES[KERNELS] = {4, 8, 4, 4, 8, 4, 2, 4}, OUT_BYTES[KERNELS] = {4, 8, 4, 4, 8, 2, 4, 4};
 
 typedef struct {
     Kernel kernel;
@@ -126,6 +129,30 @@ SCALE(scale_f32, float, f32, f32, ONE_NAN)
 SCALE(scale_f64, double, f64, f64, ONE_NAN)
 SCALE(narrow, float, f32, u16, AS_BFLOAT16)
 
+/* As scale_f32, but past the cache: an ordinary store first reads its line from memory. */
+INLINE double stream_f32(Job job) {
+#ifdef __x86_64__
+    if ((uintptr_t)job.out % sizeof(float)) return scale_f32(job);
+    float scaled[STREAM_RUN] __attribute__((aligned(LINE))), *out = job.out;
+    double squares = 0;
+    Py_buffer rest = job.inputs[0];
+    Job run = {job.kernel, &rest, 1, 0, scaled, job.number};
+    for (Py_ssize_t left = job.elements; left; left -= run.elements, out += run.elements) {
+        Py_ssize_t to_line = -(uintptr_t)out % LINE / sizeof(float);
+        run.elements = Py_MIN(left, to_line ? to_line : STREAM_RUN);
+        squares += scale_f32(run);
+        rest.buf = (char *)rest.buf + run.elements * sizeof(float);
+        Py_ssize_t at = 0;
+        for (; !to_line && at + 4 <= run.elements; at += 4) _mm_stream_ps(out + at, _mm_load_ps(scaled + at));
+        for (; at < run.elements; at++) out[at] = scaled[at];
+    }
+    _mm_sfence(); /* or another process could hear of these values before it sees them */
+    return (float)squares;
+#else
+    return scale_f32(job);
+#endif
+}
+
 INLINE void widen(const u16 *packed, u32 *out, Py_ssize_t elements) {
     for (Py_ssize_t i = 0; i < elements; i++) out[i] = (uint32_t)packed[i] << 16;
 }
@@ -137,6 +164,7 @@ INLINE double work(Job job) {
     case ADD_PAIRS: IN_BLOCKS(add_pairs, 0, job.elements, job); return 0;
     case SCALE_F32: return scale_f32(job);
     case SCALE_F64: return scale_f64(job);
+    case STREAM_F32: return stream_f32(job);
     case NARROW: return narrow(job);
     default: widen(job.inputs[0].buf, job.out, job.elements); return 0;
     }

@@ -31,7 +31,7 @@ UPPER, SHIFT, HALF = np.uint32(0xFFFF0000), np.uint32(16), np.uint32(0x7FFF)
 class Kernel(IntEnum):
     """Numbered as in _sums.c."""
 
-    ADD_F32, ADD_F64, ADD_PAIRS, SCALE_F32, SCALE_F64, NARROW, WIDEN = range(7)
+    ADD_F32, ADD_F64, ADD_PAIRS, SCALE_F32, SCALE_F64, NARROW, WIDEN, STREAM_F32 = range(8)
 
 
 _ADDS = {"f": Kernel.ADD_F32, "d": Kernel.ADD_F64}  # by NumPy's character for the dtype
@@ -55,15 +55,18 @@ def add(terms: Sequence[Vector], out: Vector, model: ModelSpec, lo: int, divisor
     return out
 
 
-def scale(source: Vector, factor: float, out: Vector) -> float:
+def scale(source: Vector, factor: float, out: Vector, is_cold: bool = False) -> float:
     """`out` becomes `source * factor`: in the same dtype, or from float32 as bfloat16 if it is uint16.
 
     Returns the sum of the squares of the products, in the source's precision. It is a test for finiteness:
     its last bits depend on whether the native half was built. `out` may be `source`.
+    `is_cold` says that `out` is not in the cache, and would not stay there until it is read.
     """
     kernel = _SCALES.get(source.dtype.char + out.dtype.char)
     if kernel is None or source.shape != out.shape:
         raise ValueError(f"cannot scale {source.dtype}{source.shape} into {out.dtype}{out.shape}")
+    if is_cold and kernel == Kernel.SCALE_F32:
+        kernel = Kernel.STREAM_F32
     return run(kernel, (np.ascontiguousarray(source),), out, float(factor))
 
 

@@ -27,6 +27,7 @@ from headrace.trainer.threads import side_by_side
 
 ALIGNED_VALUES = 16  # PyTorch aligns a new tensor to 64 bytes
 VALUES_PER_THREAD = 1 << 20  # for fewer, starting a thread costs more than it saves
+COLD_BYTES = 16 << 20  # a vector of this size does not stay in the cache from one round to the next
 HOST = torch.device("cpu")
 
 
@@ -91,7 +92,7 @@ class Gradients:
         # If even the squares are finite, no sum of such gradients can overflow.
         if self.blocks:
             return math.isfinite(int8.pack(source, factor, out, seed + start // int8.VALUES))
-        return math.isfinite(sums.scale(source, factor, out))
+        return math.isfinite(sums.scale(source, factor, out, is_cold=vector.nbytes >= COLD_BYTES))
 
     def flags_in(self, vector: NDArray[Any]) -> NDArray[Any]:
         return vector[self._flags_at : self.elements]

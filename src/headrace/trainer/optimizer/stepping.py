@@ -1,7 +1,6 @@
 """A replica's optimizer and scheduler: how they are stepped, saved and loaded."""
 
 from contextlib import nullcontext
-from functools import partial
 from typing import Any
 
 from numpy.typing import NDArray
@@ -12,6 +11,7 @@ from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.hyperparameters import Hyperparameters
 from headrace.trainer.optimizer.schedulers import Scheduling
+from headrace.trainer.optimizer.sweep import sweep
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks
 
 
@@ -45,17 +45,23 @@ class Stepping:
         rates = [value for group in groups for value in group.values() if isinstance(value, Tensor)]
         return [*self.tensors(), *groups, *rates]
 
-    def step_optimizer(self, vector: NDArray[Any], hooks: StepHooks = NO_HOOKS) -> None:
+    def step_optimizer(self, vector: NDArray[Any], hooks: StepHooks = NO_HOOKS) -> list[tuple[Tensor, int]]:
+        """Returns the tensors that it has hashed on the way, if any, with their hashes."""
         try:
             read_only = not hooks and optimizing.only_reads_gradients(self.optimizer)
+            stand_ins = None
             if read_only and self.hides_mean:  # any thread could write to a parameter's own `.grad`
                 stand_ins = self.gradients.stand_ins(vector, self._clip_norm)
-                step = partial(optimizing.step_stand_ins, self.optimizer, stand_ins)
             else:
                 self.gradients.install(vector, self._clip_norm, read_only)
-                step = partial(hooks.step, self.optimizer)
             with optimizing.as_written(), nullcontext() if self._thread_proof else optimizing.on_one_thread():
-                step()
+                if stand_ins is None:
+                    hooks.step(self.optimizer)
+                elif hashed := sweep(self.optimizer, stand_ins):
+                    return hashed
+                else:
+                    optimizing.step_stand_ins(self.optimizer, stand_ins)
+            return []
         finally:
             self.clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
 

@@ -11,6 +11,7 @@ import torch
 from torch import Tensor
 
 from headrace.trainer.device import digest, hash_tensors
+from headrace.trainer.optimizer.schedulers import parts_of
 from headrace.trainer.optimizer.shadow import Hashed
 from headrace.trainer.optimizer.stepping import Stepping
 
@@ -22,22 +23,35 @@ class MomentHashes:
         self._optimizer = stepping.optimizer
         self._of_model = {*map(id, stepping.tensors())}  # an optimizer may list these in its state too
         self._last: list[tuple[weakref.ref[Tensor], Hashed]] = []
+        self._stepped: list[tuple[Tensor, Hashed]] = []  # weights too
+        kinds = map(type, parts_of(stepping.scheduler))
+        self._is_scheduler_stock = all(kind.__module__.startswith(("torch.", "headrace.")) for kind in kinds)
+
+    def note_step(self, hashed: list[tuple[Tensor, int]]) -> None:
+        """The next digest need not read these, unless the user's code may have written to them by then."""
+        has_hooks = any(hooks for name, hooks in vars(self._optimizer).items() if "state_dict" in name)
+        if hashed and self._is_scheduler_stock and not has_hooks:
+            self._stepped = [(tensor, Hashed.of(tensor, value)) for tensor, value in hashed]
 
     def digest(self, state: Any) -> int:
-        """Reads all of it."""
+        """Reads all of it, but for what was just hashed in a step."""
+        stepped, self._stepped = self._stepped, []
+        known = {id(tensor): hashed.hash for tensor, hashed in stepped if hashed.seems_to_hold(tensor)}
         moments = self._moments()
-        hashes = hash_tensors(moments)
-        self._last = [(weakref.ref(m), Hashed.of(m, value)) for m, value in zip(moments, hashes, strict=True)]
-        return digest(state, dict(zip(map(id, moments), hashes, strict=True)))
+        unknown = [each for each in moments if id(each) not in known]
+        known.update(zip(map(id, unknown), hash_tensors(unknown), strict=True))
+        self._last = [(weakref.ref(each), Hashed.of(each, known[id(each)])) for each in moments]
+        return digest(state, known)
 
     def quick_digest(self, state: Any) -> int:
         """Reads all but the moments that PyTorch takes to be unchanged."""
+        self._stepped = []
         alive = [(moment, hashed) for reference, hashed in self._last if (moment := reference()) is not None]
         return digest(state, {id(m): hashed.hash for m, hashed in alive if hashed.seems_to_hold(m)})
 
     def forget(self) -> None:
         """Before the replica writes to them, as a fused step does without PyTorch counting it."""
-        self._last = []
+        self._last, self._stepped = [], []
 
     def _moments(self) -> list[Tensor]:
         state = getattr(self._optimizer, "state", None)

@@ -257,7 +257,9 @@ class TorchReplica:
             if self.ahead:
                 self.ahead.flip(user_code_follows=self._scheduler is not None or bool(state.extras.settled))
             else:
-                self._stepping.step_optimizer(vector, self._hooks)
+                hashed = self._stepping.step_optimizer(vector, self._hooks)
+                if hashed and self._moments and not state.extras.settled:
+                    self._moments.note_step(hashed)
                 self._clear_gradients()
             with self.ahead.watching() if self.ahead else nullcontext():
                 self._stepping.step_scheduler(loss)
