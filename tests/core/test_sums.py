@@ -22,6 +22,7 @@ KERNELS = {  # the dtypes read and written, and the most inputs
     Kernel.SCALE_F64: ("f8", "f8", 1),
     Kernel.NARROW: ("f4", "u2", 1),
     Kernel.WIDEN: ("u2", "f4", 1),
+    Kernel.STREAM_F32: ("f4", "f4", 1),
 }
 
 
@@ -46,6 +47,15 @@ def test_both_halves_write_the_same_bits_for_any_bits_at_any_alignment_and_nothi
                 for run, room in zip((sums.run, sums.run_in_numpy), rooms, strict=True):
                     run(kernel, inputs, room[3:-3].view(written), number)
                 assert np.array_equal(*rooms)
+
+
+@pytest.mark.parametrize("start", range(17))
+def test_scaling_past_the_cache_writes_the_same_from_any_place_in_a_line(start):
+    for length in 0, 3, 16, 255, 1000, 5003:
+        source, room = np.random.default_rng(length).random(length, "f4"), np.zeros(length + 40, "f4")
+        squares = scale(source, 3, room[start:][:length], is_cold=True)
+        assert np.array_equal(room, np.pad(source * 3, (start, 40 - start)))
+        assert squares == pytest.approx(np.square(source * 3).sum(), rel=1e-4)
 
 
 @native
@@ -77,7 +87,7 @@ def test_the_native_half_lets_other_threads_run():
 
 
 @native
-@pytest.mark.parametrize(("kernel", "sizes"), [(0, [8, 4]), (0, []), (5, [8]), (7, [8]), (-1, [8])])
+@pytest.mark.parametrize(("kernel", "sizes"), [(0, [8, 4]), (0, []), (5, [8]), (len(Kernel), [8]), (-1, [8])])
 def test_the_native_half_refuses_to_leave_a_buffer(kernel, sizes):
     with pytest.raises(ValueError, match="length"):
         sums.run(kernel, tuple(bytes(size) for size in sizes), bytearray(8), 1)

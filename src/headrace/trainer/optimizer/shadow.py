@@ -22,6 +22,7 @@ from headrace.core import hashing
 from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
 from headrace.trainer.device import as_array, hash_tensors
+from headrace.trainer.optimizer import optimizing, sweep
 
 WEIGHTS = object()  # the key of the parameter itself, beside the keys of its state
 LARGE_BYTES = 1 << 16  # a smaller tensor is copied and hashed again, which costs less than avoiding it
@@ -147,16 +148,16 @@ class Shadow:
         self.is_stepped = True
         if settings.flushes_denormals != _flushes_denormals():  # each thread has its own mode
             torch.set_flush_denormal(settings.flushes_denormals)
-        self._entries = self._stepped(gradient, settings)
+        self._entries, known = self._stepped(gradient, settings)
         del gradient
         large = {}
         for key, value in self._entries.items():
             if isinstance(value, Tensor):
                 if _holders(value) > _SOLE_HOLDER:  # or the next copy could write to a live tensor
                     self._entries[key] = value.clone()
-                if value.nbytes > LARGE_BYTES:
+                if value.nbytes > LARGE_BYTES and key not in known:
                     large[key] = self._entries[key]
-        self._hashes = dict(zip(large, hash_tensors([*large.values()]), strict=True))
+        self._hashes = known | dict(zip(large, hash_tensors([*large.values()]), strict=True))
 
     def flip(self, optimizer: Optimizer) -> list[Flipped]:
         """Make the stepped values live, except for the large copies, which the caller makes.
@@ -187,7 +188,8 @@ class Shadow:
         self.copied_from = None
         return flipped
 
-    def _stepped(self, gradient: Tensor, settings: StepSettings) -> dict[Any, Any]:
+    def _stepped(self, gradient: Tensor, settings: StepSettings) -> tuple[dict[Any, Any], dict[Any, int]]:
+        """The new entries, and the hashes of those that were hashed on the way."""
         state = dict(self._entries)
         parameter = nn.Parameter(state.pop(WEIGHTS))
         vars(parameter).update(vars(self.parameter))  # some optimizers read marks that the user has put there
@@ -198,11 +200,18 @@ class Shadow:
         attributes = {**settings.attributes, "state": states, "param_groups": [group]}
         optimizer = object.__new__(settings.optimizer_class)
         vars(optimizer).update(attributes)
-        optimizer.step()
+        may_sweep = gradient.nbytes >= sweep.LEAST_BYTES and optimizing.only_reads_gradients(optimizer)
+        hashed = dict(sweep.sweep(optimizer, {parameter: parameter}, threads=1) if may_sweep else ())
+        if not hashed:
+            optimizer.step()
         del group["params"]
         if len(states) > 1 or not _unchanged(attributes, vars(optimizer)) or not _unchanged(wanted, group):
             raise unfit(f"a step of {type(optimizer).__name__} changes more than each parameter's own state")
-        return {**entries_of(parameter, optimizer), WEIGHTS: parameter.data}
+        entries = entries_of(parameter, optimizer)
+        known = {
+            key: hashed[each] for key, each in entries.items() if isinstance(each, Tensor) and each in hashed
+        }
+        return {**entries, WEIGHTS: parameter.data}, known
 
 
 def _copy_and_hash(source: Tensor, target: Tensor) -> int:

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from headrace.core.hashing import usable_threads
 from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.hyperparameters import Hyperparameters
@@ -57,7 +58,8 @@ class Stepping:
             with optimizing.as_written(), nullcontext() if self._thread_proof else optimizing.on_one_thread():
                 if stand_ins is None:
                     hooks.step(self.optimizer)
-                elif hashed := sweep(self.optimizer, stand_ins):
+                elif hashed := sweep(self.optimizer, stand_ins, usable_threads()):
+                    vars(self.optimizer)["_opt_called"] = True  # or a scheduler warns that it came first
                     return hashed
                 else:
                     optimizing.step_stand_ins(self.optimizer, stand_ins)

@@ -49,8 +49,11 @@ class _Swept(NamedTuple):
         return [_Piece(*each, self.step, []) for each in zip(parts, arrays, strict=True)]
 
 
-def sweep(optimizer: Optimizer, stand_ins: dict[Tensor, Tensor]) -> list[tuple[Tensor, int]]:
-    """As `optimizing.step_stand_ins`. Returns each tensor that it wrote, with its hash; or else does nothing."""
+def sweep(optimizer: Optimizer, stand_ins: dict[Tensor, Tensor], threads: int) -> list[tuple[Tensor, int]]:
+    """Steps one that `only_reads_gradients`, with the stand-ins' gradients, on up to so many threads.
+
+    Returns each tensor that it wrote, with its hash. If that is none, it has done nothing.
+    """
     if not (groups := _plan(optimizer, stand_ins)):
         return []
     pieces = [[each.pieces() for each in swept] for _, swept in groups]
@@ -71,8 +74,7 @@ def sweep(optimizer: Optimizer, stand_ins: dict[Tensor, Tensor]) -> list[tuple[T
                 return
             _step(*taken)
 
-    side_by_side(work, [*range(max(1, min(hashing.usable_threads(), len(parcels) // PARCELS_PER_THREAD)))])
-    vars(optimizer)["_opt_called"] = True  # or a scheduler would warn that it was stepped first
+    side_by_side(work, [*range(max(1, min(threads, len(parcels) // PARCELS_PER_THREAD)))])
     return [
         (tensor, hashing.combine([piece.hashes[number] for piece in some]))
         for (_, swept), of_group in zip(groups, pieces, strict=True)
@@ -89,12 +91,13 @@ def _plan(optimizer: Optimizer, stand_ins: dict[Tensor, Tensor]) -> list[tuple[d
     least = max(LEAST_BYTES, 0 if is_fused else LEAST_UNFUSED_BYTES * len(stand_ins))
     if sum(each.nbytes for each in stand_ins) < least:
         return []
-    groups, extents = [], []
+    groups: list[tuple[dict[str, Any], list[_Swept]]] = []
+    extents = []
     for group in optimizer.param_groups:
         has_tensor = any(isinstance(value, Tensor) for value in (*group.values(), *group["betas"]))
         if has_tensor or group["capturable"] or "decoupled_weight_decay" not in group:  # as in PyTorch 2.6
             return []
-        groups.append((group, swept := []))
+        groups.append((group, []))
         for parameter in group["params"]:
             if (gradient := stand_ins[parameter].grad if parameter in stand_ins else None) is None:
                 continue
@@ -102,7 +105,7 @@ def _plan(optimizer: Optimizer, stand_ins: dict[Tensor, Tensor]) -> list[tuple[d
             written = [parameter, *(state.get(name) for name in MOMENTS[: 2 + bool(group["amsgrad"])])]
             if not all(_is_plain(each, gradient) for each in (gradient, *written)):
                 return []
-            swept.append(_Swept(written, gradient, state["step"]))
+            groups[-1][1].append(_Swept(written, gradient, state["step"]))
             extents += [(each.data_ptr(), each.nbytes) for each in (*written, state["step"])]
     is_apart = all(
         start + nbytes <= following for (start, nbytes), (following, _) in pairwise(sorted(extents))
