@@ -21,3 +21,6 @@ A bridge that fails does not end its writer, as a mistake in its file must not c
 - SST never answers one request of over 2 GiB. Reads are now split, along later axes too if one row is that large. A *local* block of that size is refused.
 - AMReX works a moving window's spacing out as `(hi - lo) / cells`, which changes its last bits, and the bridge compared floats exactly.
   A few units in the last place are too few, since the error grows with the distance moved. The tolerance is half of the digits. An offset is measured in cells, as it may be zero.
+
+**The other bridges of a writer that failed** waited out `wait_s`, ten minutes. The first now leaves a note in `logs/`. They believe one that is new since they began, or has their `HEADRACE_START`,
+since the first bridge of a later start may be slow to remove it. Bridges that were started by hand after the failure, or share no directory, still wait.

@@ -48,3 +48,9 @@ and drops the variables for what it did not ask for. A node's check reports fail
 
 A heterogeneous job runs Headrace's processes as one step across its components. [two-jobs.md](two-jobs.md) says which of them trains.
 All of this was run on Slurm 22.05 only, and with no GPUs.
+
+## A launch that has never trained
+
+It used to give up at once, with its simulation, on the guess that a script which has never worked was mistyped a moment ago. But the first batch may come after an hour's set-up, and run out of memory.
+Now nothing that is running is ended, and `retrain` works before any trainer has joined: its trainer makes version 0, and then takes over from that. No change to the protocol was needed, only a refusal to delete.
+Two quick ends remain, as they cost no simulation: a dead end before it has started, and `headrace run` at a mistake in a program's first minute. The cost is a job that simulates to its end with no training, if nobody reads its log.

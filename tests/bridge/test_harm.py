@@ -19,6 +19,8 @@ import pytest
 import headrace
 from headrace.bridge import join_watch
 from headrace.bridge.stream import check_private
+from headrace.bridge.writer import FailureNote
+from headrace.core.errors import HeadraceError
 from headrace.core.joining import JOINING
 from headrace.launch import process_tree
 from headrace.launch.supervisor import Child, Supervisor
@@ -181,6 +183,26 @@ def test_a_mistake_in_the_bridges_file_does_not_end_its_simulation(rig):
 def test_a_bridge_does_not_wait_for_a_writer_that_is_gone(rig, command, words):
     bridge = rig.start([*alone(rig), "--writer", command], stderr=subprocess.PIPE)
     assert bridge.wait(PATIENCE_S) == 2 and words in bridge.stderr.read()
+
+
+def test_nor_do_the_other_bridges_of_its_start(rig, monkeypatch):
+    command = [*alone(rig), "--writer", "false", "--ranks=2"]
+    monkeypatch.setenv("HEADRACE_START", "7")
+    for rank in (0, 1):
+        bridge = rig.start([*command, f"--rank={rank}"], stderr=subprocess.PIPE)
+        assert bridge.wait(PATIENCE_S) == 2 and "exited with 1" in bridge.stderr.read()
+
+
+@pytest.mark.parametrize("starts", [("", ""), ("7", "8")])
+def test_the_note_of_an_earlier_writers_failure_stops_no_bridge(tmp_path, monkeypatch, starts):
+    notes = []
+    for start in starts:
+        monkeypatch.setenv("HEADRACE_START", start)
+        notes.append(note := FailureNote(tmp_path / "failed"))
+        note.check()
+        note.write(HeadraceError("It exited with 1."))
+    with pytest.raises(HeadraceError, match="It exited with 1"):
+        notes[1].check()
 
 
 def test_a_contact_file_that_others_can_reach_and_read_is_refused():

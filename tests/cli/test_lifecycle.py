@@ -189,10 +189,12 @@ def test_a_job_that_only_simulates_never_stops_the_run(is_warned):
     assert story.look(SimulationExit(None)) == [] and story.life.stage is LaunchStage.OVER
 
 
-def test_a_launch_that_never_trained_gives_up_at_once_and_waits_for_no_commit():
+def test_a_launch_that_never_trained_gives_up_as_its_simulation_ends_and_waits_for_no_commit():
     story = Story(left_s=math.inf)
     story.look()
-    story.look(failing=NO_TRAINERS)
+    assert story.look(failing=NO_TRAINERS) == story.look(after_s=3600) == [] and not story.life.gave_up
+    assert sum("headrace retrain" in text for text in story.said) == 1
+    story.look(SimulationExit(None))
     assert story.life.gave_up == "Every trainer keeps failing: see its log"
     assert story.look()[0].deadline_s == 0
     assert story.look(after_s=2) == [] and story.life.stage is LaunchStage.OVER

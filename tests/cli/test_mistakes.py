@@ -80,6 +80,13 @@ def test_only_an_early_and_final_error_of_wrong_code_is_a_mistake(tmp_path, last
     assert is_mistake(child, has_trained=lambda: False) is expected
 
 
+@pytest.mark.parametrize("lived_s", [1, SETTLED_S + 1])
+def test_a_trainers_late_error_ends_no_simulation_though_nothing_was_trained(tmp_path, lived_s):
+    child = Child("trainer-0", [], {}, tmp_path / "log")
+    child.first_failure = FirstFailure(1, lived_s, "RuntimeError: out of memory")
+    assert is_mistake(child, has_trained=lambda: False) is (lived_s == 1)
+
+
 def test_old_lines_floods_and_progress_bars_do_not_fill_the_terminal(tmp_path):
     (logs := tmp_path / "logs").mkdir()
     (logs / "rank-0.log").write_text("from an earlier launch\n")

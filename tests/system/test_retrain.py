@@ -153,3 +153,17 @@ def test_a_launcher_keeps_its_trainers_if_the_new_script_fails_and_else_replaces
         user.run.wait(PATIENCE_S)
         assert user.run.exit_codes()["trainer-0"] == 0
     assert headrace.overview(user.run.directory)["succeeded"]
+
+
+def test_a_launch_whose_script_never_started_keeps_its_simulation_and_is_retrained(tmp_path, caplog):
+    broken = ["sh", "-c", f"until [ -e {tmp_path}/simulating ]; do sleep 0.05; done; exit 1"]
+    with live_run(tmp_path, training=broken) as user:
+        (tmp_path / "simulating").touch()
+        until(lambda: "left to finish" in caplog.text)
+        simulation = user.run.pid("rank-0")
+        ended(user.verb("retrain", "--training", shlex.join(training(tmp_path, 0.03))), 0)
+        user.see_commits(2)
+        assert user.run.pid("rank-0") == simulation
+        user.finish()
+        user.run.wait(PATIENCE_S)
+    assert headrace.overview(user.run.directory)["succeeded"]

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from headrace.bridge.settings import BridgeSettings, RowShare
 from headrace.bridge.verbose_log import VerboseLog
-from headrace.bridge.writer import StreamWriter
+from headrace.bridge.writer import FailureNote, StreamWriter
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
@@ -55,15 +55,18 @@ def run_bridge(
         notes = opened_run.directory / "logs" / f"bridge-{number}"
         writer, was_joined = None, False
         # The first bridge answers for a writer that all share, so the others finish with the stream.
-        if command is not None and (
-            RANK_MARK in command or not (out.rank if RANK_MARK in stream else share.rank)
-        ):
-            writer = StreamWriter(command.replace(RANK_MARK, str(number)))
+        place = 0 if RANK_MARK in (command or "") else out.rank if RANK_MARK in stream else share.rank
+        failure = (
+            FailureNote(notes.with_name(f"bridge-{number - place}.failed")) if command is not None else None
+        )
 
         def relay_one_stream() -> SstStream:
             nonlocal was_joined
             name = stream.replace(RANK_MARK, str(number))
-            with VerboseLog() as verbose_log, SstStream(name, settings, verbose_log, writer) as opened:
+            with (
+                VerboseLog() as verbose_log,
+                SstStream(name, settings, verbose_log, writer, failure) as opened,
+            ):
                 was_joined = True
                 remembered = RememberedAttributes(
                     notes.with_suffix(".attributes"),
@@ -77,6 +80,9 @@ def run_bridge(
             return opened
 
         try:
+            if failure and command is not None and not place:
+                failure.remove()
+                writer = StreamWriter(command.replace(RANK_MARK, str(number)))
             while relay_one_stream().is_opened_again():
                 pass
         except Exception as error:
@@ -84,6 +90,8 @@ def run_bridge(
                 log.error("%s", error)
                 out._end("aborted")
                 writer.abandon(was_joined)
+            if failure and not place:
+                failure.write(error)
             raise
         if command is None:
             log.warning("Nobody knows whether the writer ended well: have the bridge start it, by --writer.")

@@ -24,7 +24,7 @@ from headrace.bridge import join_watch
 from headrace.bridge.settings import BridgeSettings
 from headrace.bridge.step import Step
 from headrace.bridge.verbose_log import VerboseLog
-from headrace.bridge.writer import StreamWriter
+from headrace.bridge.writer import FailureNote, StreamWriter
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.joining import joining
@@ -130,9 +130,14 @@ class SstStream:
     """An open SST stream. A process can have only one, since it uses the process's alarm signal."""
 
     def __init__(
-        self, name: str, settings: BridgeSettings, verbose_log: VerboseLog, writer: StreamWriter | None
+        self,
+        name: str,
+        settings: BridgeSettings,
+        verbose_log: VerboseLog,
+        writer: StreamWriter | None,
+        failure: FailureNote | None,
     ) -> None:
-        self._writer = writer
+        self._writer, self._failure = writer, failure
         self._name, self._settings, self._verbose_log = name.removesuffix(".sst"), settings, verbose_log
         self.contact = Path(f"{self._name}.sst")
         self.length: int | None = None  # how many steps the writer made, once it has closed
@@ -197,6 +202,8 @@ class SstStream:
                     f"The writer exited before this bridge could join {contact}: have it write that stream, "
                     "wait for its readers (RendezvousReaderCount), and stay in the foreground."
                 )
+            if self._failure:
+                self._failure.check()
             if stream_id(contact) is None:
                 time.sleep(POLL_S)
                 continue

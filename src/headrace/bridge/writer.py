@@ -2,16 +2,51 @@
 
 A writer that fails may well close its stream as it does, as a Python `with` block would. The stream is then
 just like a finished one. Only the exit status tells them apart, and only the writer's parent is told that.
+So the parent leaves a note of a failure, for the bridges that are still waiting for the stream.
 """
 
 import logging
+import os
 import shlex
 import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
 
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import OPEN_TO_OTHERS
+from headrace.ring.layout import START_VARIABLE
 
 log = logging.getLogger(__name__)
+
+
+class FailureNote:
+    """Of the bridge that starts a writer. A note counts if it is new, or has this start's number."""
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._start = path, os.environ.get(START_VARIABLE, "")
+        self._earlier = self._read()
+
+    def write(self, error: Exception) -> None:
+        with suppress(OSError):  # the others then wait for as long as `wait_s` says
+            self._path.parent.mkdir(exist_ok=True)
+            (draft := self._path.with_suffix(".new")).write_text(f"{self._start} {time.time_ns()} {error}")
+            draft.replace(self._path)
+
+    def remove(self) -> None:
+        with suppress(OSError):
+            self._path.unlink()
+
+    def check(self) -> None:
+        if note := self._read():
+            start, _, error = note.split(" ", 2)
+            if note != self._earlier or (start and start == self._start):
+                raise HeadraceError(f"The bridge that starts the writer has failed. {error}")
+
+    def _read(self) -> str:
+        with suppress(OSError, ValueError):
+            return note if (note := self._path.read_text()).count(" ") >= 2 else ""
+        return ""
 
 
 class StreamWriter:

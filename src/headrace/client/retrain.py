@@ -48,8 +48,6 @@ def retrain(
     argv = _split(training) if training is not None else None
     pointer = _ask_leader(run, Ask()).pointer
     _require_open(pointer)
-    if pointer.commit is None:
-        raise HeadraceError("No trainer has joined the run yet, so there is none to replace: wait for one.")
     if has_launcher(run) and withdraw_orphan(run, pointer.retrains + 1):
         print("Calling off the retrain of a command that was killed.", file=sys.stderr, flush=True)
         with suppress(HeadraceError):  # its takeover may be under way, and must not pass for this one's
@@ -93,8 +91,8 @@ def _request(
         return RetrainRequest(number, choose(pointer, int(source)).version), None
     if source == "best":
         return RetrainRequest(number, choose(pointer, "best").version), None
-    if source in ("latest", "scratch"):
-        return RetrainRequest(number, "latest" if source == "latest" else "scratch"), None
+    if source in ("latest", "scratch"):  # with no commit, every trainer has failed before it joined
+        return RetrainRequest(number, "latest" if source == "latest" and pointer.commit else "scratch"), None
     if not (file := Path(source).absolute()).is_file():
         raise HeadraceError(
             f"There is no file {file}: begin from a version, best, latest, scratch or a file."

@@ -9,8 +9,7 @@
 2. A run is at a *dead end* when it can train no more: all its trainers, stagers or feeders keep failing, or
    most of its keepers, or its keepers report an error. No more of the simulation is started then, but what
    is running is left to finish, since its results are the user's whatever becomes of the model.
-3. The launcher gives up when that has ended, and its trainers have had one more start. Only a launch that has
-   never trained gives up at once.
+3. The launcher gives up when that has ended, and, if it has trained, its trainers have had one more start.
 4. It commits before it gives up.
 5. Nor is a simulation ended for nodes that it does not run on. With most keepers' nodes lost, Headrace's
    processes regroup on the others. With every trainer node lost, the run stays open for a job that joins it.
@@ -56,6 +55,7 @@ REGROUP_S = 10.0  # between two tries
 
 FINISHED = "The simulation has finished"
 LEFT_TO_FINISH = "The simulation is left to finish; `headrace stop`, or ending this launch, ends it sooner."
+MEND_THE_SCRIPT = ": mend the script, which is started again and again, or use `headrace retrain`"
 NO_KEEPERS, NO_TRAINERS = "Most keepers keep failing", "Every trainer keeps failing"
 NO_TRAINER_NODES = "Every trainer node has failed"
 
@@ -220,11 +220,13 @@ class Lifecycle:
     def _heed_dead_end(self) -> Iterator[LaunchEffect]:
         why, seen = self._dead_end, self.seen
         cannot_stop = seen.status.get("error") and seen.is_stop_asked  # the close would never come
-        may_recover = why.startswith(NO_TRAINERS) and seen.has_trainers and not self._waiting
-        if why and (cannot_stop or not (seen.has_trained and (self.running or may_recover))):
+        is_the_script = why.startswith(NO_TRAINERS)
+        may_recover = is_the_script and seen.has_trained and seen.has_trainers and not self._waiting
+        if why and (cannot_stop or not (self.running or may_recover)):
             yield from self._close_early(CloseEarly(why, has_state=seen.has_trained))
         elif why and gist(why) != self._told_of:
-            yield TellUser(ERROR, f"{(seen.status.get('error') or gist(why)).rstrip('.')}. {LEFT_TO_FINISH}")
+            trouble = (seen.status.get("error") or gist(why)).rstrip(".")
+            yield TellUser(ERROR, f"{trouble}{MEND_THE_SCRIPT * is_the_script}. {LEFT_TO_FINISH}")
         self._told_of = gist(why)
 
     def _simulate(self) -> Iterator[LaunchEffect]:

@@ -253,7 +253,7 @@ class LocalRun:
         A stop ends that wait here, since such a run cannot close.
         """
         is_simulating = not all(rank.done for rank in self._launcher.children("rank"))
-        if error and (is_stop_asked(self.directory) or not (is_simulating and self._launch.has_trained())):
+        if error and (is_stop_asked(self.directory) or not is_simulating):
             raise HeadraceError(error)
         if error and error != self._launcher.error:
             log.error("%s %s", error, LEFT_TO_FINISH)

@@ -2,9 +2,10 @@
 
 The supervisor starts a failed trainer again, and gives up only after several failures in a row, each of which
 may take as long as importing PyTorch. Somebody who has just mistyped a name should not wait for that. So
-`headrace run` ends at once if a process's first start fails in one of two ways:
+`headrace run` ends at once if a process's first start fails within a minute, when the simulation has little
+to lose, and in one of two ways:
 
-- soon after it began, with an error that Python raises for wrong code, such as NameError;
+- with an error that Python raises for wrong code, such as NameError;
 - with any error, if it is a trainer and nothing has been trained on since the launch.
 
 A signal is never a mistake, and neither is any failure after a restart. The trainers all run one program, so
@@ -35,10 +36,10 @@ def shared_mistake(copies: Sequence[Sequence[Child]], has_trained: Callable[[], 
 
 def is_mistake(child: Child, has_trained: Callable[[], bool]) -> bool:
     """`has_trained` says whether any sample has been used since the launch."""
-    if child.is_role or not (failure := child.first_failure):
+    if child.is_role or not (failure := child.first_failure) or failure.lived_s >= SETTLED_S:
         return False
     if child.name.startswith("trainer") and not has_trained():
         return True
     # Only the last exception ended the program. Those before it were caught and logged.
     last = max((found.start() for found in ANY_EXCEPTION.finditer(failure.last_words)), default=0)
-    return failure.lived_s < SETTLED_S and bool(WRONG_CODE.search(failure.last_words, last))
+    return bool(WRONG_CODE.search(failure.last_words, last))

@@ -1,7 +1,7 @@
 """Fills in what a live run's leader cannot know: how many samples went with a lost process or link.
 
 Only the ledger has that, and only a small one is read for it. Whoever follows a run asks often, so a reading
-is used again until nine times as long as it took has passed.
+is used again until nine times as long as it took has passed. The status says how old it is.
 """
 
 import math
@@ -26,7 +26,7 @@ class LiveLosses:
     def __init__(self) -> None:
         self._dropped: dict[str, int] | None = None  # by the last reading
         self._lost_processes = 0  # likewise
-        self._due_at = 0.0
+        self._read_at = self._due_at = 0.0
 
     def status_from(self, run: Run, replies: Replies, exact: bool) -> dict[str, Any]:
         """The leader's answer. With `exact`, all of its `samples` are from the ledger, however large."""
@@ -47,11 +47,12 @@ class LiveLosses:
             return status
         known = {reason: self._dropped.get(reason) if n is None else n for reason, n in dropped.items()}
         samples = status["samples"] | {"dropped": {reason: n for reason, n in known.items() if n}}
-        return status | {"samples": samples}
+        return status | {"samples": samples, "losses_age_s": time.monotonic() - self._read_at}
 
     def _read(self, source: Source) -> dict[str, Any]:
         """Empty if the ledger is large, or cannot be read just now."""
         began, read, self._dropped = time.monotonic(), {}, None
+        self._read_at = began
         with suppress(HeadraceError):
             if not is_small(source):
                 self._due_at = math.inf

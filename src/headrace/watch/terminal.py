@@ -136,6 +136,8 @@ def _samples(seen: Overview) -> Iterator[Text]:
         lost = seen["lost_processes"]
         cause = f"{lost:,} process{'es' * (lost > 1)} lost, " if lost else ""
         drops.append(f"{' and '.join(unknown)} unknown: {cause}see --exact")
+    if (age_s := seen.get("losses_age_s", 0)) >= 1:
+        drops.append(f"what was lost is as of {age_s:.0f} s ago")
     yield Text("dropped: " + (", ".join(drops) or "none"))
 
 

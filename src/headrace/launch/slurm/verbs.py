@@ -141,7 +141,8 @@ def slurm(
     if only and members:
         raise HeadraceError(
             "An ensemble's members wait for the training, so they need it in their own job: "
-            "leave --only out, and make the job heterogeneous to use two partitions."
+            "leave --only out, and make the job heterogeneous to use two partitions, or add trainers "
+            "from a second job with --join."
         )
     # The other side's program need not exist on this job's nodes.
     simulates, trains = not join and only != "training", only != "simulation"

@@ -74,14 +74,15 @@ function drawBlocks({ blocks: { points, limit_ms, unexcused_ms, steps_each }, ma
   plot.add("text", { x: plot.right, y: y - 5, "text-anchor": "end", style: "fill: var(--critical); font-weight: 650" }, `${limit_ms} ms limit`);
 }
 
-function drawLedger({ samples, rates, exact, phase, at_least, lost_processes }) {
+function drawLedger({ samples, rates, exact, phase, at_least, lost_processes, losses_age_s }) {
+  const age = (reason) => (/^(link_)?lost$/.test(reason) && losses_age_s >= 1 ? `, as of ${whole(losses_age_s)} s ago` : "");
   const drops = Object.entries(samples.dropped).filter(([, n]) => n !== 0).sort((a, b) => b[1] - a[1]);
   const rows = [
     ["used", "used", "", samples.used],
     samples.held_out && ["held", "held out", "never trained on", samples.held_out],
     ["flight", "in flight", "", samples.in_flight],
     ...drops.map(([reason, n]) => [REASONS[reason]?.[0] ?? "waste", `dropped: ${reason}`,
-      n === null ? `${whole(lost_processes)} process(es) lost, see --exact` : REASONS[reason]?.[1], n]),
+      n === null ? `${whole(lost_processes)} process(es) lost, see --exact` : (REASONS[reason]?.[1] ?? "") + age(reason), n]),
     samples.open && ["waste", "open", "records never left their node", samples.open],
     [samples.unaccounted ? "critical" : "rule", "unaccounted", "", samples.unaccounted],
   ].filter(Boolean);
