@@ -20,8 +20,11 @@ subject as a single step, since one model of both would multiply their states. `
 `Salvage.tla` has what is committed before a restore (I20): the version that a laggard holds, even under a new leader ([232](bugs/bug-232-new-leader-cannot-save-a-laggard.md)).
 `Recovery.tla` also has the fresh start of a corrected model ([723](bugs/bug-723-corrected-model.md)). Those two additions take the tests about 10 s.
 A second tester found that P4 then excused any commit that a fresh start followed, and left a trained one to C4. It now excuses only first weights that the next commit replaces with others.
+`Split.tla` has the vote when one node is wrong in both its computations ([564](bugs/bug-564-restart-decides-an-even-split.md)). `Agreement.tla`'s fault may also strike a step's base (582), or moments that are taken on trust.
+`Salvage.tla` waits for a node that has woken (562). The timers of 562 and 564 are taken to be long enough. None of these found a flaw.
+With all four places for its fault, the agreement had 691,252 states, so the tests give the two new ones an instance of their own.
 
-Every guard has a name, and planting the bug of that name removes it: 29 in the round, 19 in recovery, 6 in the agreement and 3 in the salvage. Each breaks the invariant
+Every guard has a name, and planting the bug of that name removes it: 29 in the round, 19 in recovery, 10 in the agreement, 4 in the split and 4 in the salvage. Each breaks the invariant
 that `cases.py` names for it, and the same instance passes with the guard in place. `python -m tests.model NAME` prints the shortest way there.
 
 ## Sizes
@@ -34,9 +37,10 @@ No invariant broke. Three workers at low priority, on a shared and busy machine.
 | `two_pieces` (in the tests) | 3 stagers, 1 trainer, 2 slices, a second plan | 7,485 | 3 |
 | `recovery` (in the tests) | 2 replicas, 2 versions, 1 fault | 4,545 | 1 |
 | `corrected_model` (in the tests) | 1 replica, 2 versions, 2 corrections or takeovers | 13,139 | 4 |
-| `salvage` (in the tests) | 3 replicas, 2 versions, any number of deaths and takeovers | 15,973 | 3 |
+| `salvage` (in the tests) | 3 replicas, 2 versions, any number of deaths and takeovers | 33,674 | 2 |
+| `split` (in the tests) | 2 nodes, any number of restarts and takeovers | 1,272 | 1 |
 | `long_correction` | 1 replica, 3 versions, 2 faults of any kind | 158,804 | 12 |
-| `long_salvage` | 4 replicas, 3 versions | 1,035,781 | 23 |
+| `long_salvage` | 4 replicas, 3 versions; before nodes could fall silent | 1,035,781 | 23 |
 | `two_versions` | as `two_rows`, for 2 versions | 1,057,515 | 34 |
 | `three_faults` | 2 stagers, 1 trainer, 3 faults | 1,252,610 | 32 |
 | `two_faults` | as `two_rows`, with 2 faults | 1,913,475 | 57 |

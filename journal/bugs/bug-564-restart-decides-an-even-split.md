@@ -12,4 +12,4 @@ Waiting for every member was rejected, since a node that is paused together with
 **Test.** `tests/protocol/test_two_computations.py` and `test_vote.py`.
 
 **A rest of it, with no change of leader.** In 1 story of 40, the sound node's stager restarted before it had reported its repeat. Its ballot went with it, and the faulty node's repeat was recorded 32 ms later.
-The leader now keeps a node's ballots until the same stager takes them back, or the next reports others. `Agreement.tla` cannot show this, as its fault never strikes both of a node's computations.
+The leader now keeps a node's ballots until the same stager takes them back, or the next reports others. `Split.tla` has all three guards.

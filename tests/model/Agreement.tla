@@ -3,7 +3,8 @@
 
    Two computations must agree: those of two nodes, or two by one replica, which repeats its step from a copy.
    One node may get one version wrong, on any of its replicas and in either computation, but not in both.
-   So a state is only right or wrong, and its digest is the state itself.
+   So a state is only right or wrong, and its digest is the state itself. Instead, the fault may strike the
+   step's base, just after it was checked; or the moments, which a quick check takes on trust.
 
    A replica may keep a copy or not, may repeat at any time, and the leader may abandon a vote at any time.
    That covers every timer and every size of run. A behaviour ends at its restore.
@@ -11,35 +12,44 @@
    Each guard of the protocol is written Guard("name", condition). Planting the bug of that name removes it. *)
 EXTENDS Integers, FiniteSets
 
-CONSTANTS Replicas, MaxVersion, Bug
+CONSTANTS Replicas, MaxVersion, Bug,
+          Places    \* where the fault may strike: "first" or "second" computation, "base" or "moments"
 
 VARIABLES version,  \* the latest that is decided
           record,   \* in etcd: each version's digest, or "unknown"
           vote,     \* in the leader's memory: the latest version's digest, "unknown" or "abandoned"
           commit,   \* the latest version that is committed
-          replica,  \* `copy` is its state at the version before, or "none"
+          saved,    \* what that checkpoint really holds
+          replica,  \* `copy` is its state at the version before, or "none". `state` does not show `damaged` moments.
           living,
-          fault,    \* which node goes wrong, at which version, and in which computation
+          fault,    \* which node goes wrong, at which version, and where
           restored
 
 Guard(name, condition) == Bug = name \/ condition
 Node(r) == (r + 1) \div 2
 Current == {r \in living : replica[r].version = version}
 IsOnRecord(r) == replica[r].state = record[replica[r].version]
-Holding(v, state) == [version |-> v, state |-> state, copy |-> "none", repeated |-> FALSE]
+Holding(v, state) == [version |-> v, state |-> state, copy |-> "none", repeated |-> FALSE, damaged |-> FALSE]
+Really(r) == IF replica[r].damaged THEN "wrong" ELSE replica[r].state
 Results(r, v, base, time) == IF fault = <<Node(r), v, time>> THEN {base, "wrong"} ELSE {base}
 
 Init ==
     /\ version = 0 /\ record = [v \in 0..MaxVersion |-> IF v = 0 THEN "right" ELSE "unknown"]
-    /\ vote = "right" /\ commit = 0 /\ living = Replicas /\ restored = FALSE
+    /\ vote = "right" /\ commit = 0 /\ saved = "right" /\ living = Replicas /\ restored = FALSE
     /\ replica = [r \in Replicas |-> Holding(0, "right")]
-    /\ fault \in {Node(r) : r \in Replicas} \X (1..MaxVersion) \X {"first", "second"}
+    /\ fault \in {Node(r) : r \in Replicas} \X (1..MaxVersion) \X Places
 
 Apply(r) ==
     LET me == replica[r] IN
     /\ me.version < version /\ Guard("steps_from_an_outvoted_state", IsOnRecord(r))
-    /\ \E state \in Results(r, me.version + 1, me.state, "first"), copy \in {"none", me.state} :
-           replica' = [replica EXCEPT ![r] = [Holding(me.version + 1, state) EXCEPT !.copy = copy]]
+    /\ \E base \in Results(r, me.version + 1, Really(r), "base") :
+       \E state \in Results(r, me.version + 1, base, "first"), copy \in {"none", base} :
+           /\ Guard("copies_unread_moments", copy = "none" \/ ~me.damaged)
+           /\ replica' = [replica EXCEPT ![r] = [Holding(me.version + 1, state) EXCEPT !.copy = copy]]
+
+Damage(r) ==
+    /\ fault = <<Node(r), replica[r].version + 1, "moments">>
+    /\ replica' = [replica EXCEPT ![r].damaged = TRUE]
 
 PutBack(r) ==
     /\ replica[r].copy # "none"
@@ -48,6 +58,7 @@ PutBack(r) ==
 Repeat(r) ==
     LET me == replica[r] IN
     /\ me.copy # "none" /\ ~me.repeated
+    /\ Guard("repeats_from_an_unchecked_copy", me.copy = record[me.version - 1])
     /\ \E state \in Results(r, me.version, me.copy, "second") :
            IF Guard("ignores_a_second_result", state = me.state)
            THEN replica' = [replica EXCEPT ![r].repeated = TRUE]
@@ -56,47 +67,53 @@ Repeat(r) ==
 Load(r) ==
     \E donor \in living \ {r} :
         /\ replica[donor].version >= replica[r].version /\ Guard("counts_a_snapshot_as_a_vote", IsOnRecord(donor))
-        /\ replica' = [replica EXCEPT ![r] = Holding(replica[donor].version, replica[donor].state)]
+        /\ Guard("donates_unread_moments", ~replica[donor].damaged)
+        /\ replica' = [replica EXCEPT ![r] = [replica[donor] EXCEPT !.copy = "none", !.repeated = FALSE]]
 
 Count ==
     \E r, other \in Current :
         /\ vote = "unknown" /\ replica[other].state = replica[r].state
         /\ \/ Guard("trusts_one_computation", replica[r].repeated)
            \/ r # other /\ Guard("trusts_one_node", Node(r) # Node(other))
-        /\ vote' = replica[r].state /\ UNCHANGED <<version, record, commit, restored>>
+        /\ vote' = replica[r].state /\ UNCHANGED <<version, record, commit, saved, restored>>
 
-Abandon == vote = "unknown" /\ vote' = "abandoned" /\ UNCHANGED <<version, record, commit, restored>>
+Abandon == vote = "unknown" /\ vote' = "abandoned" /\ UNCHANGED <<version, record, commit, saved, restored>>
 
-TakeOver == vote' = record[version] /\ UNCHANGED <<version, record, commit, restored>>
+TakeOver == vote' = record[version] /\ UNCHANGED <<version, record, commit, saved, restored>>
 
 \* One swap, which may decide the next version too.
 Record ==
     /\ vote \in {"right", "wrong"} /\ record' = [record EXCEPT ![version] = vote]
     /\ \/ UNCHANGED <<version, vote>>
        \/ version < MaxVersion /\ version' = version + 1 /\ vote' = "unknown"
-    /\ UNCHANGED <<commit, restored>>
+    /\ UNCHANGED <<commit, saved, restored>>
 
-Unsaved == {replica[r].version : r \in {r \in living : IsOnRecord(r)}} \ 0..commit
+Unsaved == {r \in living : /\ replica[r].version > commit /\ IsOnRecord(r)
+                           /\ Guard("saves_unread_moments", ~replica[r].damaged)}
 
-Commit == commit' \in Unsaved /\ UNCHANGED <<version, record, vote, restored>>
+Commit ==
+    \E r \in Unsaved :
+        commit' = replica[r].version /\ saved' = Really(r) /\ UNCHANGED <<version, record, vote, restored>>
 
 Restore ==
     /\ vote = "abandoned" /\ Unsaved = {}
     /\ Guard("restores_past_a_copy", \A r \in Current : replica[r].copy = "none")
-    /\ restored' = TRUE /\ UNCHANGED <<version, record, vote, commit>>
+    /\ restored' = TRUE /\ UNCHANGED <<version, record, vote, commit, saved>>
 
 Next ==
     /\ ~restored
     /\ \/ (Count \/ Abandon \/ TakeOver \/ Record \/ Commit \/ Restore) /\ UNCHANGED <<replica, living>>
-       \/ /\ \E r \in living : \/ (Apply(r) \/ Repeat(r) \/ PutBack(r) \/ Load(r)) /\ UNCHANGED living
+       \/ /\ \E r \in living : \/ (Apply(r) \/ Repeat(r) \/ PutBack(r) \/ Load(r) \/ Damage(r)) /\ UNCHANGED living
                                \/ living' = living \ {r} /\ UNCHANGED replica
-          /\ UNCHANGED <<version, record, vote, commit, restored>>
+          /\ UNCHANGED <<version, record, vote, commit, saved, restored>>
     /\ UNCHANGED fault
 
 -----------------------------------------------------------------------------
 (* The invariants, numbered as in docs/protocol.md. *)
 
 I3_NoWrongStateOnRecord == \A v \in 0..MaxVersion : record[v] # "wrong"
+
+I3_NoDamageIsKept == saved = "right" /\ (fault[3] = "moments" => \A r \in Replicas : replica[r].copy # "wrong")
 
 I20_ACopyLosesOneStep == restored /\ (\E r \in Current : replica[r].copy # "none") => commit = version - 1
 =============================================================================

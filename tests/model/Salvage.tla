@@ -3,7 +3,8 @@
 
    Recovery.tla lets a restore begin at any time. This says how much is lost when one does, because those who
    held the latest version have died. Every step is right, so a state is only its version. A behaviour ends at
-   its restore.
+   its restore. A silent node may be given up at any time, but not once its stager has woken and called: the
+   time that it then gets is taken to be enough to join again.
 
    Each guard of the protocol is written Guard("name", condition). Planting the bug of that name removes it. *)
 EXTENDS Integers, FiniteSets
@@ -14,13 +15,14 @@ VARIABLES version,    \* the latest that is decided
           commit,     \* the latest version that is committed
           known,      \* the earlier versions whose digests the leader has seen, or read from the ledger
           holds,      \* each replica's version
-          doing,      \* each replica is "answering", "waiting" for the update that has its gradient, "busy" or "dead"
+          doing,      \* each replica is "answering", "waiting" for the update that has its gradient, "busy" or "dead";
+                      \* or its node is "silent", or has "woken" to find itself expelled
           restore     \* "none", or "deaths" once it has come
 
 Guard(name, condition) == Bug = name \/ condition
 Those(what) == {r \in Replicas : doing[r] = what}
-Living == Replicas \ Those("dead")
-Current == {r \in Living : holds[r] = version}
+Living == Replicas \ (Those("dead") \cup Those("silent"))
+Current == {r \in Living \ Those("woken") : holds[r] = version}
 
 \* The versions that are not saved, and that a trainer which answers has not got past.
 Behind == {holds[r] : r \in Those("answering")} \cap (commit + 1)..(version - 1)
@@ -42,8 +44,10 @@ Apply(r) ==
     /\ UNCHANGED <<version, commit, known, restore>>
 
 Turn(r) ==
-    \E next \in {"answering", "busy", "dead"} :
-        /\ doing[r] # "dead" /\ (doing[r] = "waiting" => next = "dead")
+    \E next \in CASE doing[r] = "dead" -> {}
+                  [] doing[r] = "waiting" -> {"silent", "dead"}
+                  [] doing[r] = "silent" -> {"woken"}
+                  [] OTHER -> {"answering", "busy", "silent", "dead"} :
         /\ doing' = [doing EXCEPT ![r] = next]
         /\ UNCHANGED <<version, commit, known, holds, restore>>
 
@@ -67,6 +71,7 @@ Salvage ==
 RestoreAfterDeaths ==
     /\ Current = {} /\ Those("waiting") = {}
     /\ Guard("restores_past_a_busy_trainer", \A r \in Those("busy") : holds[r] <= commit)
+    /\ Guard("restores_past_a_woken_node", \A r \in Those("woken") : holds[r] <= commit)
     /\ Guard("restores_before_the_lookup", Behind \subseteq known)
     /\ Guard("restores_past_a_laggard", Laggards = {})
     /\ restore' = "deaths" /\ UNCHANGED <<version, commit, known, holds, doing>>

@@ -10,7 +10,7 @@ ROUND_INVARIANTS = (
 )
 RECOVERY_INVARIANTS = "I3_OneStateAVersion P3_Gapless P4_CommitsLast C4_OnlyUntrainedStartsAfresh"
 SALVAGE_INVARIANTS = "I20_WhatIsHeldIsKept"
-AGREEMENT_INVARIANTS = "I3_NoWrongStateOnRecord I20_ACopyLosesOneStep"
+AGREEMENT_INVARIANTS = "I3_NoWrongStateOnRecord I3_NoDamageIsKept I20_ACopyLosesOneStep"
 RETRAIN_INVARIANTS = (
     "C6_GoesWhereAsked C6_AbandonedIsKept C6_OnlyTheNewScript "
     "I13_FreshOnceInAHistory I13_ReplaysOnlyWhatIsUsed"
@@ -57,10 +57,20 @@ def a_salvage(replicas: int, versions: int) -> Case:
     return Case("Salvage", constants, SALVAGE_INVARIANTS.split())
 
 
-def an_agreement(replicas: int, versions: int) -> Case:
-    constants = {"Replicas": frozenset(range(1, replicas + 1)), "MaxVersion": versions, "Bug": "none"}
-    return Case("Agreement", constants, AGREEMENT_INVARIANTS.split())
+def an_agreement(replicas: int, versions: int, places: str = "first second", first: int = 1) -> Case:
+    """Replicas 1 and 2 are on one node, and 3 and 4 on another."""
+    constants = {"Replicas": frozenset(range(first, first + replicas)), "Places": frozenset(places.split())}
+    return Case(
+        "Agreement", {**constants, "MaxVersion": versions, "Bug": "none"}, AGREEMENT_INVARIANTS.split()
+    )
 
+
+def a_split() -> Case:
+    constants = {"Nodes": frozenset({1, 2}), "Faulty": 1, "Bug": "none"}
+    return Case("Split", constants, ["I3_AFaultWinsOnlyUnopposed"])
+
+
+DAMAGE = an_agreement(2, 2, "base moments", first=2)
 
 # The tests check these, and every instance in BUGS with its guard in place.
 SMALL = {
@@ -70,6 +80,8 @@ SMALL = {
     "salvage": a_salvage(3, 2),
     "recovery": a_recovery(2, 2, RECOVERY_FAULTS),
     "agreement": an_agreement(3, 2),
+    "damage": DAMAGE,
+    "split": a_split(),
 }
 
 # These take up to several minutes each. journal/model-checking.md has their sizes.
@@ -81,6 +93,7 @@ LARGE = {
     "grid": a_round("a|c", "replan", pieces=2, stagers=4),
     "long_correction": a_recovery(1, 3, f"{RECOVERY_FAULTS} correct", 2),
     "long_agreement": an_agreement(4, 3),
+    "long_damage": an_agreement(3, 2, "base moments"),
     "long_salvage": a_salvage(4, 3),
     "long_recovery": a_recovery(2, 4, RECOVERY_FAULTS, 2, commits=3),
 }
@@ -134,6 +147,7 @@ BUGS = {
     "restores_before_the_lookup": (a_salvage(2, 2), "I20_WhatIsHeldIsKept"),
     "restores_past_a_laggard": (a_salvage(2, 2), "I20_WhatIsHeldIsKept"),
     "restores_past_a_busy_trainer": (a_salvage(2, 2), "I20_WhatIsHeldIsKept"),
+    "restores_past_a_woken_node": (a_salvage(2, 2), "I20_WhatIsHeldIsKept"),
     "commits_one_copy": (a_recovery(1, 1), "P4_CommitsLast"),
     "commits_an_older_version": (a_recovery(2, 2), "P4_CommitsLast"),
     "commits_an_undone_version": (a_recovery(1, 3, "restore"), "P4_CommitsLast"),
@@ -153,6 +167,14 @@ BUGS = {
     "counts_a_snapshot_as_a_vote": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
     "steps_from_an_outvoted_state": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
     "restores_past_a_copy": (an_agreement(3, 2), "I20_ACopyLosesOneStep"),
+    "repeats_from_an_unchecked_copy": (DAMAGE, "I3_NoWrongStateOnRecord"),
+    "donates_unread_moments": (DAMAGE, "I3_NoWrongStateOnRecord"),
+    "saves_unread_moments": (DAMAGE, "I3_NoDamageIsKept"),
+    "copies_unread_moments": (DAMAGE, "I3_NoDamageIsKept"),
+    "trusts_the_first_to_repeat": (a_split(), "I3_AFaultWinsOnlyUnopposed"),
+    "forgets_a_split": (a_split(), "I3_AFaultWinsOnlyUnopposed"),
+    "skips_the_roll_call": (a_split(), "I3_AFaultWinsOnlyUnopposed"),
+    "drops_ballots_with_their_stager": (a_split(), "I3_AFaultWinsOnlyUnopposed"),
 }
 
 

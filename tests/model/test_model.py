@@ -5,7 +5,9 @@ import pytest
 from tests.model.cases import BUGS, SMALL, planted
 from tests.model.tlc import HERE, violated
 
-each_module = pytest.mark.parametrize("module", ["Round", "Recovery", "Salvage", "Agreement", "Retrain"])
+each_module = pytest.mark.parametrize(
+    "module", ["Round", "Recovery", "Salvage", "Agreement", "Split", "Retrain"]
+)
 
 
 def bugs_of(module):
