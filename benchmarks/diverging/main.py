@@ -2,7 +2,7 @@
 
 It is put to the loss curves of small trainings in plain PyTorch (trainings.py). `false_alarms` counts sound
 runs that get it, also when they are watched only from a later version, as if they began with trained weights.
-Seeds under 300 were used to choose the rule.
+Seeds under 1,400 were used to choose the rule.
 """
 
 import argparse
@@ -24,7 +24,9 @@ def verdict_on(run: Training, first: int = 0) -> tuple[int, int] | None:
     watch = LossWatch()
     for version in range(first, len(run.losses)):
         ranges = tuple((field, -size, size) for field, size in enumerate(run.sizes[version].values()))
-        watch.enter(Decision(version, loss=run.losses[version], ranges=ranges))
+        watch.enter(
+            Decision(version, loss=run.losses[version], ranges=ranges, weight_size=run.weight_sizes[version])
+        )
         if watch.onset:
             return version, watch.onset.last_good
     return None
@@ -32,7 +34,7 @@ def verdict_on(run: Training, first: int = 0) -> tuple[int, int] | None:
 
 def main(argv: list[str]) -> dict:
     parser = argparse.ArgumentParser(prog="python -m benchmarks diverging", description=__doc__)
-    parser.add_argument("--first", type=int, default=1000, help="seed")
+    parser.add_argument("--first", type=int, default=5000, help="seed")
     parser.add_argument("--runs", type=int, default=400)
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args(argv)

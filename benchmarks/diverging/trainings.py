@@ -13,6 +13,8 @@ from statistics import median
 import torch
 from torch import Tensor, nn
 
+from headrace.trainer.loop.metrics import weight_size
+
 REGIMES = (
     "steady",
     "ramp",
@@ -59,6 +61,7 @@ class Training:
     kind: dict[str, str | float]
     losses: list[float] = field(default_factory=list)
     sizes: list[dict[str, float]] = field(default_factory=list)  # the largest value in each fresh field
+    weight_sizes: list[float] = field(default_factory=list)
     label: str = "sound"  # or "diverged"; or "set back", by a wrong rate, to no worse than untrained
     onset: int = 0  # the first version that was worse than untrained
 
@@ -106,6 +109,7 @@ def train(seed: int) -> Training:
         if wrong_from <= version < wrong_from + over:
             optimizer.param_groups[0]["lr"] *= mistake ** (1 / over)
         x, y = stream.draw(torch.cat([torch.full([half], version), torch.randint(version + 1, [half])]))
+        run.weight_sizes.append(weight_size(optimizer.param_groups[0]["params"], version))
         optimizer.zero_grad()
         (loss := LOSSES[measure](model(x), y)).backward()
         if nn.utils.clip_grad_norm_(model.parameters(), 1.0 if clips else math.inf).isfinite():

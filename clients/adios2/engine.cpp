@@ -16,6 +16,7 @@ namespace headrace_adios2 {
 namespace {
 
 constexpr double MOST_PASSING_S = 1e-3;
+constexpr size_t TIMED_PASSES = 1 << 12, TIMED_EVERY = 61; // the clock costs as much as a pass over a block
 
 bool are_equal(const adios2::Dims &dims, bool is_column_major, const Axes &axes) {
     auto is_same = [](size_t dim, int64_t number) { return static_cast<int64_t>(dim) == number; };
@@ -151,6 +152,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         iterations.clear();
         flushed.erase(this);
         known.clear();
+        passed = nullptr;
+        passes = 0;
         process.spent_s = std::max(0.0, process.spent_s - std::exchange(spent_s, 0)); // if no put took it
         process.excused_s = std::max(0.0, process.excused_s - std::exchange(excused_s, 0));
         passing_s = 0;
@@ -188,6 +191,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
                 frames.emplace(number, frame_of(iteration));
                 ended_early.insert(iterations.extract(iteration));
                 known.clear();
+                passed = nullptr;
             }
     }
 
@@ -312,17 +316,23 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     }
 
     // The short way, for a block that there is no time for and that lies as an earlier variable's. It only
-    // computes, so if it takes long the rank was frozen or had no core.
+    // computes, so if it takes long the rank was frozen or had no core. Of very many, a few are timed for all.
     bool pass_over(const internals::Selection &put, bool is_deferred) {
         std::lock_guard lock(process.mutex);
         if (process.has_given_up() || !blocks.is_short()) return false;
-        double began = now_s();
-        auto found = known.find(put.name);
-        Written *written = found == known.end() ? nullptr : found->second;
-        if (!written || !follows(put, *written, internals::is_column_major(m_IO))) return false;
-        if (!blocks.pass_over(*written, is_deferred)) return false;
-        double elapsed_s = now_s() - began, own_s = std::min(elapsed_s, MOST_PASSING_S);
-        for (double *sum : {&spent_s, &process.spent_s, &passing_s}) *sum += own_s;
+        size_t stands_for = passes < TIMED_PASSES ? 1 : passes % TIMED_EVERY ? 0 : TIMED_EVERY;
+        double began = stands_for ? now_s() : 0;
+        if (!passed || passed->name != put.name) {
+            auto found = known.find(put.name);
+            passed = found == known.end() ? nullptr : found->second;
+        }
+        if (!passed || !follows(put, *passed, internals::is_column_major(m_IO))) return false;
+        if (!blocks.pass_over(*passed, is_deferred)) return false;
+        passes++;
+        if (!stands_for) return true;
+        double elapsed_s = now_s() - began, weight = static_cast<double>(stands_for);
+        double own_s = std::min(elapsed_s, MOST_PASSING_S / weight);
+        for (double *sum : {&spent_s, &process.spent_s, &passing_s}) *sum += weight * own_s;
         for (double *sum : {&excused_s, &process.excused_s}) *sum += elapsed_s - own_s;
         return true;
     }
@@ -412,6 +422,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     std::set<std::string> ended_early; // iterations of this step that have gone in before its end
     bool was_performed = false;        // whether PerformPuts has come since the last Put
     std::unordered_map<std::string, Written *> known; // what `find` has found
+    Written *passed = nullptr;                        // of those, the last that `pass_over` looked for
+    size_t passes = 0;                                // in this step
     SingleValues single_values;
     std::set<std::string> checked_values;
     struct InGroup {

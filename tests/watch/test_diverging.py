@@ -58,6 +58,35 @@ def test_a_loss_that_explodes_by_steps_does_not_lift_its_own_ceiling_after_the_f
     assert watching([*np.geomspace(1, 1e9, 10), *[1e9] * 21], watch, 103).onset
 
 
+@pytest.mark.parametrize(
+    ("loss", "growth", "width", "diverges"),
+    [(1.0, 10, 1, True), (1.0, 1.5, 1, False), (0.01, 10, 1, False), (1.0, 10, 10, False)],
+    ids=["both blow up", "a new law", "only the weights", "with the samples' values"],
+)
+def test_a_modest_loss_is_a_divergence_if_the_weights_have_outgrown_the_samples(
+    loss, growth, width, diverges
+):
+    watch = LossWatch()
+    for version, each in enumerate([*LEARNING, *[0.01] * 100, *[loss] * 40], 1):
+        is_late = version > 200
+        size = (growth if is_late else min(1, version / 100)) * (version % 8 == 0)  # from 0, at first
+        ranges = ((7, 0.0, width if is_late else 1.0),)
+        watch.enter(Decision(version, loss=float(each), ranges=ranges, weight_size=size))
+    assert bool(watch.onset) == diverges
+    assert not diverges or 150 < watch.onset.last_good <= 200
+
+
+def test_the_size_of_the_weights_is_their_root_mean_square():
+    import torch
+
+    from headrace.trainer.loop.metrics import weight_size
+
+    torch.manual_seed(0)
+    weights = [3 * torch.randn(n, 7, dtype=torch.complex64)[1:] for n in range(40, 4000, 40)]
+    assert weight_size([*weights, torch.empty(0)], 16) == pytest.approx(3, rel=0.05)
+    assert weight_size([torch.full([9], torch.nan)], 16) == 1e200 and weight_size(weights, 17) == 0
+
+
 def test_on_real_loss_curves_no_sound_run_gets_it_and_the_last_good_version_is_good():
     from benchmarks.diverging.main import main
 
@@ -126,6 +155,7 @@ def test_a_loss_that_rises_with_the_samples_values_is_no_divergence(tmp_path):
                 watch.enter(decision)
                 blind.enter(replace(decision, ranges=()))
                 onsets.add((bool(watch.onset), bool(blind.onset)))
+    assert watch.weight_size > 0
     assert onsets == {(False, False), (False, True)}
 
 

@@ -3,9 +3,14 @@
 Both raise the loss. But samples of the same size as before can make a model only about as bad as an untrained
 one, and larger samples only as much worse as the square of their growth. So the loss has a *ceiling*, which
 rises for a while whenever a field's range widens. A loss that stays above it is the model's own doing.
+
+A loss that is not a square may stay below that ceiling however bad the model is. But a wrong rate also blows
+the weights up, whereas a new regime needs them larger only by as much as its values are. So a loss that is no
+longer good is a divergence too, if the weights have outgrown what the samples and slow growth explain.
 journal/diverging.md has the rules that were tried, and how often this one is right.
 """
 
+import math
 from statistics import median_low
 
 from msgspec import Struct, field
@@ -20,6 +25,9 @@ FADING = 0.99  # of the allowance for growth, in each version
 NEW_FIELD_GROWTH = 10.0  # for a field that had no range before
 GOOD = 2.0  # a level that is within this factor of the usual is good
 USUAL_RISE = 1.002  # the most in one version, so that a slow divergence does not become the usual
+OUTGROWN = 4.0  # weights that are so many times as large as is explained
+WEIGHTS_DRIFT = 1.005  # what is explained follows them by at most this factor in a version,
+FREE_VERSIONS = 64  # but at once in the first versions, as they may begin at 0
 HUGE = 1e150  # stands for a loss that is not finite
 
 
@@ -39,6 +47,9 @@ class LossWatch(Struct):
     usual: float = 0.0
     last_good: int = -1
     onset: Onset | None = None  # while the training diverges
+    weight_size: float = 0.0  # the latest
+    explained_size: float = 0.0
+    sized_for: int = 0  # versions
 
     @property
     def level(self) -> float:
@@ -64,15 +75,29 @@ class LossWatch(Struct):
 
     def enter(self, decision: Decision) -> None:
         if decision.restores is None:
-            self._allow_for(decision)
+            self._follow_weights(decision.weight_size, self._allow_for(decision))
             self._judge(decision.version, min(decision.loss, HUGE) if decision.loss > -HUGE else HUGE)
-        elif decision.is_first_weights:  # perhaps of another model, with another loss
+            return
+        self.weight_size = 0.0
+        if decision.is_first_weights:  # perhaps of another model, with another loss
+            self.sized_for = 0
             self.recent, self.worst, self.last_good, self.onset = [], 0.0, decision.version, None
         elif decision.restores <= self.last_good:
             self.recent, self.last_good, self.onset = [], decision.version, None
 
-    def _allow_for(self, decision: Decision) -> None:
+    def _follow_weights(self, size: float, widening: float) -> None:
+        size = self.weight_size = size or self.weight_size
+        self.sized_for += size > 0
+        if self.sized_for < FREE_VERSIONS:
+            self.explained_size = size
+        elif size and not self.onset:
+            least, most = self.explained_size / WEIGHTS_DRIFT, self.explained_size * WEIGHTS_DRIFT
+            self.explained_size = min(HUGE, min(max(size, least), most) * widening)
+
+    def _allow_for(self, decision: Decision) -> float:
+        """Returns by what factor the samples' values have grown."""
         self._fade(FADING)
+        before = self.allowance
         for name, low, high in decision.ranges:
             least, most = self.ranges.pop(name, (low, low))
             low, high = self.ranges[name] = min(low, least), max(high, most)
@@ -81,6 +106,7 @@ class LossWatch(Struct):
                 self.allowances[name] = min(HUGE, self.allowances.get(name, 1.0) * growth * growth)
         while len(self.ranges) > MOST_FIELDS:
             del self.ranges[next(iter(self.ranges))]
+        return math.sqrt(self.allowance / before)
 
     def _fade(self, factor: float) -> None:
         faded = {name: each * factor for name, each in self.allowances.items() if name in self.ranges}
@@ -94,11 +120,11 @@ class LossWatch(Struct):
         if len(self.recent) < WINDOW:
             return
         level = self.level
-        if level <= self.usual + (GOOD - 1) * abs(self.usual):
+        if is_good := level <= self.usual + (GOOD - 1) * abs(self.usual):
             self.last_good, self.onset = max(self.last_good, version - WINDOW), None
         if self.onset:
             return
-        if self._is_too_high(level):
+        if self._is_too_high(level) or (not is_good and self.weight_size > OUTGROWN * self.explained_size):
             self.onset = Onset(self.last_good, self.usual)
             return
         if self.worst < level <= self.allowance * self.worst:

@@ -26,6 +26,8 @@ Maxima = Annotated[
 # Of the samples' fields: a checksum of kind and name, and the least and greatest value seen.
 # Only those that have just widened are listed.
 Ranges = Annotated[tuple[tuple[Natural, MetricValue, MetricValue], ...], Meta(max_length=MOST_RANGES)]
+# The root mean square of the weights, from a few of them, and 0 in most versions. See core/divergence.py.
+WeightSize = Annotated[float, Meta(ge=0, le=LARGEST_METRIC)]
 T = TypeVar("T")
 
 
@@ -34,6 +36,7 @@ class Measures(Struct, frozen=True, array_like=True):
     metrics: Annotated[tuple[tuple[MetricName, MetricValue, Weight], ...], Meta(max_length=MOST_METRICS)] = ()
     maxima: Maxima = ()
     ranges: Ranges = ()  # the stager adds these
+    weight_size: WeightSize = 0.0
 
 
 def pool(parts: Iterable[Measures | None]) -> Measures | None:
@@ -41,7 +44,9 @@ def pool(parts: Iterable[Measures | None]) -> Measures | None:
     given: dict[str, list[tuple[float, int]]] = {}
     maxima: dict[int, float] = {}
     ranges: dict[int, tuple[int, float, float]] = {}
+    size = 0.0
     for part in filter(None, parts):
+        size = max(size, part.weight_size)
         for name, mean, samples in part.metrics:
             given.setdefault(name, []).append((mean, samples))
         for place, value in part.maxima:
@@ -50,8 +55,8 @@ def pool(parts: Iterable[Measures | None]) -> Measures | None:
             _, least, most = ranges.get(field, (field, low, high))
             ranges[field] = field, min(low, least), max(high, most)
     metrics = tuple((name, *_weighted_mean(given[name])) for name in sorted(given)[:MOST_METRICS])
-    pooled = Measures(metrics, tuple(sorted(maxima.items())), tuple(ranges.values())[:MOST_RANGES])
-    return pooled if metrics or maxima or ranges else None
+    pooled = Measures(metrics, tuple(sorted(maxima.items())), tuple(ranges.values())[:MOST_RANGES], size)
+    return pooled if metrics or maxima or ranges or size else None
 
 
 def keep_latest(known: dict[str, T], news: Iterable[tuple[str, T]]) -> None:

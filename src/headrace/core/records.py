@@ -20,7 +20,7 @@ from headrace.core import migrations
 from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.eras import Kept, Recollection, Steps, united
-from headrace.core.measures import Maxima, Measures, Ranges
+from headrace.core.measures import Maxima, Measures, Ranges, WeightSize
 from headrace.core.migrations import FORMAT
 from headrace.core.samples import MAX_COUNT, PutId, Span
 
@@ -367,6 +367,7 @@ class Decision(Struct, frozen=True, array_like=True):
     continues: int | None = None
     undone_samples: int = 0  # how many fewer that history has used. It is negative if it has used more.
     ranges: Ranges = ()
+    weight_size: WeightSize = 0.0  # at the version before
 
     @property
     def follows(self) -> int:

@@ -38,6 +38,7 @@ def annotate(
         metrics=tuple((name, mean) for name, mean, _ in measures.metrics),
         maxima=measures.maxima,
         ranges=measures.ranges,
+        weight_size=measures.weight_size,
         main=_choose_main(previous.main, partials, statuses),
         step=step,
         offered=log_state.counts.get("offered", 0),

@@ -1,20 +1,28 @@
 """The `metrics` that a loop gives to `step`, checked and made ready to travel (see core/measures.py)."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
+import torch
+from torch import Tensor
+
 from headrace.core.measures import LARGEST_METRIC, LONGEST_METRIC_NAME, MOST_METRICS, Maxima, Measures
-from headrace.trainer.team.tensors import number_in
+from headrace.trainer.team.tensors import local, number_in
+
+SIZE_EVERY = 8  # versions
+SIZED_TENSORS, SIZED_VALUES = 32, 256  # the most that are read, and of each
 
 
 def is_metric_name(name: object) -> bool:
     return isinstance(name, str) and 0 < len(name) <= LONGEST_METRIC_NAME and name.isprintable()
 
 
-def measures_of(metrics: Mapping[str, Any] | None, samples: int, maxima: Maxima) -> Measures | None:
+def measures_of(
+    metrics: Mapping[str, Any] | None, samples: int, maxima: Maxima, size: float = 0.0
+) -> Measures | None:
     """A value that is not finite is left out, so that one batch does not spoil everybody's mean."""
     if metrics is None:
-        return Measures((), maxima) if maxima else None
+        return Measures((), maxima, (), size) if maxima or size else None
     if (
         not isinstance(metrics, Mapping)
         or len(metrics) > MOST_METRICS
@@ -26,7 +34,23 @@ def measures_of(metrics: Mapping[str, Any] | None, samples: int, maxima: Maxima)
         )
     values = {name: _number(name, value) for name, value in metrics.items()}
     finite = tuple((str(name), v, samples) for name, v in values.items() if abs(v) <= LARGEST_METRIC)
-    return Measures(finite, maxima)
+    return Measures(finite, maxima, (), size)
+
+
+@torch.no_grad()
+def weight_size(parameters: Sequence[Tensor], version: int) -> float:
+    """See `WeightSize`. Each tensor counts alike, and the same values of it are read each time."""
+    if version % SIZE_EVERY:
+        return 0.0
+    spread = (local(each).detach() for each in parameters[:: len(parameters) // SIZED_TENSORS + 1])
+    squares = [
+        each.as_strided([min(each.numel(), SIZED_VALUES)], [each.numel() // SIZED_VALUES or 1])
+        .abs().float().square().mean().to(parameters[0].device)
+        for each in spread
+        if type(each) is Tensor and each.layout is torch.strided and each.numel() and each.is_contiguous()
+    ]  # fmt: skip
+    size = torch.stack(squares).mean().sqrt().item() if squares else 0.0
+    return size if size <= LARGEST_METRIC else LARGEST_METRIC
 
 
 def _number(name: str, value: Any) -> float:

@@ -28,7 +28,7 @@ from headrace.trainer.loop.driver import Evaluator, ReplicaDriver
 from headrace.trainer.loop.evaluation import Evaluate, evaluator_for
 from headrace.trainer.loop.leaving import Closer
 from headrace.trainer.loop.link import LOOK_UP_S, StagerLink
-from headrace.trainer.loop.metrics import measures_of
+from headrace.trainer.loop.metrics import measures_of, weight_size
 from headrace.trainer.loop.modes import outside_modes
 from headrace.trainer.loop.outstanding import Outstanding
 from headrace.trainer.loop.own_weights import OwnWeights
@@ -268,7 +268,8 @@ class Trainer:
             with leaving.loop_call():
                 self._link.serve_device()
         value = number_in(loss)
-        measures = measures_of(metrics, len(batch), replica.state.buffers.new_records())
+        size = weight_size(replica.trained_parameters, self.version)
+        measures = measures_of(metrics, len(batch), replica.state.buffers.new_records(), size)
         with leaving.loop_call("step"):
             self._outstanding.submit(batch, *self._team.mean(batch, value, measures), could_count)
             outcome = self._await_outcome()

@@ -175,6 +175,10 @@ class TorchReplica:
     def _has_gradient(self) -> bool:
         return any(parameter.grad is not None for parameter in self._gradients.parameters)
 
+    @property
+    def trained_parameters(self) -> list[torch.Tensor]:
+        return [*self._gradients.parameters]
+
     def trace_hooks(self, recorder: Recorder) -> None:
         self._stream.recorder = recorder
 
