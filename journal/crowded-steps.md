@@ -36,6 +36,10 @@ With 3,900 blocks of 400 variables, these are the ms that the plugin added to ea
 So following halves the time, and the bound is still missed. Holding back did not meet it either, and sometimes kept nothing, so it was left out. It deserves a quiet machine.
 In a profile, the plugin's code, clock and lock come to about 340 ms a step, of which 100 go to reading the clock. Timing only some of the puts would save those, but a rank's frozen time could then not be reported.
 
+That was done after all. Beyond 4,096 late blocks in a step, one in 61 is timed and stands for the rest, and the last variable is not looked up again. The clock fell from 5.1% of the writer's profile to 0.4%.
+In three alternate runs of four steps on an overloaded machine, the median step took 2,750 ms before and 2,350 after, against 1,960 with a plugin that has given up. So about 790 ms were added, and now about 390, of which 200 are copying.
+Single steps still added up to 700. **Cost:** a freeze inside an untimed `Put` is missing from the rank's raw figure. The time still grows with the count, so 706 stays open.
+
 ## Notes
 
 A write to a shared file system cannot be given up, and [every other place for the note](bugs/bug-761-close-waits-for-the-disk.md) broke a promise. "Starts no thread" was our own, so that one went.

@@ -51,10 +51,33 @@ A rise of the worst now uses the allowance up.
 One seed in three was still missed, as several fields' growths had multiplied to an allowance of 3e8. Each field now has its own, and the largest counts, which was 53 there.
 That changes one figure in the table: from seed 1000, 2 runs that begin trained get a false alarm.
 
-**Losses that are not squares are mostly missed,** which is bug 860. They grow too little to pass 300 times the best, and a likelihood hides its error in its variance. Without that floor, runs that begin trained get false alarms.
+**Losses that are not squares were mostly missed,** which is bug 860. They grow too little to pass 300 times the best, and a likelihood hides its error in its variance. Without that floor, runs that begin trained get false alarms.
 A second trigger, for a level that goes on climbing once it is above the worst, found at most 2 more of 77, and gave 1 to 10 false alarms in 141 such runs.
 
 These runs give the watch each batch's true range, where stagers only sample it. `tests/watch/test_diverging.py` has both cases on real processes.
+
+## The weights tell what the loss cannot (bug 860)
+
+Above, the weights' norm was dismissed untried, since it grows in a new regime too. That was a wrong guess: a new law hardly moves it, and larger values move it by at most their own growth.
+Seeds under 1,400 chose among these. The first rows had 221 sound runs and 115 that diverged, and the others 312 and 163.
+
+| Also give the verdict when | Found in 50 versions | False alarms | If begun trained |
+|---|---|---|---|
+| (nothing more) | 72 of 115 | 0 | 2 |
+| The floor is 30 times the best, for 300 | 79 | 2 | 29 |
+| There is no floor, if the loss was seen to halve at first | 80 | 1 | 6 |
+| A loss that has been negative rises by a few units | 86 | 9 | 11 |
+| (nothing more) | 108 of 163 | 0 | 3 |
+| The loss is not good, and the weights are 2 times what slow growth explains | 153 | 4 | 7 |
+| 4 times | 148 | 1 | 4 |
+| 2 times what that and the samples' growth explain | 145 | 3 | 6 |
+| **4 times that** | 139 | 0 | 3 |
+
+Allowing for the samples costs nine finds here, but without it a linear model that follows a leap in its targets would get the verdict.
+From seed 5000, run once: 85 of 99, and 35 of the 49 with other losses than squares, for 9. No false alarm in 189, and one if begun trained, as before.
+Still missed are a divergence during or soon after a growth of the samples, and a likelihood under SGD that is thrown off in its first versions.
+
+At every eighth version a trainer reads 256 values of up to 32 tensors, and sends their root mean square with its gradient. That cost has not been timed.
 
 ## The share that is shed
 

@@ -113,7 +113,7 @@ Next ==
 
 I3_NoWrongStateOnRecord == \A v \in 0..MaxVersion : record[v] # "wrong"
 
-I3_NoDamageIsKept == saved = "right" /\ (fault[3] = "moments" => \A r \in Replicas : replica[r].copy # "wrong")
+I3_NothingWrongIsKept == saved = "right" /\ (fault[3] # "base" => \A r \in Replicas : replica[r].copy # "wrong")
 
 I20_ACopyLosesOneStep == restored /\ (\E r \in Current : replica[r].copy # "none") => commit = version - 1
 =============================================================================

@@ -10,7 +10,7 @@ ROUND_INVARIANTS = (
 )
 RECOVERY_INVARIANTS = "I3_OneStateAVersion P3_Gapless P4_CommitsLast C4_OnlyUntrainedStartsAfresh"
 SALVAGE_INVARIANTS = "I20_WhatIsHeldIsKept"
-AGREEMENT_INVARIANTS = "I3_NoWrongStateOnRecord I3_NoDamageIsKept I20_ACopyLosesOneStep"
+AGREEMENT_INVARIANTS = "I3_NoWrongStateOnRecord I3_NothingWrongIsKept I20_ACopyLosesOneStep"
 RETRAIN_INVARIANTS = (
     "C6_GoesWhereAsked C6_AbandonedIsKept C6_OnlyTheNewScript "
     "I13_FreshOnceInAHistory I13_ReplaysOnlyWhatIsUsed"
@@ -165,12 +165,12 @@ BUGS = {
     "trusts_one_node": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
     "ignores_a_second_result": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
     "counts_a_snapshot_as_a_vote": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
-    "steps_from_an_outvoted_state": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
+    "steps_from_an_outvoted_state": (an_agreement(3, 2), "I3_NothingWrongIsKept"),
     "restores_past_a_copy": (an_agreement(3, 2), "I20_ACopyLosesOneStep"),
     "repeats_from_an_unchecked_copy": (DAMAGE, "I3_NoWrongStateOnRecord"),
     "donates_unread_moments": (DAMAGE, "I3_NoWrongStateOnRecord"),
-    "saves_unread_moments": (DAMAGE, "I3_NoDamageIsKept"),
-    "copies_unread_moments": (DAMAGE, "I3_NoDamageIsKept"),
+    "saves_unread_moments": (DAMAGE, "I3_NothingWrongIsKept"),
+    "copies_unread_moments": (DAMAGE, "I3_NothingWrongIsKept"),
     "trusts_the_first_to_repeat": (a_split(), "I3_AFaultWinsOnlyUnopposed"),
     "forgets_a_split": (a_split(), "I3_AFaultWinsOnlyUnopposed"),
     "skips_the_roll_call": (a_split(), "I3_AFaultWinsOnlyUnopposed"),

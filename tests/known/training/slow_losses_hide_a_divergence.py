@@ -1,7 +1,7 @@
 """A training whose loss is an absolute or relative error, or a likelihood, can diverge with no verdict.
 
 Promise: the verdict "diverging" comes within 50 versions. Cause: such a loss grows too little to be told
-from a change of regime in a run that began with trained weights (journal/diverging.md).
+from a change of regime, and the weights tell only if they outgrow the samples (journal/diverging.md).
 """
 
 import sys
