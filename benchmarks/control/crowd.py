@@ -2,6 +2,7 @@
 
 import os
 import resource
+from collections import deque
 from collections.abc import Callable, MutableSequence
 from functools import partial
 from pathlib import Path
@@ -11,9 +12,12 @@ from benchmarks.topology.roles import die_with_parent
 from headrace.core.host import NOTHING, Receiver
 from headrace.core.run import Run
 from headrace.transport.host import RealHost
+from headrace.transport.link import SocketLink
 from headrace.transport.loop import Loop
+from headrace.transport.sockets import Endpoint, resolve
 
 NICENESS, COUNT_EVERY_S = 10, 0.25
+MOST_CALLS, CALL_EVERY_S = 48, 0.005
 
 
 class Pipe:
@@ -44,12 +48,34 @@ class Pipe:
             self.receiver.on_message(self, message, NOTHING)
 
 
+class Calls:
+    """A process's calls to keepers, of which only so many are open at a time: more than a keeper takes in.
+
+    The rest wait here, as they would in the keeper's kernel. Thousands of nodes have a core each to call
+    with, and one process that made all their calls at once would be too late for every answer.
+    """
+
+    def __init__(self, loop: Loop) -> None:
+        self.waiting: deque[tuple[SocketLink, Endpoint]] = deque()
+        self._loop, self._open = loop, []
+        self._tick()
+
+    def _tick(self) -> None:
+        self._loop.after(CALL_EVERY_S, self._tick)
+        self._open = [link for link in self._open if not link.closed and not link.proved]
+        while self.waiting and len(self._open) < MOST_CALLS:
+            link, endpoint = self.waiting.pop()
+            if not link.closed:
+                link.connect(endpoint)
+                self._open.append(link)
+
+
 class NearHost(RealHost):
-    def __init__(self, run: Run, loop: Loop, near: dict | None) -> None:
+    def __init__(self, run: Run, loop: Loop, calls: Calls, near: dict | None) -> None:
         """`near` has the process's listeners by address. Without it, every link is a socket."""
         super().__init__(run, loop)
         self.pipes: set[Pipe] = set()
-        self._near = near
+        self._near, self._calls, self._keepers = near, calls, run.config.run.keepers
 
     def listen(self, address: str, receiver: Receiver, *, limit: int) -> str:
         address = super().listen(address, receiver, limit=limit)
@@ -58,6 +84,10 @@ class NearHost(RealHost):
         return address
 
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False):
+        if address in self._keepers:
+            link = SocketLink(self._network, address, receiver, tls=True)
+            self._calls.waiting.append((link, resolve(address)))
+            return link
         if not self._near or address not in self._near:
             return super().dial(address, receiver, bulk=bulk)
         ours, theirs = Pipe(self, receiver), Pipe(*self._near[address])
@@ -83,7 +113,7 @@ def play(directory: Path, cast: Callable, is_wired: bool, most_sockets: MutableS
     os.nice(NICENESS)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     run, loop = Run.open(directory), Loop()
-    puppets = cast(partial(NearHost, run, loop, None if is_wired else {}), run)
+    puppets = cast(partial(NearHost, run, loop, Calls(loop), None if is_wired else {}), run)
 
     def count() -> None:
         most_sockets[0] = max(most_sockets[0], *(puppet.host.sockets() for puppet in puppets))

@@ -32,7 +32,7 @@ from headrace.keeper.service import run_keeper
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.stager.service import serve
 
-SWEEP_EVERY_S, ASK_EVERY_S, WINDOW_S, PATIENCE_S = 0.1, 1.0, 5.0, 120.0
+SWEEP_EVERY_S, ASK_EVERY_S, WINDOW_S, PATIENCE_S = 0.1, 1.0, 5.0, 60.0
 PARAMETERS = 1_100_000  # enough slices for every stager to own one, which makes the most statuses
 
 
@@ -81,6 +81,8 @@ class Stage:
     def watch(self, phase: str, until: Callable[[dict[str, Any]], bool], least_s: float = 0.0) -> None:
         """For at least so long, and until the run's status is as wanted."""
         began, before, first = time.monotonic(), self._cpu_s(), self.status.get("version", 0)
+        if self.status:
+            print(f"{phase}: the leader is process {self._leader()}", flush=True)
         shares, sockets, took_s = Counter(), Counter(), None
         self.status, self.puppet_sockets[0] = {}, 0
         while took_s is None or time.monotonic() < began + least_s or not self.status:
@@ -95,7 +97,7 @@ class Stage:
                 seen = {key: self.status.get(key) for key in ("version", "trainers", "feeders")}
                 raise SystemExit(f"The {phase} did not end ({seen}): see the logs in {self._logs}.")
         seconds, versions = time.monotonic() - began, self.status["version"] - first
-        leader = self.processes[f"keeper-{self.status['keeper']}"].pid
+        leader = self._leader()
         self.phases[phase] = {
             "took_s": round(took_s, 1),
             "versions_s": round(versions / seconds, 2),
@@ -106,6 +108,9 @@ class Stage:
             "sockets": dict(sockets) | {"puppet": self.puppet_sockets[0]},
         }
         print(phase, self.phases[phase], flush=True)
+
+    def _leader(self) -> int:
+        return self.processes[f"keeper-{self.status['keeper']}"].pid
 
     def _watched(self) -> list[tuple[str, psutil.Process]]:
         found = []
@@ -183,7 +188,6 @@ def play(stage: Stage, options: argparse.Namespace) -> None:
         stage.start_crowd(f"feeders-{numbers[0]}", partial(crowd.feeders, numbers))
     stage.watch("start", has(options.stagers), WINDOW_S)
     stage.watch("settling", has(options.stagers), WINDOW_S)
-    print(f"The leader is process {stage.processes['keeper-%d' % stage.status['keeper']].pid}", flush=True)
     stage.watch("steady", has(options.stagers), options.seconds)
     if not options.calm:
         stage.kill(f"keeper-{(leader := stage.status['keeper'])}")

@@ -31,7 +31,7 @@ BUFFER_BYTES = 8e9
 
 
 def digest(*numbers: int) -> int:
-    return hash(numbers) % (1 << 63) + 1
+    return hash(numbers) % (1 << 62) + 1
 
 
 class Grid:
@@ -136,7 +136,7 @@ class StagerPuppet(Receiver):
     def _stream(self, version: int) -> None:
         if version == self.version and self._announced:
             self._announced = [
-                Announcement(self._partial, self._state, 1, 0, self._due_at - self.clock(), 0.1, 0)
+                Announcement(self._partial, self._state, 1, 0, max(0.0, self._due_at - self.clock()), 0.1, 0)
             ]
             if not self._is_planned():
                 self._send_status()

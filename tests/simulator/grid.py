@@ -22,6 +22,7 @@ def grid(
     versions: int = 8,
     batch: int = 4,
     feeders: int = 2,
+    **changes: object,
 ) -> Iterator[Site]:
     """Unless `slices` says otherwise, the model has one for each stager, as a large one has."""
     trainers = trainers or stagers
@@ -39,7 +40,7 @@ def grid(
         slices=slices or stagers, layers=0, rewrite_share=0.0, threads=False, block_samples=8, latency_s=1e-4,
         fanout=16, faults_s=0.0, ending="stop", resumed=False,
     )  # fmt: skip
-    world = World(seed, False)
+    scenario, world = replace(scenario, **changes), World(seed, False)
     site = Site(world, scenario, check_invariants=stagers <= 32)
     with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
         _await(world, 60, lambda: "" if len(site.truth.updates) >= versions else "the run did not start")

@@ -93,7 +93,7 @@ class Network:
                 lost_s, wait_s = lost_s + wait_s, 2 * wait_s
         return lost_s
 
-    def carry_s(self, source: str, target: str, nbytes: int) -> float:
+    def carry_s(self, source: str, target: str, nbytes: int, message: Cargo) -> float:
         ends = [end for end, way in ((source, "out"), (target, "in")) if self.one_way.get(end, way) == way]
         rates = [self.bytes_per_s[end] for end in ends if end in self.bytes_per_s]
         return nbytes / min(rates) if rates and source != target else 0.0
@@ -256,7 +256,7 @@ class End:
             self._placed = None if self.closed else (message, place)
             if not isinstance(message, Block):
                 ends = self.peer.process.machine, self.process.machine
-                self._trickles_until = now + network.carry_s(*ends, len(place))
+                self._trickles_until = now + network.carry_s(*ends, len(place), message)
                 self._stalls_until = self._trickles_until + network.retransmit_s(*ends, 4, RETRANSMIT_S)
             return
         self.frames.popleft()
