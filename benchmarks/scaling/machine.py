@@ -145,7 +145,8 @@ def follow_status(run: Path, opens_at: float, statuses: list[dict[str, Any]]) ->
 def pack_claims(archive: ZipFile, desk: Desk, workload: Workload) -> None:
     from benchmarks.harness.evidence import gather_claims  # imports PyTorch
 
-    claims = vars(gather_claims(headrace.Ledger.open(desk.run), workload))
+    # The other keepers are out of sight, so the close must be named. A run that did not close fails here.
+    claims = vars(gather_claims(headrace.Ledger.open(desk.run, close=1), workload))
     arrays = {name: claims.pop(name) for name in list(claims) if isinstance(claims[name], np.ndarray)}
     with archive.open("claims.npz", "w") as file:
         np.savez(file, **arrays)

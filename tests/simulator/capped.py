@@ -43,11 +43,13 @@ class Links:
         self._free_at: dict[tuple[str, str], float] = defaultdict(float)
 
     def carry_s(self, source: str, target: str, nbytes: int, message: Cargo) -> float:
+        if source == target or not {source, target} <= self._row_of.keys():  # the keepers' files are free
+            return 0.0
         now, root = self._world.now, None
-        if isinstance(message, Slice) and self._row_of.get(source) != self._row_of.get(target):
+        if isinstance(message, Slice) and self._row_of[source] != self._row_of[target]:
             root = target if message.stage == ROW_SUM else source
         ends = (source, "out"), (target, "in")
-        for end in ends if source != target else ():
+        for end in ends:
             charged = nbytes * self._scale * (self._root_share if end[0] == root else 1)
             self._free_at[end] = max(now, self._free_at[end]) + charged / self.speeds[end[0]]
         return max(now, *(self._free_at[end] for end in ends)) - now
