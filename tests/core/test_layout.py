@@ -100,13 +100,25 @@ def test_hundreds_of_stagers_need_few_peers_and_move_a_few_models_each(count, el
 def test_stand_ins_need_few_peers_however_much_of_their_rows_is_missing(rows, missing):
     layout, random = grid(512, 100_000_000), Random(missing)
     routes = Routes(layout, [m.id for row in layout.groups[:rows] for m in random.sample(row, missing)])
+    assert most_peers(routes) <= 6 * math.sqrt(512)
+
+
+@pytest.mark.parametrize("count", [508, 512])
+@pytest.mark.parametrize("elements", [10_000_000, 100_000_000, 1_300_000_000])
+def test_a_missing_member_costs_nobody_a_second_column_of_links(count, elements):
+    layout = grid(count, elements)
+    row_and_column = len(layout.groups[0]) + len(layout.groups)
+    assert most_peers(Routes(layout, [layout.groups[3][5].id])) <= row_and_column + 8
+
+
+def most_peers(routes):
     peers = {member: set(row) for row in routes.present for member in row}
     for piece in range(routes.slices):
         root = routes.root(piece)
         for g in routes.groups:
             peers[root].add(owner := routes.owner(g, piece))
             peers[owner].add(root)
-    assert max(map(len, peers.values())) <= 6 * math.sqrt(512)
+    return max(map(len, peers.values()))
 
 
 def test_an_int8_gradient_has_small_slices_and_about_as_many_as_float32():

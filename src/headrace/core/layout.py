@@ -216,9 +216,10 @@ class Routes:
     unless its row has nobody else.
 
     An owner deals with its slices' roots, and those of one column's slices are spread down that column. So a
-    stager that stood in for many would link to as many whole columns. Two rules keep its links few. The
-    members of a row are shared out among its empty places, and each stands in for only one. And while any
-    row is *thin*, with too few members for that, all of a column's slices go one way, through a single root.
+    stager that stood in for many would link to as many whole columns. Three rules keep its links few. The
+    members of a row are shared out among its empty places, and each stands in for only one, and for only its
+    share of that column's roots. No stand-in is a root while most of the column is there. And while any row
+    is *thin*, with too few members to share out, all of a column's slices go one way, through a single root.
     """
 
     def __init__(self, layout: Layout, suspected: Iterable[int], relieved: Iterable[int] = ()) -> None:
@@ -236,6 +237,7 @@ class Routes:
         self._stand_ins = [_share_out(row, self._width) for row in self._rows]
         sound = [g for g in self.groups if 2 * len(self._able[g]) >= self._width]
         self._fixed_roots = (sound or self.groups) if sound != self.groups else []  # their groups
+        self._heirs_by_column: dict[int, dict[int, int]] = {}
         self._edges = cut_into_slices(
             self.model, self._width, len(self._rows), MIN_SLICE_BYTES, MAX_SLICE_BYTES
         )
@@ -249,14 +251,29 @@ class Routes:
         turn, column = divmod(piece, self._width)
         if (stand_ins := self._stand_ins[group].get(column)) is None:
             return self._rows[group][column]
-        return stand_ins[(column if self._fixed_roots else turn + column) % len(stand_ins)]
+        # By the root, but so that a column with few roots still has work for every stand-in.
+        cycle = max(len(self._rows), len(stand_ins))
+        return stand_ins[(column if self._fixed_roots else (turn + column) % cycle) % len(stand_ins)]
 
     def root_group(self, piece: int) -> int:
         turn, column = divmod(piece, self._width)
         if self._fixed_roots:
             return self._fixed_roots[column % len(self._fixed_roots)]
         group = (turn + column) % len(self._rows)
+        if column in self._stand_ins[group] and (heirs := self._heirs(column)):
+            return heirs[group]
         return group if self.present[group] else self.groups[piece % len(self.groups)]
+
+    def _heirs(self, column: int) -> dict[int, int]:
+        """For each group with nobody in this column, another that has; or none, if there are too few."""
+        if column not in self._heirs_by_column:
+            empty = [g for g, stand_ins in enumerate(self._stand_ins) if column in stand_ins]
+            filled = [g for g, stand_ins in enumerate(self._stand_ins) if column not in stand_ins]
+            heirs = {
+                g: filled[(column + n) % len(filled)] for n, g in enumerate(empty) if len(empty) < len(filled)
+            }
+            self._heirs_by_column[column] = heirs
+        return self._heirs_by_column[column]
 
     def root(self, piece: int) -> int:
         return self.owner(self.root_group(piece), piece)
