@@ -1,4 +1,4 @@
-"""A process with many puppets. Links among them may skip the kernel, which leaves the cores to the keepers."""
+"""A process with many puppets. Links among them may skip the kernel, which leaves the keepers the cores."""
 
 import os
 import resource

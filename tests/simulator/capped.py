@@ -1,8 +1,8 @@
 """A model of a large run's pace: the real machines, over links of a given speed. It measures nothing.
 
 `python -m tests.simulator.capped --nodes 8 512` prints a line for each case. The simulator's tiny vector is
-charged as if it had the model's size. Each node's link carries its slices in turn, each way, and small messages
-pass them. Processors cost nothing, the leader's too: `python -m benchmarks control` measures that one.
+charged as if it had the model's size. Each node's link carries its slices in turn, each way, and small
+messages pass them. Processors cost nothing, the leader's too: `python -m benchmarks control` measures that.
 
 A large model has thousands of slices, which would take hours here. So each owner has at most `TURNS`. That
 hides less of the exchange behind the compute, at every size, and leaves few roots, whose links are therefore
@@ -72,7 +72,7 @@ def strike(site: Site, links: Links, each: int) -> None:
 
 
 def model(nodes: int, parameters: float, weather: str, compute_s: float, gbit_s: float, rounds: int) -> dict:
-    """The first third of the time is left out, as slow nodes are being found. `share` is of a plain loop's pace."""
+    """`share` is of a plain loop's pace, after the first third, in which slow nodes are being found."""
     spec, cut, counts = ModelSpec(int(parameters), "float32", 1), layout.cut_into_slices, [1, 1]
     least, most, large_grid = layout.MIN_SLICE_BYTES, layout.MAX_SLICE_BYTES, membership.LARGE_GRID
 
