@@ -68,3 +68,9 @@ A third such failure was [a bug in the plugin](bugs/bug-842-plugin-loses-its-fir
   With ten copies on two cores, four ranks were left waiting. The rank now waits for no receipt.
 - `test_strangers.py` replayed a handshake at once after making it. If the keeper had not yet read the first one's proof, it refused the replay for its greeting, in other words than the test looked for.
   We infer that from the code. The test now waits for the first link to end. The assertions of both are unchanged.
+
+## A bridge that was told to end as it joined could still crash its writer
+
+`test_a_launcher_that_ends_never_takes_a_joining_bridge_from_its_writer` failed once under load, and then in 1 of 60 tries on three busy cores: the writer said "Failed during startup", and died of SIGSEGV.
+This one was ours. The bridge put its end off until `Open` had returned, but the writer's main thread may not yet have woken to take the reader on. Having it first wait for a step, for up to 3 s, left 1 crash in 200 tries, with no message.
+Now it also closes the stream before it ends: none in 400.

@@ -34,6 +34,7 @@ log = logging.getLogger(__name__)
 
 POLL_S = 0.1
 REDIAL_S = 1.0
+FIRST_STEP_S = 3.0  # a running writer sends one as it answers; one that has only just opened may not for long
 # Preloading has the writer send a reader whole blocks unasked, and wait for one that is not listening.
 PARAMETERS = {"SpeculativePreloadMode": "OFF", "OpenTimeoutSecs": "1"}
 COLOURS = re.compile(r"\x1b\[[\d;]*m")
@@ -220,10 +221,15 @@ class SstStream:
         output = self._verbose_log.descriptor
         watch = [sys.executable, "-I", "-S", join_watch.__file__, str(os.getpid()), str(output), self._name]
         pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": sys.stderr, "pass_fds": [output]}
-        with subprocess.Popen(watch, process_group=0, **pipes), joining():
+        with subprocess.Popen(watch, process_group=0, **pipes), joining() as ends:
             signal.setitimer(signal.ITIMER_REAL, self._settings.silence_s)
             try:
-                return self._io.Open(self._name, adios.Mode.Read)
+                engine = self._io.Open(self._name, adios.Mode.Read)
+                if ends:  # `Open` returns before the writer has taken us on, which only a step shows
+                    if engine.BeginStep(adios.StepMode.Read, FIRST_STEP_S) == adios.StepStatus.OK:
+                        engine.EndStep()
+                    engine.Close()
+                return engine
             finally:
                 signal.setitimer(signal.ITIMER_REAL, 0)
 

@@ -17,17 +17,21 @@ PR_SET_PDEATHSIG, PR_GET_PDEATHSIG, PR_SET_NAME, PR_GET_NAME = 1, 2, 15, 16
 
 
 @contextmanager
-def joining() -> Iterator[None]:
-    """Inside, whatever would end this process is put off, but for SIGKILL from others and SIGALRM."""
+def joining() -> Iterator[list[int]]:
+    """Inside, whatever would end this process is put off, but for SIGKILL from others and SIGALRM.
+
+    It yields the signals that have been put off so far.
+    """
     prctl, caught = ctypes.CDLL(None).prctl, list[int]()
     name, at_parents_death = ctypes.create_string_buffer(16), ctypes.c_int()
     prctl(PR_GET_NAME, name, 0, 0, 0)
     prctl(PR_GET_PDEATHSIG, ctypes.byref(at_parents_death), 0, 0, 0)
-    former = {end: signal.signal(end, lambda number, _: caught.append(number)) for end in ENDS}
+    heeded = [end for end in ENDS if signal.getsignal(end) != signal.SIG_IGN]  # nohup ignores SIGHUP
+    former = {end: signal.signal(end, lambda number, _: caught.append(number)) for end in heeded}
     prctl(PR_SET_PDEATHSIG, signal.SIGTERM if at_parents_death else 0, 0, 0, 0)
     prctl(PR_SET_NAME, JOINING, 0, 0, 0)
     try:
-        yield
+        yield caught
     finally:
         prctl(PR_SET_NAME, name, 0, 0, 0)
         prctl(PR_SET_PDEATHSIG, at_parents_death, 0, 0, 0)
