@@ -24,7 +24,7 @@ from headrace.bridge import join_watch
 from headrace.bridge.settings import BridgeSettings
 from headrace.bridge.step import Step
 from headrace.bridge.verbose_log import VerboseLog
-from headrace.bridge.writer import StreamWriter
+from headrace.bridge.writer import FailureNote, StreamWriter
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.joining import joining
@@ -34,6 +34,7 @@ log = logging.getLogger(__name__)
 
 POLL_S = 0.1
 REDIAL_S = 1.0
+FIRST_STEP_S = 3.0  # a running writer sends one as it answers; one that has only just opened may not for long
 # Preloading has the writer send a reader whole blocks unasked, and wait for one that is not listening.
 PARAMETERS = {"SpeculativePreloadMode": "OFF", "OpenTimeoutSecs": "1"}
 COLOURS = re.compile(r"\x1b\[[\d;]*m")
@@ -130,9 +131,14 @@ class SstStream:
     """An open SST stream. A process can have only one, since it uses the process's alarm signal."""
 
     def __init__(
-        self, name: str, settings: BridgeSettings, verbose_log: VerboseLog, writer: StreamWriter | None
+        self,
+        name: str,
+        settings: BridgeSettings,
+        verbose_log: VerboseLog,
+        writer: StreamWriter | None,
+        failure: FailureNote | None,
     ) -> None:
-        self._writer = writer
+        self._writer, self._failure = writer, failure
         self._name, self._settings, self._verbose_log = name.removesuffix(".sst"), settings, verbose_log
         self.contact = Path(f"{self._name}.sst")
         self.length: int | None = None  # how many steps the writer made, once it has closed
@@ -197,6 +203,8 @@ class SstStream:
                     f"The writer exited before this bridge could join {contact}: have it write that stream, "
                     "wait for its readers (RendezvousReaderCount), and stay in the foreground."
                 )
+            if self._failure:
+                self._failure.check()
             if stream_id(contact) is None:
                 time.sleep(POLL_S)
                 continue
@@ -220,10 +228,15 @@ class SstStream:
         output = self._verbose_log.descriptor
         watch = [sys.executable, "-I", "-S", join_watch.__file__, str(os.getpid()), str(output), self._name]
         pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": sys.stderr, "pass_fds": [output]}
-        with subprocess.Popen(watch, process_group=0, **pipes), joining():
+        with subprocess.Popen(watch, process_group=0, **pipes), joining() as ends:
             signal.setitimer(signal.ITIMER_REAL, self._settings.silence_s)
             try:
-                return self._io.Open(self._name, adios.Mode.Read)
+                engine = self._io.Open(self._name, adios.Mode.Read)
+                if ends:  # `Open` returns before the writer has taken us on, which only a step shows
+                    if engine.BeginStep(adios.StepMode.Read, FIRST_STEP_S) == adios.StepStatus.OK:
+                        engine.EndStep()
+                    engine.Close()
+                return engine
             finally:
                 signal.setitimer(signal.ITIMER_REAL, 0)
 
