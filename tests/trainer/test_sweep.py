@@ -86,6 +86,26 @@ def test_it_gives_plain_pytorchs_bits(options, how, ahead, parcels):
     pair.replica.close()
 
 
+@pytest.mark.parametrize("clip_norm", [None, 0.5])
+@pytest.mark.parametrize("wire", ["float32", "bfloat16", "int8"])
+def test_any_wire_and_clipping_give_the_bits_of_the_whole_step(wire, clip_norm, parcels, monkeypatch):
+    def digests():
+        model, optimizer, _ = Pair(fused=True).plain
+        replica = TorchReplica(model, optimizer, clip_norm=clip_norm, wire_dtype=wire)
+        for _ in range(3):
+            for weight in model:
+                weight.grad = torch.randn_like(weight)
+            replica.write_gradient(mean := np.zeros(replica.spec.elements, "f4"), 1)
+            parcels.clear()
+            replica.apply(mean, 1.0)
+            yield replica.digest()
+
+    swept = [*digests()]
+    assert parcels
+    monkeypatch.setattr(sweep, "LEAST_BYTES", 1 << 60)
+    assert [*digests()] == swept and not parcels
+
+
 def transposed(model):
     model[0].data = model[0].data.T
 

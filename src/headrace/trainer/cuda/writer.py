@@ -34,7 +34,7 @@ class DeviceGradients(Gradients):
     ) -> None:
         super().__init__(parameters, sparse, wire_dtype, pinning.device)
         self.pinning = pinning
-        self.flat = torch.zeros(self.count, dtype=self._dtype, device=pinning.device)
+        self.flat = torch.zeros(self.count, dtype=self.torch_dtype, device=pinning.device)
         self.views = self._views_of(self.flat)
         self.wire = torch.empty_like(self.flat, dtype=torch.bfloat16) if self.pairs else self.flat
         if self.blocks:

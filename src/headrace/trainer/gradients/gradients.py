@@ -14,6 +14,7 @@ import random
 import warnings
 import weakref
 from collections.abc import Callable
+from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -43,7 +44,7 @@ class Gradients:
         self.parameters, self._sparse = parameters, sparse
         reals = [as_real(parameter.detach()) for parameter in parameters]
         double = any(real.dtype == torch.float64 for real in reals)
-        self._dtype = torch.float64 if double else torch.float32
+        self.torch_dtype = torch.float64 if double else torch.float32
         self.dtype = np.dtype(np.float64 if double else np.float32)
         self.places: list[range] = []  # each parameter's values
         self._placings = []
@@ -65,7 +66,7 @@ class Gradients:
         self._lent: weakref.ref[NDArray[Any]] | None = None
         # A gradient needs its parameter's dtype, device and strides. Most can be views of the mean.
         self._viewable = [
-            p.dtype == self._dtype and p.device == device and p.stride() == strides
+            p.dtype == self.torch_dtype and p.device == device and p.stride() == strides
             for p, (_, strides, _) in zip(parameters, self._placings, strict=True)
         ]
 
@@ -117,10 +118,10 @@ class Gradients:
     def dense(self, number: int) -> Tensor | None:
         """That parameter's gradient as it stands: dense, real, and in the precision of the sum."""
         grad = self.grad_of(number)
-        if grad is None or (grad.dtype == self._dtype and grad.layout is torch.strided):
+        if grad is None or (grad.dtype == self.torch_dtype and grad.layout is torch.strided):
             return grad
         # Widened before it is weighted: half precision would overflow in the product.
-        return as_real(grad.detach().to_dense()).to(self._dtype)
+        return as_real(grad.detach().to_dense()).to(self.torch_dtype)
 
     def write_flags(self, vector: NDArray[Any], samples: int) -> None:
         vector[self._flags_at : self.elements] = [0 if p.grad is None else samples for p in self.parameters]
@@ -143,6 +144,29 @@ class Gradients:
         stand_ins = [parameter.detach() for parameter in self.parameters]
         self._hand_out(mean, self._prepared(mean, clip_norm, read_only=True), stand_ins)
         return dict(zip(self.parameters, stand_ins, strict=True))
+
+    def used_in(self, mean: NDArray[Any]) -> set[Tensor]:
+        """The parameters to which some trainer gave a gradient."""
+        return set(compress(self.parameters, self.flags_in(mean).tolist()))
+
+    def piece_reader(
+        self, mean: NDArray[Any], clip_norm: float | None
+    ) -> Callable[[Tensor, int, int], Tensor]:
+        """A function that gives a part of what `stand_ins` would, flat, on any thread.
+
+        A narrow wire is widened only then, so that it is still in the cache for its step.
+        """
+        flat = None if self.is_narrow and clip_norm is None else self._prepared(mean, clip_norm, True).numpy()
+        places = dict(zip(map(id, self.parameters), self.places, strict=True))
+
+        def read(parameter: Tensor, start: int, stop: int) -> Tensor:
+            values = places[id(parameter)][start:stop]
+            if flat is not None:
+                return torch.from_numpy(flat[values.start : values.stop])
+            self._read(mean, self.padded(values), room := np.empty(len(self.padded(values)), self.dtype))
+            return torch.from_numpy(room[: len(values)])
+
+        return read
 
     def _prepared(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool) -> Tensor:
         values = self.values_in(mean)
@@ -167,7 +191,7 @@ class Gradients:
                 return self._fitted(number, flat.as_strided(shape, strides, start))
             # It is aligned as it would be in a copy of the whole mean, since BLAS may round by alignment.
             place, padding = self.padded(self.places[number]), start % ALIGNED_VALUES
-            room = torch.empty(padding + len(place), dtype=self._dtype, device=HOST)
+            room = torch.empty(padding + len(place), dtype=self.torch_dtype, device=HOST)
             self._read(mean, place, room.numpy()[padding:])
             return self._fitted(number, room.as_strided(shape, strides, padding))
 
@@ -192,7 +216,7 @@ class Gradients:
     def _room(self) -> NDArray[Any]:
         """Memory for the gradients: the same every time, unless an optimizer or hook kept the last ones."""
         if self._copy is None or (self._lent and self._lent() is not None):
-            self._copy = torch.empty(self.count, dtype=self._dtype, device=HOST).numpy()
+            self._copy = torch.empty(self.count, dtype=self.torch_dtype, device=HOST).numpy()
         room = self._copy[:]  # a new view, which lives for as long as a gradient that was made from it
         self._lent = weakref.ref(room)
         return room

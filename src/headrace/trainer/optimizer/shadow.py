@@ -22,7 +22,8 @@ from headrace.core import hashing
 from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
 from headrace.trainer.device import as_array, hash_tensors
-from headrace.trainer.optimizer import optimizing, sweep
+from headrace.trainer.optimizer import optimizing
+from headrace.trainer.optimizer.sweep import Sweep
 
 WEIGHTS = object()  # the key of the parameter itself, beside the keys of its state
 LARGE_BYTES = 1 << 16  # a smaller tensor is copied and hashed again, which costs less than avoiding it
@@ -200,9 +201,11 @@ class Shadow:
         attributes = {**settings.attributes, "state": states, "param_groups": [group]}
         optimizer = object.__new__(settings.optimizer_class)
         vars(optimizer).update(attributes)
-        may_sweep = gradient.nbytes >= sweep.LEAST_BYTES and optimizing.only_reads_gradients(optimizer)
-        hashed = dict(sweep.sweep(optimizer, {parameter: parameter}, threads=1) if may_sweep else ())
-        if not hashed:
+        hashed = {}
+        sweep = Sweep.plan(optimizer, {parameter}, gradient.dtype)
+        if sweep and optimizing.only_reads_gradients(optimizer):
+            hashed = dict(sweep.run(lambda _, start, stop: gradient.view(-1)[start:stop], threads=1))
+        else:
             optimizer.step()
         del group["params"]
         if len(states) > 1 or not _unchanged(attributes, vars(optimizer)) or not _unchanged(wanted, group):

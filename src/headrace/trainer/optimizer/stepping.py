@@ -12,7 +12,7 @@ from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.hyperparameters import Hyperparameters
 from headrace.trainer.optimizer.schedulers import Scheduling
-from headrace.trainer.optimizer.sweep import sweep
+from headrace.trainer.optimizer.sweep import Sweep
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks
 
 
@@ -48,21 +48,18 @@ class Stepping:
 
     def step_optimizer(self, vector: NDArray[Any], hooks: StepHooks = NO_HOOKS) -> list[tuple[Tensor, int]]:
         """Returns the tensors that it has hashed on the way, if any, with their hashes."""
+        optimizer, gradients = self.optimizer, self.gradients
         try:
-            read_only = not hooks and optimizing.only_reads_gradients(self.optimizer)
-            stand_ins = None
-            if read_only and self.hides_mean:  # any thread could write to a parameter's own `.grad`
-                stand_ins = self.gradients.stand_ins(vector, self._clip_norm)
-            else:
-                self.gradients.install(vector, self._clip_norm, read_only)
+            read_only = not hooks and optimizing.only_reads_gradients(optimizer)
             with optimizing.as_written(), nullcontext() if self._thread_proof else optimizing.on_one_thread():
-                if stand_ins is None:
-                    hooks.step(self.optimizer)
-                elif hashed := sweep(self.optimizer, stand_ins, usable_threads()):
-                    vars(self.optimizer)["_opt_called"] = True  # or a scheduler warns that it came first
-                    return hashed
+                if not (read_only and self.hides_mean):  # any thread could write to a parameter's own `.grad`
+                    gradients.install(vector, self._clip_norm, read_only)
+                    hooks.step(optimizer)
+                elif sweep := Sweep.plan(optimizer, gradients.used_in(vector), gradients.torch_dtype):
+                    vars(optimizer)["_opt_called"] = True  # or a scheduler warns that it came first
+                    return sweep.run(gradients.piece_reader(vector, self._clip_norm), usable_threads())
                 else:
-                    optimizing.step_stand_ins(self.optimizer, stand_ins)
+                    optimizing.step_stand_ins(optimizer, gradients.stand_ins(vector, self._clip_norm))
             return []
         finally:
             self.clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
