@@ -90,6 +90,18 @@ def test_a_slow_leader_is_replaced_once(fault):
         assert site.truth.pointer.term == before.term + 1
 
 
+@pytest.mark.parametrize(("slow", "changes"), [((0,), 1), ((1,), 0), ((0, 1, 2), 0)], ids=str)
+def test_a_leader_is_replaced_if_its_disk_alone_is_slow(slow, changes):
+    with grid(4, compute_s=0.05, versions=20) as site:
+        site.world.run(3)
+        before = site.truth.pointer
+        for keeper in slow:
+            site.platters[(before.keeper + keeper) % 3].slow.append(0.2)
+        site.world.run(10)
+        assert site.truth.pointer.term == before.term + changes
+        mend_and_check(site, 0)
+
+
 def test_a_sidelined_node_gets_no_more_samples_and_its_trainer_can_leave():
     with grid(5, compute_s=0.05) as site:
         mend = grey.thin_link(site, SLOW, 0.1, "out")

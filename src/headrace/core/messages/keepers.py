@@ -4,7 +4,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
-from headrace.core.bounds import Name, Natural
+from headrace.core.bounds import Name, Natural, Seconds
 from headrace.core.chunks import MOST_SHARES
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.records import CommitPointer, FileRef, TrainOn
@@ -33,6 +33,7 @@ class Heartbeat(Message):
     progress: Natural = 0  # grows for as long as it gets on with that
     reach: LeaderReach = LeaderReach()  # if it leads
     accused: int | None = None  # the keeper that it finds slow: see protocol/log/slow_keepers.py
+    sync_s: Seconds = 0.0  # what one sync takes on its disk, or 0 if that is not known yet
 
 
 class Knock(Message):

@@ -272,7 +272,9 @@ class Election:
             self._respite.begin(now)
         if slow == pointer.keeper and self._slow_term is None:
             self._slow_term = pointer.term
-            return [Notice(logging.WARNING, f"Keeper {slow} leads and is slow: check its link and its load")]
+            return [
+                Notice(logging.WARNING, f"Keeper {slow} leads and is slow: check its link, load and disk")
+            ]
         may_move = self.phase is ElectionPhase.LEADING and now >= self._store_respite.until
         if slow is None or slow != store_leader or not may_move:
             return []

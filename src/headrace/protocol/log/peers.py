@@ -200,13 +200,15 @@ class Peers:
             own.progress,
             own.reach,
             self._accused,
+            self.sync_s if len(self._notes_s) == self._notes_s.maxlen else 0.0,
         )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:
         match event:
             case PeersTicked():
                 self._delays.fade(0.5 ** (HEARTBEAT_S / DELAY_HALF_LIFE_S))
-                self._accused = self._stumbles.accused(self.fresh(now), now)
+                syncs_s = {keeper: self._heard[keeper][0].sync_s for keeper in self.fresh(now)}
+                self._accused = self._stumbles.accused(syncs_s, now)
                 return [*self._note(), SendHeartbeats()]
             case HeartbeatHeard(heartbeat, same_link):
                 return self._on_heartbeat(heartbeat, same_link, now) + self._count_copies()

@@ -1,20 +1,27 @@
 """Which other keeper is slow, as far as one keeper can tell from the heartbeats that it hears.
 
-Every version passes through the leader and through etcd's leader, so a lossy link or a throttled process on
-either sets the run's pace, though it is never silent for long enough to be replaced. A keeper *accuses* one
-whose heartbeats stumble far more than another's do. Its own troubles, and a load that all share, delay all
-heartbeats alike, so they accuse nobody. Nothing is done until a majority accuse the same one (`Peers.slow`).
+Every version passes through the leader and through etcd's leader, so a lossy link, a throttled process or a
+slow disk on either sets the run's pace, though it is never silent for long enough to be replaced. A keeper
+*accuses* one whose heartbeats stumble far more than another's do, or tell of far slower syncs. Its own
+troubles, and a load that all share, delay all alike, so they accuse nobody. Nothing is done until a majority
+accuse the same one (`Peers.slow`).
 """
 
 from collections import defaultdict, deque
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 HELD_UP_S = 0.012  # less than TCP takes to send a lost packet again
 HOLD_UPS, HOLD_UPS_WITHIN_S = 3, 6.0
 # A leader has more to do than the others, so being sent late counts only if that is much of the time.
 STOPPED_S, LONGEST_STOP_S = 0.02, 0.15  # a longer one counts as this, so that one pause accuses nobody
 STOPS_S, STOPS_WITHIN_S = 0.4, 1.2
+SLOW_SYNC_S = 0.01
 MARGIN = 6  # times the steadiest other keeper's: on a busy machine, a leader has about half as many
+
+
+def _outlier(totals: Mapping[int, float], enough: float) -> int | None:
+    least = enough + MARGIN * min(totals.values(), default=0.0)
+    return max((keeper for keeper in totals if totals[keeper] >= least), key=totals.__getitem__, default=None)
 
 
 class _Tally:
@@ -32,10 +39,7 @@ class _Tally:
             while counted and counted[0][0] < now - self._within_s:
                 counted.popleft()
         totals = {keeper: sum(amount for _, amount in self._counted[keeper]) for keeper in keepers}
-        least = self._enough + MARGIN * min(totals.values(), default=0.0)
-        return max(
-            (keeper for keeper in totals if totals[keeper] >= least), key=totals.__getitem__, default=None
-        )
+        return _outlier(totals, self._enough)
 
 
 class Stumbles:
@@ -49,6 +53,8 @@ class Stumbles:
         if sent_late_s > STOPPED_S:
             self._stops.add(keeper, min(sent_late_s, LONGEST_STOP_S), now)
 
-    def accused(self, heard: Collection[int], now: float) -> int | None:
-        stopped, held_up = self._stops.worst(heard, now), self._hold_ups.worst(heard, now)
-        return held_up if stopped is None else stopped
+    def accused(self, syncs_s: Mapping[int, float], now: float) -> int | None:
+        """`syncs_s` has each keeper that is being heard, with what a sync takes there, or 0."""
+        worst = self._stops.worst(syncs_s, now), self._hold_ups.worst(syncs_s, now)
+        known = {keeper: sync_s for keeper, sync_s in syncs_s.items() if sync_s}
+        return next((each for each in (*worst, _outlier(known, SLOW_SYNC_S)) if each is not None), None)
