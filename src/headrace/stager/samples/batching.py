@@ -21,7 +21,7 @@ from headrace.stager.view import View
 
 log = logging.getLogger(__name__)
 
-TOLERANCE = 0.1  # a batch that would take this share too long is left whole, since predictions err as much
+TOLERANCE = 0.03  # a batch that would take this share too long is left whole. Every trainer waits for that.
 OVERDRAW = 1.5  # times the room in a batch, so that a gap left by a large sample can be filled by small ones
 FEWEST_SAMPLES = 2  # however long they take, since BatchNorm refuses one
 SMOOTHING = 0.05
