@@ -50,7 +50,7 @@ class Broadcaster(Receiver):
         rounds: Coordinator,
         clock: Callable[[], float],
         tracer: TraceCollector,
-        on_statuses: Callable[[list[Status]], None],
+        on_statuses: Callable[[GroupReport], None],
         on_metrics: Callable[[int, StagerMetrics], None],
         settle_orphan: Callable[[int, int, int], int | None],
     ) -> None:
@@ -73,7 +73,7 @@ class Broadcaster(Receiver):
             if self._tracer.trace:
                 for status in message.statuses:
                     self._tracer.recorder.note_status(status.stager, status.number)
-            self._on_statuses(message.statuses)
+            self._on_statuses(message)
         elif isinstance(message, Trace):
             self._tracer.pass_on(message)
         elif isinstance(message, EventBatches) and message.writer in self._membership.members:
@@ -154,6 +154,7 @@ class Broadcaster(Receiver):
                 state=commit_log.pointer.state if rounds.layout.model else 0,
                 vote=terms,
                 trace=self._tracer.trace,
+                pulse_s=membership.pulse_s(rounds.cycle_s),
                 durable={member: published.event_batches.get(member, 0) for member in members},
                 round=RoundOrders(
                     suspected=suspected,

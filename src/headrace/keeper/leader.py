@@ -18,10 +18,10 @@ from headrace.core.messages import (
     Answer,
     Ask,
     FeederJoin,
+    GroupReport,
     LeaderReach,
     Redirect,
     StagerJoin,
-    Status,
     Stop,
     Unavailable,
     WantTrace,
@@ -292,8 +292,10 @@ class Leader:
             with_history = isinstance(message, Ask) and message.metrics_history
             self.writer.submit(Confirm(), partial(self._answer, link, with_history))
 
-    def _on_statuses(self, statuses: list[Status]) -> None:
-        self._step_membership(StatusesHeard(statuses))
+    def _on_statuses(self, report: GroupReport) -> None:
+        self._step_membership(StatusesHeard(report.statuses, report.accused))
+        if report.accused:
+            self._step_rounds_and_announce(Review(self._is_frozen))
 
     def _settle_orphan(self, trainer: int, gradient: int, base: int) -> int | None:
         """See `OrphanSettled`. None if it is too soon to say."""

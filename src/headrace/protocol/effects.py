@@ -109,7 +109,12 @@ class Seal:
     trainers: list[int]
 
 
-PartialSumEffect = Wake | Stream | Withdraw | Seal
+@dataclass(slots=True)
+class Report:
+    """The leader may be waiting for what this stager now holds, or has found to be late."""
+
+
+PartialSumEffect = Wake | Stream | Withdraw | Seal | Report
 
 
 # A stager's all-reduce.
@@ -171,11 +176,6 @@ class MeanStored:
 @dataclass(slots=True)
 class CancelStale:
     """Slices that are queued but not yet sent may no longer be needed: ask `AllReduce.is_current`."""
-
-
-@dataclass(slots=True)
-class Report:
-    """The leader may be waiting for what this stager now holds."""
 
 
 @dataclass(slots=True)

@@ -17,11 +17,13 @@ from headrace.core.messages import (
     Hello,
     Message,
     NewLayout,
+    Pulse,
     StagerJoin,
     Status,
     Trace,
 )
 from headrace.core.metrics import StagerMetrics
+from headrace.protocol.run.vigilance import PulseWatch
 from headrace.stager.view import View
 
 MAX_BACKLOG_BYTES = 1 << 20  # beyond this a peer is not reading, and the next message will do as well
@@ -55,6 +57,7 @@ class GroupRelay(Receiver):
         self._latest: dict[int, Status] = {}
         self._unsent: dict[int, Status] = {}
         self._flush_at = float("inf")
+        self.pulses = PulseWatch()
         keeper.receiver = self
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
@@ -65,6 +68,8 @@ class GroupRelay(Receiver):
                 self._pass_down(message)
             case Status() | EventBatches() | Trace():
                 self.pass_up(message)
+            case Pulse(mate) if mate in self._mates:
+                self.pulses.hear(mate)
 
     def on_down(self, link: Link) -> None:
         if link is self.keeper:
@@ -98,6 +103,10 @@ class GroupRelay(Receiver):
             self._flush_at = due
             self._view.host.after(delay_s, self._flush)
 
+    def look_for_silences(self) -> None:
+        if accused := self.pulses.tick(len(self._mates)):
+            self._flush(accused)
+
     def _is_urgent(self, before: Status, status: Status, assignment: Assignment) -> bool:
         """Whether the round may be waiting for just this: a group's last gradient, or its first results."""
         unawaited = {*assignment.round.suspected, *assignment.round.relieved}
@@ -122,9 +131,9 @@ class GroupRelay(Receiver):
         )
         return bool(finished) and not any(awaited)
 
-    def _flush(self) -> None:
-        if self._unsent and self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
-            self.keeper.send(GroupReport(list(self._unsent.values())))
+    def _flush(self, accused: tuple[int, ...] = ()) -> None:
+        if (self._unsent or accused) and self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
+            self.keeper.send(GroupReport(list(self._unsent.values()), accused))
             self._unsent = {}
         self._flush_at = float("inf")
 
@@ -209,6 +218,7 @@ class Uplink(Receiver):
         self._used_at: dict[Link, float] = {}
         self._senders: dict[Link, int] = {}
         self._heartbeats: dict[Link, int] = {}  # of the last assignment that came on each
+        self._is_pulsing = False
         self._answered = (0, 0)  # the last term and heartbeat
         self._quickest: Link | GroupRelay | None = None  # the way by which the latest assignment came first
         self._batch_links: set[Link | GroupRelay] = set()  # the ways by which event batches have gone
@@ -323,3 +333,20 @@ class Uplink(Receiver):
         self._quickest = way
         self._join_at, self._join_gap_s = view.clock() + SILENCE_S + 4 * assignment.heartbeat_s, 0.05
         self._on_assignment(assignment, layout)
+        if assignment.pulse_s and not self._is_pulsing:
+            self._pulse()
+
+    def _pulse(self) -> None:
+        view = self._view
+        pulse_s = view.assignment.pulse_s if view.assignment else 0.0
+        self._is_pulsing = pulse_s > 0
+        for relay in self._relays:
+            if not pulse_s:
+                relay.pulses = PulseWatch()
+            elif not relay.closed:
+                relay.look_for_silences()
+        if pulse_s:
+            view.host.after(pulse_s, self._pulse)
+            for link in self._heartbeats:
+                if not link.backlog:
+                    link.send(Pulse(view.me))

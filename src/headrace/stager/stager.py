@@ -164,6 +164,8 @@ class Stager(Receiver):
             view.host.after(FAREWELL_S, lambda: self._end(False))
         if before is None or (assignment.term, assignment.heartbeat) != (before.term, before.heartbeat):
             self._changed()
+        elif view.me in assignment.round.suspected and view.me not in before.round.suspected:
+            self._changed()  # a relay may have accused it in vain
 
     def _trace(self, running: int, assignment: Assignment) -> None:
         view, recorder = self.view, self.view.recorder

@@ -36,7 +36,7 @@ from headrace.core.messages.rounds import (
     WantSlices,
     Withdrawn,
 )
-from headrace.core.messages.status import Absent, Announcement, GroupReport, Status
+from headrace.core.messages.status import Absent, Announcement, GroupReport, Pulse, Status
 from headrace.core.messages.catch_up import (
     LoggedUpdate,
     Snapshot,
@@ -143,6 +143,7 @@ __all__ = [
     "Plan",
     "Present",
     "Probe",
+    "Pulse",
     "Reached",
     "Redirect",
     "Repeat",

@@ -67,6 +67,7 @@ class Announcement(Struct, array_like=True):
     due_in_s: Seconds | None  # until the last is likely to, if their speed is known
     progress: Amount  # the share of the vector that has left the node
     misses: Natural  # the most gradients in a row that any of them has had left out
+    slip_s: Amount = 0.0  # how much later than they were due all of them are now expected: see strikes.py
 
 
 class GradientStatus(Struct, array_like=True):
@@ -141,3 +142,10 @@ class Status(Message):
 
 class GroupReport(Message):
     statuses: list[Status]
+    accused: tuple[int, ...] = ()  # the members whose pulses have stopped since those
+
+
+class Pulse(Message):
+    """From a stager to its relays: see protocol/run/vigilance.py."""
+
+    stager: int

@@ -404,7 +404,8 @@ class TrainerSession:
         assignment, version = run.assignment, run.version
         if assignment is None or self.phase.base == version or self.submitted_on >= version or self.dismissed:
             return []
-        return self._deadline.tell(run, node_time, self.usual_s)
+        is_owed = self.speed.misses == MOST_MISSES_IN_A_ROW  # the round would wait for it while it sat out
+        return self._deadline.tell(run, node_time, self.usual_s, is_owed)
 
     # The replica.
 

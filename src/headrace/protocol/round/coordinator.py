@@ -238,6 +238,8 @@ class Coordinator:
         match event:
             case Reported(statuses):
                 self._rows.note_news(status.stager for status in statuses)
+                sealed = (s.stager for s in statuses if s.gradients.partials and s.version == self.version)
+                self.slow_nodes.note_sealed(sealed, now)
                 return self._step_round(event, now)
             case Review(frozen):
                 return [] if self.deciding else self._review(frozen, now)
@@ -290,6 +292,7 @@ class Coordinator:
                 case FileReceipts(partials):
                     # After the assignments have gone out, so that the disks and the sum work side by side.
                     assert self.round.planned is not None
+                    self.slow_nodes.note_close(now)
                     effects.append(Soon(ReceiptsDue(self.round.planned.attempt, partials)))
                 case Propose(decision, partials):
                     self.phase = CoordinatorPhase.UPDATING
@@ -338,7 +341,7 @@ class Coordinator:
         if self.round.planned is None and self._waiting.holds_back(membership.answering(now), now):
             return []
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
-        left_out = self.suspected | membership.silent(now)
+        left_out = self.suspected | (membership.silent(now) - self._awaited(now))
         rows, sidelined = self._sum_up(left_out)
         survey = Surveyed(
             rows,
@@ -429,8 +432,11 @@ class Coordinator:
 
     def _check_plan(self, planned: Planned, now: float) -> list[CoordinatorEffect]:
         membership, why = self._membership, "a stager or a link failed"
-        if planned.needs & membership.suspected(now):  # I18: a plan does not wait for a suspected stager
+        awaited = self._awaited(now)
+        if planned.needs & membership.suspected(now) - awaited:  # I18: a plan gives up a suspected stager
             return self._fail_plan(why, now)
+        if awaited:
+            return []
         if (
             self.round.phase is not RoundPhase.SUMMING
         ):  # until then, it may only be waiting for backward passes
@@ -447,9 +453,21 @@ class Coordinator:
         text = f"Slices are not arriving; trying again without {', '.join(names[:8]) or 'anybody'}"
         return [Notice(logging.WARNING, text), *self._fail_plan(why, now)]
 
+    def _awaited(self, now: float) -> set[int]:
+        """The silent stagers that the plan still waits for, as long as the round has already wasted.
+
+        Where pauses come faster than a sum can be made, giving up for each would never end the round.
+        """
+        if not (planned := self.round.planned) or not (wasted_s := self.round.wasted_s):
+            return set()
+        membership, longest_s = self._membership, self._config.run.lost_after_s / 2
+        if wasted_s <= membership.patience_s:
+            return set()
+        return (planned.needs & membership.silent(now)) - membership.silent(now, min(wasted_s, longest_s))
+
     def _check_speeds(self, planned: Planned, now: float) -> list[CoordinatorEffect]:
         """Slices that trickle in could hold one round up for seconds, so it need not end to be judged."""
-        if not self.slow_nodes.is_due(self.cycle_s, now):
+        if not self.slow_nodes.is_due(self._round_s(), now):
             return []
         effects: list[CoordinatorEffect] = [*self._judge_speeds(now, is_held_up=True)]
         if planned.needs.isdisjoint(self.slow_nodes.sidelined) or not effects:
@@ -504,10 +522,17 @@ class Coordinator:
             effects += self._reroute(now)
         return [*effects, *restored, Broadcast()]
 
+    def _round_s(self) -> float:
+        """What a round should take. A node that has been slow all along has held up every recent one."""
+        compute_s = median_low(
+            [s.gradients.compute_s for s in self.statuses() if s.gradients.compute_s] or [0.0]
+        )
+        return min(filter(None, (self.cycle_s, 2 * compute_s)), default=0.0)
+
     def _judge_speeds(self, now: float, is_held_up: bool = False) -> list[Notice]:
         slow, seen = self.slow_nodes, self._membership.seen
         relieved, sidelined = slow.relieved, slow.sidelined
-        slow.judge(self.statuses(), seen, self.cycle_s, now, is_held_up)
+        slow.judge(self.statuses(), seen, self._round_s(), now, is_held_up)
         news = dict.fromkeys(slow.relieved - relieved, "owns no slices")
         news |= dict.fromkeys(slow.sidelined - sidelined, "is left out of rounds")
         return [

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from headrace.core.messages import Announcement, Status
 from headrace.protocol.round.pacing import Extensions, LastChances, Lateness, Straggler
+from headrace.protocol.round.strikes import SLIP_SHARE, STRIKE_COST, latest_worthwhile
 from headrace.protocol.round.survey import Candidates, Planned, Surveyed
 
 GRACE_SHARE = 0.25  # of a gradient's usual time: how late a trainer may start and still be planned for
@@ -46,6 +47,8 @@ class RoundDeadline:
         self._missing_rounds: list[Status] = []  # of the stagers with such a trainer
         self._usual_due_at: float | None = None
         self._grace_s = least_grace_s
+        self._spread_s = 0.0  # how long after the usual due time a round ends anyway
+        self._gradient_s = 0.0  # the wait that one gradient is worth
         self._first_at = self._latest_at = 0.0  # of the gradients
         self._extended_s: dict[int, float] = {}  # by the stagers that have been granted an extension
         self._is_extending = False  # one of those has yet to submit
@@ -66,7 +69,7 @@ class RoundDeadline:
     def left_s(self, now: float) -> float | None:
         if self._usual_due_at is None or self._is_extending:
             return None
-        left_s = self._usual_due_at + self._grace_s - now
+        left_s = self._usual_due_at + min(self._grace_s, self._spread_s + self._gradient_s) - now
         return max(0.0, left_s) if left_s > 0 or self.submitted else None
 
     def extended_for(self, at_least_s: float, now: float) -> list[int]:
@@ -98,6 +101,10 @@ class RoundDeadline:
                 self._due_at[partial] = now + due_in_s
         due_at = [at for at in map(self._due_at.get, candidates.stagers) if at is not None]
         self._usual_due_at = statistics.median_high(due_at) if due_at else None
+        trainers = max(1, candidates.trainers_in(candidates.stagers) + candidates.unannounced)
+        worst_s = self._history.lateness.worst_of(trainers)
+        self._spread_s = max(self._least_grace_s, survey.answer_s, SLIP_SHARE * self.compute_s, worst_s)
+        self._gradient_s = self.compute_s / trainers
         if candidates.submitted > self.submitted:
             self._first_at, self._latest_at = self._first_at if self.submitted else now, now
         self.submitted = candidates.submitted
@@ -128,16 +135,37 @@ class RoundDeadline:
         """The partial sums that the plan should name, if the round does not close now."""
         latest_at = max(now, self._usual_due_at or now) + extension_s + 2 * self._grace_s
         late = [p for p, at in self._due_at.items() if at > latest_at and p not in candidates.sealed]
-        timely = candidates.stagers.keys() - late
+        struck = set() if extension_s else self._struck(survey, candidates, planned, now)
+        timely = candidates.stagers.keys() - late - struck
         if planned is None:
             return timely
         if not (newcomers := timely.difference(planned.partials)):
-            return set(planned.partials)
+            return planned.partials.keys() - struck
         gain_s = self.compute_s * candidates.trainers_in(newcomers) / candidates.trainers_in(planned.partials)
         # Adding one wastes the sums made so far.
         worth = planned.progress * self._history.redo_s(survey) <= max(gain_s, self._least_grace_s)
+        worth |= not struck.isdisjoint(planned.partials)  # they are wasted anyway
         worth |= not self._owed.isdisjoint(newcomers)  # I11: one that has just missed is added at any cost
-        return planned.partials.keys() | (newcomers if worth else ())
+        return planned.partials.keys() - struck | (newcomers if worth else set())
+
+    def _struck(
+        self, survey: Surveyed, candidates: Candidates, planned: Planned | None, now: float
+    ) -> set[int]:
+        """The partial sums that began so late, or have slipped so far, that they are not worth the wait."""
+        due_at, still_open = self._due_at, candidates.open
+        comes_at = {p: due_at[p] + each.slip_s for p, each in still_open.items() if p in due_at}
+        if self._usual_due_at is None or not comes_at:
+            return set()
+        # If most have slipped, nobody is late.
+        usual_at = statistics.median_high([*comes_at.values(), *[now] * len(candidates.sealed)])
+        ends_at = max(self._usual_due_at, usual_at) + self._spread_s
+        redone_at = now + (planned.progress * self._history.redo_s(survey) if planned else 0.0)
+        free_until = max(ends_at, redone_at)
+        # I11: one that has just missed is not struck.
+        late = {p: at for p, at in comes_at.items() if at > free_until and p not in self._owed}
+        waits = ((at, still_open[p].trainers) for p, at in late.items())
+        until = latest_worthwhile(waits, free_until, STRIKE_COST * self._gradient_s)
+        return {p for p, at in late.items() if at > until}
 
     def _closing_time(
         self,

@@ -18,6 +18,7 @@ NEARLY_BEST = 0.97  # of the best goodput: batches are not cut further for less 
 REMEMBERED = 256  # gradients
 MISS_COST = 1.5  # in gradients: a trainer that is left out starts the next round late, and may miss that too
 PAUSE_SHARE = 0.15  # of the delays that have no precedent
+PAUSED_SHARE = 0.04  # of all gradients, at most
 MOST_WEIGHED = 16  # stragglers; if there are more, these stand for them all
 
 
@@ -60,6 +61,11 @@ class Lateness:
         insort(self._sorted, late_s)
         if len(self._in_order) > REMEMBERED:
             del self._sorted[bisect_left(self._sorted, self._in_order.popleft())]
+
+    def worst_of(self, gradients: int) -> float:
+        """How late the last of so many usually is. The latest few are taken for pauses."""
+        share = min(1 - 1 / gradients, 1 - PAUSED_SHARE)
+        return self._sorted[int(share * len(self._sorted))] if self._sorted else 0.0
 
     def is_worth_waiting(
         self, stragglers: list[Straggler], submitted: int, round_s: float, redo_s: float, step_s: float

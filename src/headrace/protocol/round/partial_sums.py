@@ -14,10 +14,13 @@ from enum import Enum, auto
 
 from headrace.core.messages import Announcement
 from headrace.core.stretches import Stretches
-from headrace.protocol.effects import Buffer, PartialSumEffect, Seal, Stream, Wake, Withdraw
+from headrace.protocol.effects import Buffer, PartialSumEffect, Report, Seal, Stream, Wake, Withdraw
+from headrace.protocol.round.strikes import Course, Progress
 
 LEAST_WAIT_S, WAIT_SHARE = 0.005, 0.1  # of a gradient's usual time: how long to wait for a trainer to start
 LATE_SHARE = 0.5  # of that time: a draft that is due this much later than the rest travels alone
+EARLY_S = 0.002  # a timer may fire so much too soon
+SLIP_GROWTH = 1.3  # from one report of a slip to the next
 
 
 @dataclass(slots=True)
@@ -77,6 +80,7 @@ class SumPhase(Enum):
 class _Draft:
     opened: DraftOpened
     due_at: float
+    progress: Progress
     samples: int = 0
     written: Stretches = field(default_factory=Stretches)
     submitted: bool = False
@@ -89,6 +93,7 @@ class _Partial:
     hold_until: float  # it stays FORMING until then, for a trainer that is about to start
     phase: SumPhase = SumPhase.FORMING
     streamed: int = 0  # elements
+    told_slip_s: float = 0.0
 
 
 class PartialSums:
@@ -96,22 +101,27 @@ class PartialSums:
         self._next_id = first_id
         self._drafts: dict[int, _Draft] = {}  # by trainer, until they are sealed
         self._partials: list[_Partial] = []  # those that are not sealed
+        self._course = Course()
+        self._look_at = 0.0  # for slips
 
     def step(self, event: Event, now: float) -> list[PartialSumEffect]:
         effects: list[PartialSumEffect] = []
         match event:
             case DraftOpened(trainer):
                 self._drop(trainer, now, effects)
-                self._drafts[trainer] = draft = _Draft(event, now + event.usual_s)
+                progress = Progress(self._course, event.usual_s, now)
+                self._drafts[trainer] = draft = _Draft(event, now + event.usual_s, progress)
                 self._join(draft, now + _wait_s(draft) if event.others_expected else now, effects)
             case DraftWritten(trainer, samples, ranges) if trainer in self._drafts:
                 draft = self._drafts[trainer]
                 draft.samples = draft.samples or samples
                 for lo, hi in ranges:
                     draft.written.add(lo, hi)
+                draft.progress.note_write(draft.written.elements, now)
             case DraftSubmitted(trainer):
                 draft = self._drafts[trainer]
                 draft.submitted = True
+                draft.progress.note_submitted(now)
                 if self._partial_of(draft) is None:  # a cutoff left it out, but the round is still open
                     self._join(draft, now, effects)
             case DraftDropped(trainer):
@@ -122,9 +132,27 @@ class PartialSums:
                         self._reform(partial, submitted, now, effects)
             case RoundEnded():
                 self._drafts, self._partials = {}, []
+            case Woken() if now > self._look_at - EARLY_S:
+                self._look_at = 0.0
         for partial in self._partials:
             self._advance(partial, now, effects)
         self._partials = [partial for partial in self._partials if partial.phase is not SumPhase.SEALED]
+        return effects + self._watch_for_slips(now)
+
+    def _watch_for_slips(self, now: float) -> list[PartialSumEffect]:
+        effects: list[PartialSumEffect] = []
+        for partial in self._partials:
+            members = [draft.progress for draft in partial.members]
+            if not all(draft.opened.usual_s and not draft.submitted for draft in partial.members):
+                continue
+            news_s = max(SLIP_GROWTH * partial.told_slip_s, *(each.least_slip_s for each in members))
+            if (at := max(each.slips_at(news_s) for each in members)) <= now:
+                partial.told_slip_s = max(news_s, _slip_s(partial.members, now))
+                effects.append(Report())
+                at = max(each.slips_at(SLIP_GROWTH * partial.told_slip_s) for each in members)
+            if not now < self._look_at <= at:
+                self._look_at = at
+                effects.append(Wake(at))
         return effects
 
     def is_whole(self, trainer: int, samples: int, elements: int) -> bool:
@@ -142,6 +170,7 @@ class PartialSums:
                 due_in_s=_due_in_s(partial.members, now),
                 progress=min(1.0, partial.streamed / elements),
                 misses=max(draft.opened.misses for draft in partial.members),
+                slip_s=_slip_s(partial.members, now),
             )
             for partial in self._partials
         ]
@@ -209,6 +238,11 @@ def _belong_together(first: _Draft, draft: _Draft) -> bool:
         return False
     usual_s = min(first.opened.usual_s, draft.opened.usual_s)
     return not usual_s or abs(draft.due_at - first.due_at) <= max(4 * LEAST_WAIT_S, LATE_SHARE * usual_s)
+
+
+def _slip_s(members: list[_Draft], now: float) -> float:
+    """The least, since a strike takes them all. One trainer of several is left to the cutoff."""
+    return min(0.0 if draft.submitted else draft.progress.slip_s(now) for draft in members)
 
 
 def _due_in_s(members: list[_Draft], now: float) -> float | None:

@@ -59,6 +59,7 @@ class Round:
         self.base, self._term, self._attempts, self._waiting = base, term, attempts, waiting
         self.phase = RoundPhase.COLLECTING
         self.planned: Planned | None = None
+        self._closed_at = math.inf  # the first time
         self._sealed: list[PartialSum] = []  # those of the plan, as last surveyed
         self._void: dict[int, int] = {}  # by trainer: its gradients up to this one never count
         self._sifted: dict[RowSummary, Candidates] = {}
@@ -92,6 +93,11 @@ class Round:
     def extended_for(self, at_least_s: float, now: float) -> list[int]:
         """The stagers whose extensions hold the round up, once they have for this long."""
         return self._waiting.extended_for(at_least_s, now) if self.phase is RoundPhase.COLLECTING else []
+
+    @property
+    def wasted_s(self) -> float:
+        """For how long the round had been summing, in vain, when the present plan was made."""
+        return max(0.0, self.planned.at - self._closed_at) if self.planned else 0.0
 
     def can_be_rerouted(self, now: float) -> bool:
         if self.planned is None:
@@ -202,6 +208,7 @@ class Round:
             effects = self._plan(survey, candidates, set(sealed), now)
         assert self.planned is not None
         self.phase = RoundPhase.SUMMING  # from here on the plan names only sealed partial sums (I7)
+        self._closed_at = min(self._closed_at, now)
         self._waiting.note_close(now)
         return [*effects, FileReceipts([candidates.sealed[partial] for partial in self.planned.partials])]
 

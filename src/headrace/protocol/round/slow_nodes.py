@@ -1,8 +1,9 @@
 """Keeps a node that is slow, but alive, from setting everybody's pace. None of this affects safety.
 
-Each stager runs up a *debt*: the time by which its slices were late (transits.py), or that rounds lost as it
-fell silent. It is let off a small allowance, and as much as the others are late by, since on a machine that
-is merely overloaded all take turns. Each time that the debt reaches its limit, the stager goes down a step.
+Each stager runs up a *debt*: the time by which its slices were late (transits.py), that rounds lost as it
+fell silent or, once it is known to be slow, that they waited for its gradients. It is let off a small
+allowance, and as much as the others are late by, since on a machine that is merely overloaded all take turns.
+Each time that the debt reaches its limit, the stager goes down a step.
 
     relieved    It owns no slices and is no relay, which halves its traffic. Its gradients still count.
     sidelined   No round counts its gradients or waits for them, unless nobody else has any.
@@ -13,7 +14,7 @@ step lasts twice as long as the last time, so those trials grow ever rarer.
 """
 
 import heapq
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from statistics import median_low
 
@@ -23,9 +24,9 @@ from headrace.protocol.round.transits import delays_by_stager
 ALLOWANCE = (
     0.03  # of the time. To be sidelined, a stager must also cost more than its share of the gradients.
 )
-LEAST_LIMIT_S, LIMIT_ROUNDS = 0.2, 0.5
+LEAST_LIMIT_S, LIMIT_ROUNDS = 0.2, 0.25
 MOST_AT_ONCE = 0.6  # of the limit, so that one hiccup moves nobody
-RELIEVED_S, RELIEVED_ROUNDS = 8.0, 64  # the first time: whichever is longer
+RELIEVED_S, RELIEVED_ROUNDS = 8.0, 200  # the first time: whichever is longer. A trial may cost half a round.
 SIDELINED_S, SIDELINED_ROUNDS = 1.5, 4
 AVERAGED_ROUNDS = 32
 MOST_DOUBLINGS = 6
@@ -78,6 +79,8 @@ class SlowNodes:
         self._lost_s: dict[int, float] = {}  # to the silences that began in this round
         self._silent_in: dict[int, int] = {}  # by stager: the last round, while that is recent
         self._silent: set[int] = set()
+        self._sealed_at: dict[int, float] = {}  # in the open round
+        self._waited_s: dict[int, float] = {}  # by that round, for relieved stagers alone
         self._counted: set[float] = set()  # the transits that were last judged
         self._rounds, self._judged_at, self._decided_at = 0, now, now
 
@@ -91,6 +94,15 @@ class SlowNodes:
             self._lost_s.update(dict.fromkeys(newly, lost_s))
         self._silent = silent
         self._silent_in.update(dict.fromkeys(silent, self._rounds))
+
+    def note_sealed(self, stagers: Iterable[int], now: float) -> None:
+        for stager in stagers:
+            self._sealed_at.setdefault(stager, now)
+
+    def note_close(self, now: float) -> None:
+        sealed_at = self._sealed_at
+        others_at = max((at for s, at in sealed_at.items() if s not in self.relieved), default=now)
+        self._waited_s = {s: sealed_at.get(s, now) - others_at for s in self.relieved - self.sidelined}
 
     def is_due(self, round_s: float, now: float) -> bool:
         """Whether to judge a round that is still being summed. A delay of less than a round can wait."""
@@ -117,7 +129,7 @@ class SlowNodes:
         compute_s = median_low([s.gradients.compute_s for s in statuses if s.gradients.compute_s] or [0.0])
         late_s = delays_by_stager(reports, self.sidelined, debts_s, compute_s, self._counted)
         self._counted = {seconds for status in statuses for _, seconds in status.sums.transits}
-        lost_s, self._lost_s = self._lost_s, {}
+        lost_s, waited_s, self._lost_s, self._waited_s = self._lost_s, self._waited_s, {}, {}
         for stager in late_s.keys() | lost_s.keys():
             self._records.setdefault(stager, _Record())
         self._records = {stager: record for stager, record in self._records.items() if stager in members}
@@ -128,7 +140,7 @@ class SlowNodes:
             others_s = next((min(late_s[other], limit_s) for other in latest if other != stager), 0.0)
             record.others_s += (others_s - record.others_s) / AVERAGED_ROUNDS
             allowance = max(ALLOWANCE, 1 / len(members)) if stager in self.relieved else ALLOWANCE
-            cost_s = late_s.get(stager, 0.0) + lost_s.get(stager, 0.0)
+            cost_s = max(late_s.get(stager, 0.0), waited_s.get(stager, 0.0)) + lost_s.get(stager, 0.0)
             cost_s -= allowance * elapsed_s + record.others_s
             if stager in self.sidelined and stager in self._silent:
                 cost_s = elapsed_s
@@ -136,11 +148,16 @@ class SlowNodes:
             is_proven = cost_s > 0 and (record.is_holding_up or not is_held_up)
             record.is_holding_up = is_held_up and (record.is_holding_up or cost_s > 0)
             if record.debt_s >= limit_s and is_proven:
-                record.debt_s, record.why = limit_s / 2, LATE_SLICES if stager in late_s else SILENCES
+                record.debt_s = limit_s / 2
+                record.why = SILENCES if stager in self._silent_in else LATE_SLICES
                 record.relieved.impose(max(RELIEVED_S, RELIEVED_ROUNDS * round_s), now)
                 if stager in self.relieved or is_held_up:
                     record.sidelined.impose(max(SIDELINED_S, SIDELINED_ROUNDS * round_s), now)
+        before = self.relieved
         self._choose((len(members) - 1) // 2, now)
+        for stager in (before - self.relieved) & self._records.keys():  # so that one bad round ends its trial
+            self._records[stager].debt_s = limit_s * MOST_AT_ONCE
+        self._sealed_at = self._sealed_at if is_held_up else {}
         self._rounds, self._decided_at = self._rounds + 1, self._decided_at if is_held_up else now
         self._silent_in = {s: at for s, at in self._silent_in.items() if self._rounds - at <= WAKING_ROUNDS}
 

@@ -15,7 +15,7 @@ from itertools import chain
 from headrace.core.measures import pool
 from headrace.core.messages import Announcement, Gradient
 from headrace.core.records import Contribution, PartialSum, TrainerEvent, pack_spans
-from headrace.protocol.effects import Seal, Stream, Wake, Withdraw
+from headrace.protocol.effects import Report, Seal, Stream, Wake, Withdraw
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import (
     DraftBegun,
@@ -212,7 +212,7 @@ class Submissions:
             if isinstance(effect, Seal):
                 self._seal(effect, run.me)
                 continue
-            effects.append(effect)
+            effects.append(StatusChanged() if isinstance(effect, Report) else effect)
             if isinstance(effect, Stream) and effect.partial != self._streaming:
                 self._streaming = effect.partial
                 plan = run.assignment.round.plan if run.assignment else None

@@ -43,7 +43,9 @@ class Waiting:
                 self._history.lateness.add(late_s)
         announced = (announced for status in statuses for announced in status.gradients.announced)
         submissions = self._deadline.submitted or any(status.gradients.partials for status in statuses)
-        return bool(submissions) or any(planned is None or each.submitted for each in announced)
+        return bool(submissions) or any(
+            planned is None or each.submitted or each.slip_s for each in announced
+        )
 
     def note_close(self, now: float) -> None:
         self._closed_at = now

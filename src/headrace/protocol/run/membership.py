@@ -4,7 +4,8 @@ Each heartbeat goes out with the assignments and comes back in the statuses. A s
 states.
 
     answering    it takes part in rounds
-    suspected    it has left a recent heartbeat unanswered. Rounds go on without it, and it loses nothing.
+    suspected    it has left a recent heartbeat unanswered, or its pulses have stopped (vigilance.py). Rounds
+                 go on without it, and it loses nothing.
     quarantined  it answers, but is left out of rounds because links between stagers are cut
     dead         it was silent for `lost_after_s`. The ledger drops its samples as `lost`, and it can come
                  back only under a new id.
@@ -65,6 +66,7 @@ class LeaderTicked:
 @dataclass(slots=True)
 class StatusesHeard:
     statuses: list[Status]
+    accused: tuple[int, ...] = ()  # see GroupReport
 
 
 @dataclass(slots=True)
@@ -139,7 +141,8 @@ class Membership:
         self.seen: dict[int, Seen] = {}  # those in the layout that assignments go to
         self.heartbeat = 0
         self.heartbeat_s, self.patience_s, self.answer_s = MIN_HEARTBEAT_S, MIN_PATIENCE_S, 0.0
-        self.suspects_after_s = MIN_PATIENCE_S  # the patience, or less while pauses are frequent
+        self._accused: set[int] = set()  # until their next status
+        self._lately_accused: set[int] = set()  # since the last heartbeat
         self._silent: set[int] = set()  # as last found, and when the heartbeat was sent that they owed
         self._overdue_at: float | None = None
         self._vigilance = Vigilance(now)
@@ -177,13 +180,18 @@ class Membership:
         return member.name in self._uncallable and not (seen and seen.status)
 
     def silent(self, now: float, at_least_s: float = 0.0) -> set[int]:
-        """The stagers that have left a heartbeat unanswered for too long."""
-        horizon = now - max(self.suspects_after_s, at_least_s)
-        overdue = next((at for at in reversed(self._heartbeat_times.values()) if at < horizon), float("-inf"))
+        """Those that have left a heartbeat unanswered for too long and, without `at_least_s`, the accused."""
+        overdue = self._sent_before(now - max(self.patience_s, at_least_s))
         if overdue != self._overdue_at:  # until another heartbeat is overdue, the set can only shrink
             self._overdue_at, self._silent = overdue, set(self.seen)
         self._silent = {stager for stager in self._silent if self.seen[stager].answered_at < overdue}
-        return self._silent.copy()
+        return self._silent.copy() if at_least_s else self._silent.union(self._accused)
+
+    def _sent_before(self, horizon: float) -> float:
+        return next((at for at in reversed(self._heartbeat_times.values()) if at < horizon), float("-inf"))
+
+    def pulse_s(self, round_s: float) -> float:
+        return self._vigilance.pulse_s(round_s, self.answer_s)
 
     def fallen_silent(self, now: float, at_least_s: float = 0.0) -> set[int]:
         """Those of them that have answered this leader before."""
@@ -191,7 +199,7 @@ class Membership:
 
     def are_gone(self, suspected: set[int], now: float) -> bool:
         """False if any may be suspected only in haste, which is no reason to decide with one copy (I9)."""
-        if self.suspects_after_s == self.patience_s:
+        if self._vigilance.haste == 1 and not self._accused:
             return True
         rest = (suspected & self.seen.keys()) - self.silent(now, self.patience_s)
         return not any(self.seen[stager].status and stager in self._members for stager in rest)
@@ -221,8 +229,13 @@ class Membership:
 
     def step(self, event: MembershipEvent, now: float) -> list[MembershipEffect]:
         match event:
-            case StatusesHeard(statuses):
-                return [Reported([status for status in statuses if self._hear(status, now)])]
+            case StatusesHeard(statuses, accused):
+                news = [status for status in statuses if self._hear(status, now)]
+                newly = (stager for stager in accused if stager in self.seen and stager not in self._accused)
+                heeded = list(filter(self._vigilance.heeds, newly))
+                self._accused.update(heeded)
+                self._lately_accused.update(heeded)
+                return [Reported(news)]
             case LeaderTicked():
                 return self._on_tick(event, now)
             case JoinAsked(join, needed):
@@ -230,6 +243,7 @@ class Membership:
             case AdoptLayout(layout):
                 self.seen = {m.id: self.seen.get(m.id) or Seen(m, now) for m in layout.members()}
                 self._overdue_at = None
+                self._accused &= self.seen.keys()
                 self._answers_s = deque(self._answers_s, maxlen=max(256, 2 * len(self.seen)))
                 return []
             case SetModel(model):
@@ -258,14 +272,17 @@ class Membership:
 
     def _set_pace(self, now: float) -> None:
         self.answer_s = self._usual_answer_s()
-        self._vigilance.note(self.fallen_silent(now), self.fallen_silent(now, self.patience_s), now)
-        haste, model = self._vigilance.haste, self._commit_log.log_state.layout.model
-        usual_s = min(4 * self.answer_s, MAX_PATIENCE_S)
-        self.heartbeat_s = max(MIN_HEARTBEAT_S / haste, len(self.seen) / STATUSES_PER_S, usual_s / 2)
-        usual_s = max(usual_s, min(SLOW_MARGIN * self._longest_usual_answer_s(now), MAX_PATIENCE_S))
-        busy_s = model.nbytes / BUSY_BYTES_PER_S if model else 0.0
-        self.patience_s = max(MIN_PATIENCE_S, usual_s) + busy_s
-        self.suspects_after_s = max(MIN_PATIENCE_S / haste, usual_s) + busy_s
+        usual_s, model = min(4 * self.answer_s, MAX_PATIENCE_S), self._commit_log.log_state.layout.model
+        longest_s = max(
+            MIN_PATIENCE_S, usual_s, min(SLOW_MARGIN * self._longest_usual_answer_s(now), MAX_PATIENCE_S)
+        )
+        self.patience_s = longest_s + (model.nbytes / BUSY_BYTES_PER_S if model else 0.0)
+        overdue = self._sent_before(now - longest_s)
+        paused = {stager for stager, seen in self.seen.items() if seen.status and seen.answered_at < overdue}
+        self._vigilance.note(paused.union(self._accused, self._lately_accused), paused, now)
+        self._lately_accused = set()
+        least_s = MIN_HEARTBEAT_S / self._vigilance.haste
+        self.heartbeat_s = max(least_s, len(self.seen) / STATUSES_PER_S, usual_s / 2)
 
     def _usual_answer_s(self) -> float:
         """What nine in ten take at most. One slow stager may give over a tenth, so its own do not count."""
@@ -305,6 +322,7 @@ class Membership:
             self._answers_s.append((now - sent_at, status.stager))
             seen.slowest_s = max(seen.slowest_s, now - sent_at)
         seen.status = status
+        self._accused.discard(status.stager)
         self._uncallable.discard(seen.member.name)
         return True
 

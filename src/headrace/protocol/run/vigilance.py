@@ -1,28 +1,65 @@
-"""Has the leader notice silences sooner, for as long as that pays.
+"""Has silences noticed sooner, for as long as that pays.
 
-Rounds stand still from when an owner stops until it is suspected. Quicker heartbeats and a shorter patience
-save most of that time, but take CPU, and each stager that they suspect in vain costs a second attempt. So the
-leader is *alert* only while pauses are frequent, and few of the silences that it finds are mere hiccups.
+Rounds stand still from when an owner stops until it is suspected, and the leader's heartbeats are slow in a
+large grid, as is its patience with a large model. So while the leader is *alert*, stagers also send *pulses*
+to their row's relays, which *accuse* a mate whose pulses stop (`PulseWatch`). The leader suspects that one
+until it hears from it again. Pulses take CPU, and each vain accusation costs a second attempt. So the leader
+is alert only while pauses are frequent, and few of the silences that it finds are mere hiccups.
 """
 
-HASTE = 4  # while it is alert, the least heartbeat and the least patience are so many times shorter
+HASTE = 4  # while it is alert, the least heartbeat is so many times shorter
 ALERT_FROM, MOST = 1.5, 4.0  # pauses, less hiccups
 HICCUP = 0.5  # what one costs, in pauses that were noticed sooner
 HALF_LIFE_S = 5.0
+LEAST_PULSE_S, PULSE_SHARE = 0.008, 0.02  # of a round
+MISSED_PULSES = 2
+DOUBTED_FROM = 1.5  # recent accusations of one stager that proved vain, as on a lossy link
 
 
 class Vigilance:
     def __init__(self, now: float) -> None:
         self._pauses, self._counted_at = 0.0, now
         self._early, self._paused = set[int](), set[int]()
+        self._vain: dict[int, float] = {}  # by stager; the latest counts until it proves true
 
     @property
     def haste(self) -> int:
         return HASTE if self._pauses >= ALERT_FROM else 1
 
+    def pulse_s(self, round_s: float, answer_s: float) -> float:
+        """The time between pulses, or 0 for none."""
+        return max(LEAST_PULSE_S, PULSE_SHARE * round_s, answer_s / 2) if self.haste > 1 else 0.0
+
+    def heeds(self, stager: int) -> bool:
+        """Call with each accusation."""
+        vain = self._vain.get(stager, 0.0)
+        self._vain[stager] = min(vain + 1, MOST)
+        return vain < DOUBTED_FROM
+
     def note(self, silent: set[int], paused: set[int], now: float) -> None:
-        """The `paused` are those of the silent that the usual patience would have found too."""
-        self._pauses *= 0.5 ** ((now - self._counted_at) / HALF_LIFE_S)
+        """The `paused` are those of the silent that have left a heartbeat unanswered for long."""
+        fading = 0.5 ** ((now - self._counted_at) / HALF_LIFE_S)
+        self._vain = {s: vain * fading for s, vain in self._vain.items() if s not in paused and vain > 0.1}
+        self._pauses *= fading
         self._pauses += bool(paused - self._paused) - HICCUP * bool(self._early - silent)
         self._pauses = min(max(0.0, self._pauses), MOST)
         self._early, self._paused, self._counted_at = silent - paused, paused, now
+
+
+class PulseWatch:
+    """A relay's. It counts its own ticks and not seconds, so one that has stood still accuses nobody."""
+
+    def __init__(self) -> None:
+        self._heard_in: dict[int, int] = {}  # by mate
+        self._ticks = 0
+
+    def hear(self, mate: int) -> None:
+        self._heard_in[mate] = self._ticks
+
+    def tick(self, mates: int) -> tuple[int, ...]:
+        """Those that have just fallen silent. Each is named once."""
+        self._ticks += 1
+        gone = tuple(mate for mate, tick in self._heard_in.items() if self._ticks - tick > MISSED_PULSES)
+        for mate in gone:
+            del self._heard_in[mate]
+        return gone if 2 * len(gone) <= mates + 1 else ()  # or its own link is in doubt
