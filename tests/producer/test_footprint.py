@@ -33,6 +33,16 @@ def test_a_load_that_comes_back_every_few_steps_or_seconds_keeps_its_memory():
     assert play(Footprint(), ([200] + [8] * 300) * 5, step_s=0.01) == []
 
 
+def test_what_the_feeder_touched_ahead_goes_back_only_once_a_whole_step_has_been_put():
+    footprint = Footprint()
+    for top_mb in 1, 20, 40:
+        footprint.note(0, top_mb * MB, 100.0, warmed=64 * MB)
+        assert not footprint.give_back()
+    for step, spare in (1, range(50 * MB, 64 * MB)), (2, range(0)):
+        footprint.note(step, 40 * MB, 100.0 + step, warmed=64 * MB)
+        assert footprint.give_back() == spare
+
+
 def test_a_put_goes_on_if_the_kernel_will_not_take_memory_back(world, monkeypatch):
     out = world.producer()
     page = out._rank.writer.data[MB : MB + mmap.PAGESIZE]

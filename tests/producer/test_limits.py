@@ -134,6 +134,23 @@ def test_reserving_faults_memory_in_up_to_the_limit_and_tells_the_feeder(make_wo
         out.reserve(-1)
 
 
+def test_a_large_ranks_ring_is_touched_before_its_first_put_and_the_excess_goes_back(world):
+    world.feeder()
+    out, path = world.producer_and_ring()
+    state = np.random.default_rng(0).integers(0, 256, (128, MB), "u1")
+    world.until(lambda: path.stat().st_blocks * 512 >= 16 * MB)
+    first = out.put(0, x=state[:6])
+    world.until(lambda: first.staged)
+    assert world.delivered(first) == {i: {"x": state[i].tobytes()} for i in first.indices()}
+    steps = count(1)
+
+    def has_shrunk():
+        out.put(next(steps), kind="light", x=np.ones(3))
+        return path.stat().st_blocks * 512 < 14 * MB
+
+    world.until(has_shrunk)
+
+
 def test_a_rank_that_was_heavy_gives_its_memory_back(world):
     world.feeder()
     out, path = world.producer_and_ring()

@@ -67,7 +67,9 @@ void hr_give_back(Extents *extents, Extent extent) {
     holes[at] = (Extent){start, end - start};
 }
 
-void hr_note_footprint(Footprint *footprint, bool new_step, int64_t top, double now) {
+void hr_note_footprint(Footprint *footprint, bool new_step, int64_t top, double now, int64_t warmed) {
+    if (footprint->steps == 1 && new_step && !footprint->last_peak) /* a whole step has shown its need */
+        footprint->resident = MAX(footprint->resident, warmed);
     footprint->steps += new_step;
     if (footprint->steps > IDLE_STEPS && now - footprint->began_at > IDLE_S) {
         footprint->last_peak = footprint->peak;

@@ -35,7 +35,8 @@ typedef struct {
     double began_at;
 } Footprint;
 
-void hr_note_footprint(Footprint *footprint, bool new_step, int64_t top, double now);
+/* `warmed` is the end of what the feeder touched before the first put. */
+void hr_note_footprint(Footprint *footprint, bool new_step, int64_t top, double now, int64_t warmed);
 
 /* Pages that are free, and that the caller should now release. There may be none. */
 Extent hr_take_idle_pages(Footprint *footprint);

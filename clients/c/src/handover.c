@@ -23,6 +23,15 @@ static void close_descriptor(int *descriptor) {
     *descriptor = -1;
 }
 
+/* A hint for mmap, or NULL. The feeder's huge pages can be mapped whole only at a multiple of their size. */
+static void *aligned_gap(size_t bytes) {
+    enum { HUGE_PAGE_BYTES = 2 << 20 };
+    char *gap = mmap(NULL, bytes + HUGE_PAGE_BYTES, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (gap == MAP_FAILED) return NULL;
+    munmap(gap, bytes + HUGE_PAGE_BYTES);
+    return gap + -(uintptr_t)gap % HUGE_PAGE_BYTES;
+}
+
 static bool map_new_file(Handover *handover, int64_t bytes) {
     struct rlimit limit; /* going past it would bring SIGXFSZ */
     if (getrlimit(RLIMIT_FSIZE, &limit) || (rlim_t)bytes > limit.rlim_cur) return errno = EFBIG, false;
@@ -31,7 +40,7 @@ static bool map_new_file(Handover *handover, int64_t bytes) {
     void *memory = MAP_FAILED;
     if (!fchmod(file, 0600) && !ftruncate(file, bytes) &&
         !fcntl(file, F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL))
-        memory = mmap(NULL, (size_t)bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+        memory = mmap(aligned_gap((size_t)bytes), (size_t)bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     if (memory == MAP_FAILED) return close(file), false;
     madvise(memory, (size_t)bytes, MADV_DONTDUMP); /* a core dump would put samples on a disk */
     handover->file = file;

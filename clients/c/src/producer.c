@@ -258,7 +258,9 @@ headrace_status headrace_put_at(headrace *out, int64_t step, const char *kind, c
     bool new_step = step != out->rank.step;
     TRY(hr_put(&out->rank, step, kind, origin, origin_axes, fields, field_count, receipt));
     if (!out->rank.was_only_counted) hr_ring_doorbell(&out->handover); /* the feeder also looks at each tick */
-    hr_note_footprint(&out->footprint, new_step, out->rank.writer.extents.top, out->rank.stopwatch.since);
+    const Writer *writer = &out->rank.writer;
+    int64_t warmed = MIN(load(&writer->ring->header.warmed), out->handover.bytes - (int64_t)offsetof(Ring, data));
+    hr_note_footprint(&out->footprint, new_step, writer->extents.top, out->rank.stopwatch.since, warmed);
     Extent idle = hr_left_s(out) > SHRINK_S ? hr_take_idle_pages(&out->footprint) : (Extent){0, 0};
     if (idle.bytes) {
         hr_may_sleep(true);

@@ -32,6 +32,7 @@ typedef struct {
     Word opened_ns, closed_ns;
     _Alignas(32) Word latest_unopened[4]; /* the last of those that do not fit below */
     Word start;                           /* the number in HEADRACE_START, or 0 */
+    Word unread[2], warmed;               /* the feeder's again */
     _Alignas(32) Word unopened[SHOWN_UNOPENED][4];
 } Header;
 

@@ -21,6 +21,7 @@ from headrace.feeder.feeder import Feeder
 from headrace.feeder.note_taker import NoteTaker
 from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT
+from headrace.feeder.warmer import Warmer
 from headrace.ledger.traces import note_idle, swap_trace
 from headrace.ring.endings import clock_of_node, endings_of_node, forget_bytes
 from headrace.ring.handover import OtherSettings, count_foreign_ranks, find_rings, receive_ring
@@ -99,7 +100,7 @@ class FeederService:
         self._ranks: dict[Line, RingSource] = {}
         self._collected: dict[int, tuple[RingSource, Line]] = {}  # by inode, until the rank offers it
         self._complain = ThrottledLog()
-        self._notes = NoteTaker(run, node)
+        self._notes, self._warmer = NoteTaker(run, node), Warmer(host, run.config)
         self.feeder = Feeder(host, run.config, node_name(node), on_closed)
         self.feeder.clock = clock_of_node(node_name(node)) or self.feeder.id
         self.feeder.take_last_rings = self._take_last_rings
@@ -250,6 +251,8 @@ class FeederService:
             self._hang_up(peer)
             return
         del self._unproved[peer]
+        if found_by is None:
+            self._warmer.add(local.pid_of(peer), memory, source.reader)
         self._admit(peer, source)
         if found_by is not None and found_by in self._ranks:
             self._hang_up(found_by)  # the rank's own connection now shows when it goes

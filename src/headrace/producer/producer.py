@@ -285,7 +285,10 @@ class Producer:
     def _after_put(self) -> float:
         if (puts := self._rank.budget.puts + 1) < RINGING_PUTS or not puts % RINGING_PUTS:
             self._doorbell.ring(self._stopwatch.may_sleep)
-        self._footprint.note(self._rank.step or 0, self._rank.writer.extents.top, self._stopwatch.since)
+        writer = self._rank.writer
+        self._footprint.note(
+            self._rank.step or 0, writer.extents.top, self._stopwatch.since, writer.warmed_bytes
+        )
         if self._rank.budget.left_s > SHRINK_S and (spare := self._footprint.give_back()):
             self._stopwatch.may_sleep()
             with suppress(OSError):  # memory that is locked stays, as the simulation asked

@@ -152,8 +152,10 @@ class Footprint:
     def reserve(self, nbytes: int) -> None:
         self._reserved = max(self._reserved, nbytes)
 
-    def note(self, step: int, top: int, now: float) -> None:
-        """After each put, with the end of what the ring has in use."""
+    def note(self, step: int, top: int, now: float, warmed: int = 0) -> None:
+        """After each put, with the end of what the ring has in use, and of what the feeder touched ahead."""
+        if self._steps == 1 and step != self._step and not self._last_peak:  # a whole step has shown its need
+            self._resident = max(self._resident, warmed)
         self._steps, self._step = self._steps + (step != self._step), step
         if self._steps > IDLE_STEPS and now - self._began_at > IDLE_S:
             self._last_peak, self._peak, self._steps, self._began_at = self._peak, 0, 0, now

@@ -37,6 +37,7 @@ from headrace.transport.local import same_user
 TOKEN_BYTES = 32
 NAP_S = 0.001
 UNPROVED = "it did not prove that it knows the secret, the seed and ranks_per_member"
+HUGE_PAGE_BYTES = 2 << 20
 
 _libc = ctypes.PyDLL(None)  # its calls keep the interpreter lock, which a busy thread would keep for 5 ms
 
@@ -260,10 +261,31 @@ def _map(ring_fd: int) -> tuple[int, mmap.mmap]:
 
 
 def _map_undumped(ring_fd: int) -> mmap.mmap:
-    memory = mmap.mmap(ring_fd, 0)
+    with _aligned_gap(os.fstat(ring_fd).st_size):
+        memory = mmap.mmap(ring_fd, 0)
     with contextlib.suppress(OSError):  # a sandbox that refuses the advice must not stop the simulation
         memory.madvise(mmap.MADV_DONTDUMP)  # a core dump would put samples on a disk
     return memory
+
+
+@contextlib.contextmanager
+def _aligned_gap(nbytes: int) -> Iterator[None]:
+    """The next mapping of this size will most likely begin at a huge page, and so can use those.
+
+    `mmap.mmap` takes no address. So a larger gap is filled, but for a hole that fits.
+    """
+    nbytes, size, at = nbytes + -nbytes % mmap.PAGESIZE, ctypes.c_size_t, ctypes.c_void_p
+    _libc.mmap.restype, flags = ctypes.c_ssize_t, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
+    if (start := _libc.mmap(None, size(nbytes + HUGE_PAGE_BYTES), 0, flags, -1, size(0))) == -1:
+        yield
+        return
+    before = -start % HUGE_PAGE_BYTES
+    _libc.munmap(at(start + before), size(nbytes))
+    try:
+        yield
+    finally:
+        _libc.munmap(at(start), size(before))
+        _libc.munmap(at(start + before + nbytes), size(HUGE_PAGE_BYTES - before))
 
 
 def _turn_down(fd: int) -> bool:

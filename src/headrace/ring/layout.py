@@ -29,6 +29,7 @@ KEEP_RATE, STOPPED, FEEDER, RELEASES, REFUSED, COUNTED_SERIAL, COUNTED_SAMPLES, 
 UNOPENED_FIRST, UNOPENED_END = 24, 25
 LATEST_UNOPENED = 28  # the tally of the last of those that do not fit below
 START = 32  # the number in START_VARIABLE, or 0
+WARMED = 35  # the feeder's: the bytes of data that it touched before the first put
 UNOPENED = range(36, PAGE_BYTES // 8, 4)
 OPENED_NS, CLOSED_NS = 26, 27  # by the node's monotonic clock
 

@@ -214,6 +214,15 @@ class RingReader:
         return self._header[us] / 1e3, self._header[step]
 
     @property
+    def is_unused(self) -> bool:
+        """Its rank has not put, reserved or closed."""
+        header = self._header
+        return header[ring.PUBLISHED] <= 1 and not (header[ring.RESERVED] or header[ring.CLOSED])
+
+    def note_warmed(self, nbytes: int) -> None:
+        self._header[ring.WARMED] = max(self._header[ring.WARMED], nbytes)
+
+    @property
     def reserved_bytes(self) -> int:
         return min(max(0, self._header[ring.RESERVED]), len(self._ring.data))
 

@@ -210,6 +210,10 @@ class RingWriter:
         extents = {slot: Loan(*chunk[2:]) for slot, chunk in zip(slots, chunks, strict=True)}
         return self._publish(put._replace(first_chunk=links[0]), extents)
 
+    @property
+    def warmed_bytes(self) -> int:
+        return min(self._header[ring.WARMED], len(self.data))
+
     def note_reserved(self, nbytes: int) -> None:
         self._header[ring.RESERVED] = max(self._header[ring.RESERVED], nbytes)
 

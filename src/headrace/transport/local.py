@@ -22,8 +22,16 @@ _HOLDER = [sys.executable, "-I", "-S", "-c", "import time; time.sleep(60)"]
 
 
 def same_user(peer: socket.socket) -> bool:
-    credentials = peer.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
-    return bool(_CREDENTIALS.unpack(credentials)[1] == os.geteuid())
+    return _credentials(peer)[1] == os.geteuid()
+
+
+def pid_of(peer: socket.socket) -> int:
+    """0 if it is in a container that we cannot see into."""
+    return _credentials(peer)[0]
+
+
+def _credentials(peer: socket.socket) -> tuple[int, ...]:
+    return _CREDENTIALS.unpack(peer.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size))
 
 
 def close(sock: socket.socket) -> None:

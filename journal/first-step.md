@@ -1,0 +1,34 @@
+# The first step, into untouched memory
+
+**Problem.** With no `reserve`, a rank's first step blocked 7.9 times as long as any later one ([`first_step`](uneven.md): 134 MB a rank). It meets pages that nobody has touched.
+
+## Options
+
+A plain copy of 134 MB into a new ring, in ms, on Linux 7.3 in a busy virtual machine. Each is the worse of two runs. A later copy takes 26 to 30.
+
+| Option | The rank's first step | The feeder | |
+|---|---|---|---|
+| Nothing | 126 | | |
+| The rank populates, and then copies | 112 | | No |
+| The rank writes with `pwrite` | 87, and 91 for its second step | | No |
+| The feeder touches the pages | 91 | about 80 | The rank still takes a fault for each |
+| The same, and the rank maps them at once with `MADV_POPULATE_READ` | 46 | about 80 | A ratio of 1.6 |
+| The feeder makes huge pages with `MADV_COLLAPSE` | 81 | 35 | The rank's mapping was not aligned |
+| The same, and the rank maps them at once | 31 | 32 | |
+| **The same, in a mapping that begins at a multiple of 2 MiB** | **28** | 35 | Chosen. No put changes. |
+| A thread in the rank | | | Not built: it would have to poll, in two languages, on the simulation's core |
+
+We had expected the feeder's touch alone to do it. It gains only a third, since page tables are each process's own. `MADV_COLLAPSE` works though `shmem_enabled` is `never`, from Linux 6.1.
+Python's `mmap` takes no address, so the rank fills a larger gap but for an aligned hole, into which the kernel then puts the ring.
+
+## How much
+
+Nobody knows a step's size before the first put. The feeder takes the rank's own anonymous memory for it, since the arrays are there, and follows that as it grows.
+That can be far too much, so all of a node's rings together get at most a 32nd of its free memory, and each rank gives the excess back from its second step on, 32 MB a put.
+Ranks under 96 MB, ranks that reserve, and an ensemble's members are left alone.
+
+In `first_step` the ratio went from 7.9 to **1.02** (one run, on four shared cores).
+
+**Not helped:** a rank that puts at once, that starts before its feeder, whose arrays are on a GPU, or that the feeder cannot see in `/proc`.
+
+**Not built: a predicted keep rate for the first step.** Until training's pace is known the load may be light, and must then lose nothing. A resume already starts from the last rate, which is in the log's state.
