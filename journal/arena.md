@@ -41,3 +41,5 @@ holes that vectors need. We had guessed that it was harmless.
 
 **What is left.** A vector that is needed only every 20 s or so still comes and goes: above, 0.2 MiB a second, and 4% of the level.
 Any wait has some period that does this. A node with a CUDA trainer keeps its high-water mark: `tests/known/admitted/pinned_stager_keeps_its_peak.py` shows it.
+
+**What was warmed for a burst** stayed for good, since the warmed part only ever rose, to four of the largest steps. It now comes down to five of the present ones, and what is above ages like the rest.

@@ -140,6 +140,15 @@ def test_a_queue_that_a_burst_pushed_up_comes_down_to_what_was_warmed():
     assert 10 * MIB <= resident(arena) <= 10 * MIB + GRAIN_BYTES and lasting.all()
 
 
+def test_what_was_warmed_for_a_burst_goes_back_though_nobody_took_it():
+    arena = Arena()
+    arena.warm(12 * MIB)
+    arena._warmer.join()
+    arena.cool(2 * MIB)
+    pass_time(arena, IDLE_AGES + 2)
+    assert resident(arena) == 2 * MIB
+
+
 def test_nothing_goes_back_once_pages_must_stay_not_even_what_was_due():
     arena = Arena()
     filled(arena, 2 * MIB)

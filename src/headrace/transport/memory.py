@@ -200,7 +200,9 @@ class Arena:
             self._warmer.start()
 
     def cool(self, nbytes: int) -> None:
-        self._warmed = min(self._warmed, nbytes // WARM_BYTES * WARM_BYTES)
+        if (nbytes := nbytes // WARM_BYTES * WARM_BYTES) < self._warmed:
+            self._idle_grains.note(nbytes, self._warmed - nbytes)  # or pages that nobody took would stay
+            self._warmed = nbytes
 
     def age(self) -> None:
         if not self._keeping:
