@@ -61,13 +61,15 @@ class Run:
         puts = {put_id: put for put_id, put in truth.puts.items() if since <= put.at < began}
         first = {rank: min(put_id.step for put_id in puts if put_id.rank == rank) for rank in range(RANKS)}
         steps = 1 + max(put_id.step - first[put_id.rank] for put_id in puts)
-        self.offered, self.used, self.corrected = np.zeros((3, steps))
+        self.offered, self.used, self.corrected, self.served = np.zeros((4, steps))
         self.waits_s = []
         for put_id in puts:
             self.offered[put_id.step - first[put_id.rank]] += put_id.count
         for at, _, parts in self.batches:
             for part in parts:
-                if part.fresh and (put_id := part.span.put) in puts:
+                if (put_id := part.span.put) in puts:
+                    self.served[put_id.step - first[put_id.rank]] += len(part.span)
+                if part.fresh and put_id in puts:
                     self.used[put_id.step - first[put_id.rank]] += len(part.span)
                     self.corrected[put_id.step - first[put_id.rank]] += len(part.span) / part.chance
                     self.waits_s += [at - puts[put_id].at] * len(part.span)
@@ -225,6 +227,27 @@ def test_the_chances_correct_for_a_burst_before_anything_is_shed_too():
     assert distance(run.used, run.offered) > 0.2
     assert distance(run.corrected, run.offered) < 0.05
     assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
+
+
+def test_replays_give_a_burst_its_share_of_the_batches():
+    with running(3, step_s=2) as run:
+        run.world.run(10)
+        run.burst(5, seconds=6)
+        run.world.run(34)
+        run.finish()
+    is_burst = run.offered > 2 * np.median(run.offered)
+    fresh, served, offered = (
+        each[is_burst].sum() / each.sum() for each in (run.used, run.served, run.offered)
+    )
+    assert fresh < 0.4 * offered < 0.75 * offered < served < 1.2 * offered
+
+
+def test_an_overload_loses_nothing_of_what_gathered_before_training_began():
+    with running(1.6, step_s=2, trainers_after_s=14) as run:
+        run.world.run(SHEDS_AFTER_S + 4)
+        run.finish()
+    assert (run.used == run.offered)[:6].all() and (run.corrected == run.offered)[:6].all()
+    assert run.dropped["keep_rate"] and run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.1)
 
 
 def test_a_light_load_loses_nothing_though_its_trainers_are_late_and_it_has_a_burst():

@@ -159,7 +159,7 @@ def test_a_backlog_goes_last_and_what_is_left_of_it_stands_for_each_of_its_steps
     shop, stands_for = Shop(), Counter()
     for step in range(10):
         shop.add(0, step, 1000, 100, width=8)
-    shop.buffer.postpone(now=9, after_s=0.5)
+    shop.buffer.queue.postpone(now=9, after_s=0.5)
     shop.buffer.thin_backlog_to(90 * 8)
     drawn = []
     while shop.buffer.ready:
@@ -178,7 +178,7 @@ def test_stagers_that_each_keep_less_than_a_sample_a_step_together_stand_for_eve
         shop = Shop(seed=place)
         for step in range(steps):
             shop.add(0, step, 100, 10, width=8)
-        shop.buffer.postpone(now=steps, after_s=0.5)
+        shop.buffer.queue.postpone(now=steps, after_s=0.5)
         shop.buffer.thin_backlog_to(3 * 8, place, stagers=4)
         for draw in shop.buffer.draw(100):
             stands_for[draw.span.put.step // together] += len(draw.span) / draw.chance
@@ -260,7 +260,7 @@ def test_overdue_samples_are_drawn_first():
     shop = Shop()
     for step in (5, 1, 4, 2, 6):
         shop.add(0, step, 64, 1)
-    shop.buffer.hurry(born_before=3)
+    shop.buffer.queue.hurry(born_before=3)
     shop.add(1, 0, 64, 1)
     steps = [step for _ in range(6) for _, step, _ in priorities(shop.buffer.draw(64))]
     assert sum(step < 3 for step in steps) >= 192 - 16  # the rest are in open blocks

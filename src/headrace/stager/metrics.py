@@ -24,6 +24,7 @@ MEMORY_S, MEMORY_BATCHES = 10.0, 16  # the average forgets over the longer of th
 LEAST_S, LEAST_BATCHES = 0.8, 2.5  # before there is a rate, counted as the average weighs them
 LONGEST_GAP = 3.0  # times the usual time between two batches
 FORGET_S, FORGET_BATCHES = 10.0, 16
+QUICK_BATCHES = 6  # in a row, each in 1 / LONGEST_GAP of the usual time
 
 
 class MetricsSampler:
@@ -155,8 +156,9 @@ class IntakeMeter:
     """Measures how many bytes of fresh samples a second this stager's trainers can use.
 
     Only time in which they had enough to train on counts, so a slow simulation does not pass for slow
-    training. A pause counts as one slow batch. The rate is unknown again when the trainers change, or when it
-    could not be measured for long.
+    training. A pause counts as one slow batch. The rate is unknown again when the trainers change, when it
+    could not be measured for long, or when they have become far quicker: they would then starve on what the
+    old rate brings, and could not measure a new one.
     """
 
     def __init__(self) -> None:
@@ -164,6 +166,7 @@ class IntakeMeter:
         self._used_bytes = self._used_at = self._measured_at = 0.0
         self._bytes = self._seconds = self._batches = 0.0  # sums that fade
         self._supplied_for = 0  # batches used since the buffer was last short of one
+        self._quick_for = 0
 
     @property
     def rate(self) -> float:
@@ -183,6 +186,10 @@ class IntakeMeter:
             self._supplied_for = 0
         if used_bytes == self._used_bytes:
             return
+        is_quick = self._batches and LONGEST_GAP * (now - self._used_at) < gap_s
+        self._quick_for = self._quick_for + 1 if is_quick else 0
+        if self._quick_for >= QUICK_BATCHES:
+            self._forget()
         # A batch is drawn while the one before it is computed, so both must have met a stocked buffer.
         if self._supplied_for >= 2:
             took_s = min(now - self._used_at, LONGEST_GAP * gap_s)
@@ -195,4 +202,4 @@ class IntakeMeter:
 
     def _forget(self) -> None:
         self._bytes = self._seconds = self._batches = 0.0
-        self._supplied_for = 0
+        self._supplied_for = self._quick_for = 0

@@ -40,7 +40,7 @@ from headrace.storage.sample_files import Folder
 
 EVENTS_EVERY_S = 0.25  # between two sendings of event batches
 FAREWELL_S = 0.3  # for a relay to pass the last assignment on
-WARM_STEPS = 4
+WARM_STEPS, COOL_ABOVE = 4, 1.25
 SLACK = 1.1  # for blocks on their way through, and the gaps between blocks
 IDLE_S, IDLE_VERSIONS, IDLE_CHECKPOINTS = 10.0, 8, 2.5
 TRIM_S, TRIM_VERSIONS = 1.5, 2  # a vector that only a pause or a join needed is too large to wait that long
@@ -234,10 +234,12 @@ class Stager(Receiver):
         if view.assignment and self.trainers.sessions:
             room, burst = budget.unseen_bytes + budget.reservoir_bytes, view.assignment.samples.burst_bytes
             nbytes = min(SLACK * min(room, self._shuffler.buffer.nbytes + burst), WARM_STEPS * burst)
+            most_bytes = WARM_STEPS * burst * COOL_ABOVE
             if model := view.layout.model:
-                nbytes += (budget.log_updates + 1 + len(self.trainers.sessions)) * model.nbytes
-            if has_shrunk:  # what the buffers have given up is needed elsewhere
-                view.memory.cool(int(nbytes))
+                vectors_bytes = (budget.log_updates + 1 + len(self.trainers.sessions)) * model.nbytes
+                nbytes, most_bytes = nbytes + vectors_bytes, most_bytes + vectors_bytes
+            # What the buffers have given up is needed elsewhere, and what a burst's steps needed is not.
+            view.memory.cool(int(nbytes if has_shrunk else most_bytes))
             view.memory.warm(int(nbytes))
 
     def _lacks(self) -> int:
@@ -336,7 +338,8 @@ class Stager(Receiver):
                 fill=self._peak_fill + self._overflow,
                 payload=buffer.payload,
                 capacity=buffer.capacity,
-                stock=buffer.ready_bytes,
+                stock=self._shuffler.stock_bytes,
+                arrears_share=buffer.arrears_share,
                 grain=buffer.grain,
                 intake=self._intake.rate,
                 demand_weight=demand_weight(

@@ -161,7 +161,8 @@ class Samples:
         """The probability with which it was kept. A mean weighted by its inverse is that of all that was put.
 
         It is 1 under a light load, and less wherever the keep rate, the policy's weights, a rank's deadline
-        or a stager's buffer thinned the stream. A replayed sample has that of its first use.
+        or a stager's buffer thinned the stream. A replayed sample has that of its first use, times its
+        weight in replay, and at most 1.
         """
         return self._each([part.chance for part in self._parts], np.float64)
 

@@ -123,6 +123,7 @@ class SampleStatus(Struct, array_like=True, gc=False):
     grain: Amount = 0.0  # see ReplayBuffer.grain
     intake: Amount = 0.0  # see IntakeMeter in stager/metrics.py
     demand_weight: float = 0.0
+    arrears_share: Amount = 0.0  # of that intake: see stager/samples/arrears.py
 
 
 class Status(Message):

@@ -283,6 +283,7 @@ class Admission:
                         trainers=sum(status.node.active for status in fed),
                         staffed=len(fed) / len(statuses),
                         is_full=self.throttle.rate < 1,
+                        arrears_share=statistics.fmean(min(1.0, s.samples.arrears_share) for s in fed),
                     ),
                 )
             self._writer.step(

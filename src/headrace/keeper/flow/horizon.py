@@ -16,6 +16,7 @@ Nothing is thinned while the length of a step is unknown, as when the leader or 
 import logging
 from collections import deque
 from itertools import takewhile
+from math import sqrt
 from statistics import fmean, median_low
 from typing import NamedTuple
 
@@ -43,7 +44,7 @@ AWAIT_TRAINERS_S = 60.0  # a stager with no trainer is expected to get one for t
 LEAST_SUPPLY = 0.7  # of the intake
 PROBING, LEAST_RATE = 2.0, 0.05  # while the intake is unknown: the rate's growth in a step, and its start
 SHORT, DRY = 0.6, 0.1  # of the reserve
-DRY_GROWTH = 1.25  # of the supply, for each step in which the stock runs dry
+DRY_GROWTH = 1.25  # of the supply, for the first step in which the stock runs dry; then more, up to PROBING
 FALLEN = 0.85  # of the average demand
 LONGEST_S = 1e6  # of a step or a batch, whatever is reported
 
@@ -61,6 +62,7 @@ class Flows(NamedTuple):
     staffed: float = 1.0  # the share of the stagers that have a trainer
     cycle_s: float = 0.0  # from one version to the next, so with the exchange
     is_full: bool = False  # memory holds no more
+    arrears_share: float = 0.0  # of the intake, for what gathered in a stall: see stager/samples/arrears.py
 
 
 class Patience:
@@ -136,7 +138,7 @@ class Horizon:
         if self.rate < 1:
             self._patience.note_shedding(now)
         elif flows.trainers and self._is_without_backlog(now, flows):
-            self._patience.note_light(tick_s)
+            self._patience.note_light(tick_s if flows.demand > 0 else 0.0)  # no load is not a light one
         has_backlog = now - self._doubted_at < BACKLOG_LASTS * period_s
         self.stocking = Stocking(
             overdue_s=OVERDUE * max(usual_s, least_s) if step_s else 0.0,
@@ -205,7 +207,9 @@ class Horizon:
         if self.rate >= 1 or least >= SHORT * self._reserve:
             self._tried_intake = 0.0
         elif least < DRY * self._reserve:
-            self._tried_intake = min(max(self._tried_intake, flows.intake) * DRY_GROWTH**steps, flows.demand)
+            tried = max(self._tried_intake, flows.intake)
+            growth = min(PROBING, DRY_GROWTH * sqrt(tried / flows.intake))
+            self._tried_intake = min(tried * growth**steps, flows.demand)
         load = min(flows.latest_demand, fmean(d for _, d, _ in self._history)) if self.rate >= 1 else 0.0
         is_heavy = lacking <= 0 and load > self._possible_intake(now, flows, excessive)
         if is_heavy and not (flows.is_full or self._patience.is_spent(now, self.period_s)):
@@ -216,8 +220,12 @@ class Horizon:
                 log.info(
                     "Overload: %.3g bytes/s are offered, and training uses %.3g", flows.demand, flows.intake
                 )
-            supply = max(flows.intake, self._tried_intake) + lacking / (CORRECT_OVER * self.period_s)
-            self.rate = min(1.0, max(supply, LEAST_SUPPLY * flows.intake) / self._expected_demand(flows))
+            # Arrears are no reason to shed a load that training could keep up with.
+            left = 1 - flows.arrears_share if flows.demand > flows.intake else 1.0
+            supply = left * max(flows.intake, self._tried_intake) + lacking / (CORRECT_OVER * self.period_s)
+            self.rate = min(
+                1.0, max(supply, LEAST_SUPPLY * left * flows.intake) / self._expected_demand(flows)
+            )
 
     def _possible_intake(self, now: float, flows: Flows, excessive: bool) -> float:
         possible = flows.intake if excessive else MARGIN * flows.intake

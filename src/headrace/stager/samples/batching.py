@@ -16,7 +16,8 @@ from headrace.protocol.replica.session_events import BatchServed, ServedBatch
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, fits, lay_out
 from headrace.stager.samples.ranges import FieldRanges
-from headrace.stager.samples.replay_buffer import MOST_OPEN, ReplayBuffer
+from headrace.stager.samples.replay_buffer import ReplayBuffer
+from headrace.stager.samples.unseen_queue import MOST_OPEN
 from headrace.stager.view import View
 
 log = logging.getLogger(__name__)

@@ -60,6 +60,7 @@ class Draw:
     hi: int
     fresh: bool
     fresh_chance: float = 1.0
+    replay_weight: float = field(default=1.0, kw_only=True)  # see replay_weights.py
     is_apart: bool = False  # from any other that may have killed: see deaths.py
     is_redone: bool = (
         False  # fresh to the trainer and the ledger, but not from the unseen buffer: see undone.py
@@ -91,7 +92,8 @@ def lay_out(
         at = memory.locate(columns.data) if len(columns.data) else 0
         extents = [(at + start, at + stop) for start, stop in columns.extents(draw.lo, draw.hi)]
         fresh, is_carried = draw.fresh or draw.is_redone, draw.is_redone and draw.block.is_carried
-        parts.append(Part(draw.span, fresh, extents, draw.chance, draw.is_redone, is_carried))
+        chance = min(1.0, draw.chance * draw.replay_weight)  # or a weighted loss would correct twice
+        parts.append(Part(draw.span, fresh, extents, chance, draw.is_redone, is_carried))
         schemas[draw.block.span.put.kind] = columns.schema
     return parts, schemas
 

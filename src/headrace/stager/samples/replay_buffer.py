@@ -10,9 +10,8 @@ that must have equal chances.
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import replace
-from math import log2
+from math import inf, log2
 from random import Random
-from statistics import median_low
 
 import numpy as np
 
@@ -24,33 +23,30 @@ from headrace.core.messages.samples import Death
 from headrace.core.records import Reason
 from headrace.core.samples import Span
 from headrace.stager.samples import deaths
-from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, fits
+from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock
+from headrace.stager.samples.replay_weights import ReplayWeights
 from headrace.stager.samples.reservoir import Reservoir
-from headrace.stager.samples.sampling import DrawnShares, DrawOrder, Sieve, Thresholds, rounded, threshold_for
+from headrace.stager.samples.sampling import DrawnShares, Sieve, Thresholds, rounded, threshold_for
 from headrace.stager.samples.undone import UndoneSamples
-
-MIX = 16  # blocks that each half of a batch is drawn from
-MOST_OPEN = 4 * MIX  # blocks that are open, which means being drawn from, if many of them are small
-HURRIED = 4  # an open block that is overdue gives this many times its share
-OPEN_GRACE = 1.5  # times the wait after which other blocks join the backlog
+from headrace.stager.samples.unseen_queue import MIX, UnseenQueue
 
 
 class ReplayBuffer:
     def __init__(self, config: Config, random: Random, drop: Callable[[Draw, Reason], None]) -> None:
         usual = divide_trainer_node(config, USUAL_NODE_BYTES, Models())  # until `resize`
-        self._config, self._random, self._drop = config, random, drop
+        self._config, self._random, self._report_drop = config, random, drop
         self._unseen = BlockPool(usual.unseen_bytes, lambda block: block.priority)
-        self._shares = shares = DrawnShares()
-        # Those of them that are not open.
-        self._order = DrawOrder[StoredBlock](random, lambda each: shares.taken(each.span.put) / each.weight)
-        self._backlog_after_s = 0.0
+        self._shares = DrawnShares()
+        self.queue, self._arrears = (UnseenQueue(random, self._shares, self._take) for _ in range(2))
+        self._stalled_until, self._arrears_bytes = -inf, 0.0  # older samples are arrears: see arrears.py
+        self.arrears_share = 0.0  # of the fresh samples in a batch
+        self._weights = ReplayWeights(config.training.replay_share)
         self._thresholds, self._sievings = Thresholds(), 0
+        self._overflows = Thresholds()  # the same for arrears, which only lack of memory thins
         self._first_steps: dict[int, int] = {}  # by rank: the first that came here
         self.reservoir = Reservoir(Use.REPLAY, usual.reservoir_bytes, random)
         self.undone, self._reservoir_bytes = UndoneSamples(self.reservoir, MIX, random), usual.reservoir_bytes
         self._replays_owed = 0.0  # for batches that replays did not fit; negative after one of replays alone
-        # The blocks that are being drawn from, with their sizes. They are few, so that few are half used.
-        self._open: dict[StoredBlock, int] = {}
         self.ready = 0  # unseen samples that can be drawn
         self.served = 0  # unseen samples in batches whose fate is not known yet
         self.evicted_bytes = 0
@@ -75,6 +71,11 @@ class ReplayBuffer:
     def ready_bytes(self) -> float:
         """The bytes of the samples in `ready`. Unlike `fill`, it leaves out what has been drawn."""
         return max(0.0, self._ready_bytes) if self.ready else 0.0
+
+    @property
+    def arrears_bytes(self) -> float:
+        """Of `ready_bytes`."""
+        return min(max(0.0, self._arrears_bytes), self.ready_bytes) if self._arrears else 0.0
 
     @property
     def blocks(self) -> int:
@@ -118,6 +119,7 @@ class ReplayBuffer:
         self.schemas[put.kind] = columns.schema
         self._first_steps.setdefault(put.rank, put.step)
         self._shares.note_arrival(put, len(span))
+        self._weights.note_held(born, len(span), chance, weight)
         self._count_ready(block, len(span))
         self._add_unseen(block)
 
@@ -131,26 +133,25 @@ class ReplayBuffer:
         self.reservoir.capacity = max(1.0, self._reservoir_bytes - self.undone.nbytes)
         self.reservoir.shrink()
 
-    def hurry(self, born_before: float) -> None:
-        """From now on, samples that were put before this time are drawn ahead of the others."""
-        self._backlog_after_s = 0.0
-        self._order.set_overdue(born_before, last=False)
-        for block in self._open:
-            if block.born < born_before:
-                self._open[block] = HURRIED * len(block.span)
+    def set_apart(self, now: float) -> None:
+        """All that has been put so far is in arrears."""
+        blocks = [block for block in self.queue if block.born <= now]
+        for block in blocks:
+            block.chance, block.thinnings = self._chance(block), self._thresholds.count
+        self._stalled_until = now
+        for block in blocks:
+            self.queue.remove(block)
+            self._arrears.add(block)
+            self._arrears_bytes += block.bytes_of(_unseen_in(block))
 
-    def postpone(self, now: float, after_s: float) -> None:
-        """From now on, samples that have waited this long are the backlog, and are drawn after the others."""
-        self._backlog_after_s = after_s
-        self._order.set_overdue(now - after_s, last=True)
-        if self._order.has_only_postponed and all(map(self._is_overdue, self._open)):
-            return  # there is nothing to make way for
-        for block in list(filter(self._is_overdue, self._open)):
-            # A small one has a while to be used up, or those that join the backlog soonest would lose most.
-            if len(block.span) <= MIX and self._waits_from(block) > now - OPEN_GRACE * after_s:
-                continue
-            del self._open[block]
-            self._order.add(block, block.span.put, self._waits_from(block))
+    def drop_arrears(self, reason: Reason) -> None:
+        for block in list(self._arrears):
+            self._evict(block, reason)
+
+    def reweigh(self, backlog_before: float | None) -> None:
+        """Under overload, give the time of the latest put that has joined the backlog, or minus infinity."""
+        before = None if backlog_before is None else max(backlog_before, self._stalled_until)
+        self.reservoir.reweigh(self._weights.weigh(before))
 
     def thin_backlog_to(self, nbytes: float, place: int = 0, stagers: int = 1) -> None:
         """Leave a few samples of each step, to stand for the rest. This is one of so many stagers.
@@ -159,7 +160,7 @@ class ReplayBuffer:
         stood for twice and others not at all. So all round by one draw, each shifted by its place, and
         together leave a whole number of each step. It is a power of two, so that they seldom disagree on it.
         """
-        backlog = (block for block in self._unseen.blocks if self._is_overdue(block) and not block.is_sifted)
+        backlog = (block for block in self.queue if self.queue.is_overdue(block) and not block.is_sifted)
         blocks = sorted(backlog, key=lambda block: block.born)
         total = sum(block.bytes_of(_unseen_in(block)) for block in blocks)
         if total <= nbytes:
@@ -191,14 +192,15 @@ class ReplayBuffer:
                 self._add_unseen(left)
 
     def thin_to(self, nbytes: float) -> None:
-        """Drop unseen blocks at random, so that about this much is left."""
-        if self.ready_bytes <= nbytes:
+        """Drop unseen blocks at random, so that about this much is left beside the arrears."""
+        if self.ready_bytes - self.arrears_bytes <= nbytes or not self.queue:
             return
-        blocks = list(self._unseen.blocks)
+        blocks = list(self.queue)
         sizes = np.array([block.bytes_of(_unseen_in(block)) for block in blocks])
         bounds = np.array([self._chance(block) / block.weight for block in blocks])
         threshold = threshold_for(nbytes, sizes, bounds)
         self._thresholds.add(threshold)
+        self._overflows.add(inf)
         for block in blocks:
             if block.priority >= threshold:
                 self._evict(block)
@@ -249,9 +251,9 @@ class ReplayBuffer:
         kinds = self.reservoir.reshaped_kinds
         if not (kinds and size > 1 and self.reservoir.samples) or self._random.random() >= odds:
             return []
-        self._open_more()
+        fresh_shapes = self.queue.open_shapes() | self._arrears.open_shapes()
         first = self.reservoir.pick()
-        if first.block.span.put.kind not in kinds or first.block.shape in {each.shape for each in self._open}:
+        if first.block.span.put.kind not in kinds or first.block.shape in fresh_shapes:
             return []
         draws = self.reservoir.draw_like(first, size, MIX)
         return draws if _count(draws) > 1 else []
@@ -281,7 +283,7 @@ class ReplayBuffer:
                 self.undone.put(draw.block, [(draw.lo, draw.hi)])
         for draw in self._settle(draws):
             block = draw.block
-            if block.priority >= self._thresholds.lowest_since(block.thinnings):
+            if block.priority >= self._threshold(block):
                 self._drop(draw, Reason.BUFFER_FULL)  # its block was evicted meanwhile, or would have been
                 continue
             block.unseen.append((draw.lo, draw.hi))
@@ -340,12 +342,16 @@ class ReplayBuffer:
 
     def drop_born_before(self, time: float, reason: Reason) -> None:
         for block in [block for block in self._unseen.blocks if block.born < time]:
-            for draw in self._empty(block):
-                self._drop(draw, reason)
+            self._evict(block, reason)
 
-    def surrender(self) -> list[Draw]:
+    def surrender(self, with_arrears: bool = True) -> list[Draw]:
         """Give up what is unseen of some block, for another stager to have."""
-        return self._empty(self._random.choice(self._unseen.blocks))
+        block = self._random.choice(self._unseen.blocks)
+        if self.queue and not with_arrears and block.born <= self._stalled_until:
+            block = self.queue.pick()
+        weight = self._config.drops.weight(block.span.put.rank, block.span.put.kind)
+        self._weights.note_held(block.born, -_unseen_in(block), self._chance(block), weight)
+        return self._empty(block)
 
     def _settle(self, draws: list[Draw]) -> list[Draw]:
         fresh = [draw for draw in draws if draw.fresh]
@@ -355,75 +361,55 @@ class ReplayBuffer:
     def _add_unseen(self, block: StoredBlock) -> None:
         if block not in self._unseen:
             self._unseen.add(block)
-            self._order.add(block, block.span.put, self._waits_from(block))
+            self._queue_of(block).add(block)
         self._evict_overflow()
 
-    def _waits_from(self, block: StoredBlock) -> float:
-        """What the drop policy favours joins the backlog that much later, and so is drawn more often."""
-        return block.born + (block.weight - 1) * self._backlog_after_s
-
-    def _is_overdue(self, block: StoredBlock) -> bool:
-        return self._order.is_overdue(self._waits_from(block))
+    def _queue_of(self, block: StoredBlock) -> UnseenQueue:
+        return self._arrears if block.born <= self._stalled_until else self.queue
 
     def _evict_overflow(self) -> None:
         for worst in self._unseen.overflow():
             self.evicted_bytes += worst.nbytes
             self._thresholds.add(worst.priority)
+            self._overflows.add(worst.priority)
             self._evict(worst)
 
-    def _evict(self, block: StoredBlock) -> None:
+    def _evict(self, block: StoredBlock, reason: Reason = Reason.BUFFER_FULL) -> None:
         for draw in self._empty(block):
-            self._drop(draw, Reason.BUFFER_FULL)
+            self._drop(draw, reason)
+
+    def _drop(self, draw: Draw, reason: Reason) -> None:
+        self._weights.note_dropped(draw.block.born, draw.hi - draw.lo)
+        self._report_drop(draw, reason)
+
+    def _threshold(self, block: StoredBlock) -> float:
+        heeded = self._overflows if block.born <= self._stalled_until else self._thresholds
+        return heeded.lowest_since(block.thinnings)
 
     def _chance(self, block: StoredBlock) -> float:
-        return min(block.chance, block.weight * self._thresholds.lowest_since(block.thinnings))
+        return min(block.chance, block.weight * self._threshold(block))
 
     def _count_ready(self, block: StoredBlock, more: int) -> None:
         self.ready += more
         self._shares.note_waiting(block.span.put, more)
+        self._weights.note_waiting(block.born, more)
         self._ready_bytes += block.bytes_of(more)
+        self._arrears_bytes += block.bytes_of(more) if block.born <= self._stalled_until else 0.0
 
     def _empty(self, block: StoredBlock) -> list[Draw]:
         draws = [Draw(block, lo, hi, True, self._chance(block)) for lo, hi in block.unseen]
         block.unseen = []
         self._count_ready(block, -_count(draws))
         self._unseen.remove(block)
-        self._order.discard(block)
-        self._open.pop(block, None)
+        self._queue_of(block).remove(block)
         return draws
 
     def _draw_fresh(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
-        """Draw from the open blocks in proportion to their sizes, so that all wait about as long."""
-        draws: list[Draw] = []
-        while wanted and self.ready:
-            self._open_more()
-            sizes = [(block, size) for block, size in self._open.items() if fits(block, schemas)]
-            if not sizes:
-                break
-            self._open[sizes[0][0]] = self._open.pop(sizes[0][0])  # the first decides who fits: take turns
-            sizes.sort(key=lambda each: each[0].span.put.rank)  # so that no region is rounded far
-            asked, total = wanted, sum(size for _, size in sizes)
-            owed = self._random.randrange(total)  # rounds each part up or down at the right odds
-            for block, size in sizes:
-                count, owed = divmod(owed + asked * size, total)
-                if count:
-                    draws.append(draw := self._take(block, count))
-                    wanted -= draw.hi - draw.lo
+        owed = rounded(self._random, wanted * self.arrears_share) if self._arrears else 0
+        draws = self._arrears.draw(owed, schemas)
+        for queue in self.queue, self._arrears:
+            draws += queue.draw(wanted - _count(draws), schemas)
         return draws
-
-    def _open_more(self) -> None:
-        """Small blocks count as fractions of one, or a batch could come from a single large block."""
-        blocks, opened = self._unseen.blocks, self._open
-        # Picking until enough are open ends on a large block. Among few, that would keep small ones waiting.
-        sizes = [len(block.span) for block in blocks] if len(opened) < len(blocks) <= MOST_OPEN else [1]
-        opens_all = max(sizes) > MIX * median_low(sizes)
-        while len(opened) < min(MOST_OPEN, len(blocks)) and (
-            opens_all or len(opened) < MIX or 2 * sum(opened.values()) < MIX * max(opened.values())
-        ):
-            if self._order.has_only_postponed and not all(map(self._is_overdue, opened)):
-                break
-            block = self._order.take()
-            opened[block] = len(block.span)
 
     def _take(self, block: StoredBlock, most: int) -> Draw:
         lo, hi = block.unseen.pop()

@@ -5,6 +5,8 @@ that their eras had, however many of them are here. So it is uniform also when s
 save, or from another stager. Room is shared in the same proportion, as far as there are samples to fill it.
 
 The open era's stratum keeps the blocks with the lowest random keys, as they still arrive.
+
+If some stretches of time have been thinned more than others, draws are weighted: see replay_weights.py.
 """
 
 from array import array
@@ -14,11 +16,14 @@ from collections.abc import Collection, Container, Iterator, Sequence
 from dataclasses import replace
 from itertools import accumulate
 from random import Random
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from headrace.core.eras import Era, Steps, Use, place_of, spanning, stretches
 from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
+from headrace.stager.samples.replay_weights import Floats, Weigh
 
 MOST_WEIGHED = 8192  # blocks that compete for one batch, which bounds the work
 MORE_SPARES = 64  # places that are tried if most have samples of another shape than the batch's
@@ -34,6 +39,8 @@ class Stratum(BlockPool):
         super().__init__(0, lambda block: block.luck)
         self._counts = array("q")  # of seen samples, in the order of `blocks`
         self._ranks = array("H")  # likewise. Sixteen bits are sorted in linear time.
+        self._births, self._weights = array("d"), array("d")  # likewise
+        self.is_weighted, self.mean_weight = False, 1.0
         self.samples = 0  # the counts' sum
         # About how many of the era's samples this is a draw from, if each stager had as many as this one.
         self.stands_for = 0.0
@@ -44,6 +51,8 @@ class Stratum(BlockPool):
         super().add(block)
         self._counts.append(sum(hi - lo for lo, hi in block.seen))
         self._ranks.append(block.span.put.rank % (1 << 16))
+        self._births.append(block.born)
+        self._weights.append(1.0)
         self.samples += self._counts[-1]
         self.steps = spanning(self.steps, (block.span.put.step, block.span.put.step))
 
@@ -59,10 +68,18 @@ class Stratum(BlockPool):
 
     def remove(self, block: StoredBlock) -> None:
         self.samples -= self._counts[self._place[block.luck]]
-        for column in self._counts, self._ranks:
+        columns: list[array[Any]] = [self._counts, self._ranks, self._births, self._weights]
+        for column in columns:
             column[self._place[block.luck]] = column[-1]
             column.pop()
         super().remove(block)
+
+    def reweigh(self, weigh: Weigh | None) -> None:
+        self.is_weighted, self.mean_weight = weigh is not None, 1.0
+        if weigh and self.samples:
+            weights = weigh(np.array(self._births))
+            self._weights = array("d", weights.tobytes())
+            self.mean_weight = float((weights * np.array(self._counts)).sum()) / self.samples
 
     def draw(
         self, wanted: int, each: int, most_weighed: int, schemas: dict[str, bytes], random: Random
@@ -70,11 +87,19 @@ class Stratum(BlockPool):
         """Cut the circle into arcs of `each` samples and take some, so that each sample has the same chance.
 
         The circle is in order of rank, and the arcs are evenly spaced, so that each batch has the whole mix.
+        With weights, each block lends the circle only a part of its samples, from a random one on.
         """
         stride = -(-len(self.blocks) // max(most_weighed, 2 * wanted))
         first = random.randrange(stride)
         order = np.frombuffer(self._ranks, np.uint16)[first::stride].argsort(kind="stable")
-        ends = np.frombuffer(self._counts, np.int64)[first::stride][order].cumsum().data
+        counts = np.frombuffer(self._counts, np.int64)[first::stride][order]
+        sums, shift = counts.cumsum(), 0
+        if self.is_weighted:
+            weights = np.frombuffer(self._weights, np.float64)[first::stride][order]
+            lent = (_parts(counts, weights, wanted).cumsum() + random.random()).astype(np.int64)
+            if lent[-1] >= wanted:
+                sums, shift = lent, random.getrandbits(62)
+        ends = sums.data
         total = ends[-1]
         turn, arcs = random.randrange(total), range(0, total, each)
         needed = -(-wanted // each)
@@ -86,12 +111,13 @@ class Stratum(BlockPool):
             while wanted and at < stop:
                 point = (at + turn) % total
                 place = bisect_right(ends, point)
-                block = self.blocks[first + int(order[place]) * stride]
-                lo, hi = _run_from(block.seen, ends[place] - point)
-                count = min(hi - lo, stop - at, wanted)
+                block = self.blocks[index := first + int(order[place]) * stride]
+                lo, hi = _run_from(block.seen, (ends[place] - point - 1 + shift) % int(counts[place]) + 1)
+                count = min(hi - lo, ends[place] - point, stop - at, wanted)
                 at += count
                 if fits(block, schemas):
-                    draws.append(Draw(block, lo, lo + count, False))
+                    weight = self._weights[index] if shift else 1.0
+                    draws.append(Draw(block, lo, lo + count, False, replay_weight=weight))
                     wanted -= count
             if not wanted:
                 break
@@ -115,6 +141,14 @@ class Reservoir:
     @property
     def blocks(self) -> list[StoredBlock]:
         return [block for stratum in self.strata for block in stratum.blocks]
+
+    @property
+    def nblocks(self) -> int:
+        return sum(len(stratum.blocks) for stratum in self.strata)
+
+    def reweigh(self, weigh: Weigh | None) -> None:
+        for stratum in self.strata:
+            stratum.reweigh(weigh)
 
     def stratum(self, era: int) -> Stratum:
         return self.strata[place_of(self.eras, era)]
@@ -223,7 +257,8 @@ class Reservoir:
         counts: Counter[int] = Counter()
         while wanted:
             able = [at for at, stratum in enumerate(self.strata) if stratum.samples > counts[at]]
-            ends, points = list(accumulate(map(self.weight, able))), -(-wanted // each)
+            ends = list(accumulate(self.weight(at) * self.strata[at].mean_weight for at in able))
+            points = -(-wanted // each)
             turn = self._random.random() if len(able) > 1 else 0.0
             for point in range(points):
                 at = able[bisect_right(ends, (turn + point / points) % 1 * ends[-1], hi=len(ends) - 1)]
@@ -255,6 +290,14 @@ class Reservoir:
             for era, stratum in zip(self.eras, self.strata, strict=True)
             if era.samples[self.use] or stratum.samples or not any(era.forgotten)
         )
+
+
+def _parts(counts: NDArray[np.int64], weights: Floats, wanted: int) -> Floats:
+    """In proportion to the weights, as far as that leaves enough samples to choose from."""
+    parts = counts * weights
+    scale = max(1 / weights.max(), 2 * wanted / parts.sum())
+    lent: Floats = np.minimum(scale * parts, counts * (1 - 1e-6))  # no rounding may lend more than there is
+    return lent
 
 
 def _then_more(first: Collection[int], arcs: range, random: Random) -> Iterator[int]:

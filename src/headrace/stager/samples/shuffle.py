@@ -23,9 +23,10 @@ from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.config import MB
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Hello, Message, Stocking, Taken
-from headrace.core.records import Doubted, Held, Reason
+from headrace.core.records import Doubted, Held, Phase, Reason
 from headrace.core.samples import MAX_COUNT, Span
 from headrace.stager.samples import deaths
+from headrace.stager.samples.arrears import ArrearsPlan
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, Draw
 from headrace.stager.samples.eval_buffer import EvalBuffer
 from headrace.stager.samples.gate import Gate
@@ -42,6 +43,7 @@ MOST_OWED_BLOCKS = 8  # how much a member that could not be sent to is owed afte
 RANK_BALANCES = 64  # further ranks share them. So many mix well by chance.
 REDIAL_S = 0.2
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
+REWEIGH_S, REWEIGHED_PER_S = 0.5, 20_000  # blocks
 BACKLOG_LEFT = 0.5  # of a thinned reserve
 GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock one that is empty
 
@@ -195,6 +197,14 @@ class Shuffler:
         self._rank_balances: defaultdict[int, dict[int, float]] = defaultdict(dict)  # the same, of some ranks
         self._retry_due = False
         self._stocked_at = 0.0  # when a block was last added to the buffer
+        self._arrears, self._reweigh_at = ArrearsPlan(view.clock()), 0.0
+        self._was_overloaded = False  # or its load in doubt, when the run was last seen running
+
+    @property
+    def stock_bytes(self) -> float:
+        """What the leader steers and evens out. Under overload the arrears are no part of that."""
+        is_apart = self._was_overloaded and not self._is_draining
+        return self.buffer.ready_bytes - is_apart * self.buffer.arrears_bytes
 
     @property
     def held_samples(self) -> int:
@@ -207,13 +217,17 @@ class Shuffler:
         """The bytes of our buffer that each of the stagers that hand samples to us may fill."""
         free = max(0.0, HUNGRY_FILL - self.buffer.fill) * self.buffer.capacity
         if level_bytes := self._bytes_for(self._stocking.level_s):
-            lacking = max(0.0, level_bytes - self.buffer.ready_bytes)
+            lacking = max(0.0, level_bytes - self.stock_bytes)
             free = min(free, lacking / max(self.buffer.payload, 1e-3))  # a window counts overhead too
         return math.ceil(free / PARTNERS)
 
     @property
     def crowded(self) -> bool:
         return len(self._feeder_links) >= MAX_FEEDER_LINKS
+
+    @property
+    def _is_draining(self) -> bool:
+        return self._view.assignment is not None and self._view.assignment.phase is Phase.DRAINING
 
     @property
     def _stocking(self) -> Stocking:
@@ -265,11 +279,14 @@ class Shuffler:
         self.buffer.expire(view.host.now())
         self._shuffle()
         if after_s := self._stocking.backlog_after_s:
-            self.buffer.postpone(view.host.now(), after_s)
+            self.buffer.queue.postpone(view.host.now(), after_s)
         elif overdue_s := self._stocking.overdue_s:
-            self.buffer.hurry(view.host.now() - overdue_s)
+            self.buffer.queue.hurry(view.host.now() - overdue_s)
         if view.assignment is None or view.event_buffer.full:
             return
+        if view.config.staging.stock == "steps":
+            self._mind_arrears()
+        self._reweigh()
         if idle or view.me in view.assignment.samples.laggards:
             self._hand_over(consumers, keep_bytes=-1)
         else:
@@ -376,6 +393,25 @@ class Shuffler:
         arrival.inlet.take(block)
         self._on_samples()
 
+    def _mind_arrears(self) -> None:
+        view, buffer, arrears = self._view, self.buffer, self._arrears
+        if not self._is_draining:
+            self._was_overloaded = bool(self._stocking.limit_s or self._stocking.backlog_after_s)
+        arrears.tick(
+            view.clock(), view.version, buffer.ready > 0, buffer.arrears_bytes > 0, self._is_draining
+        )
+        if arrears.is_stalled:
+            buffer.set_apart(view.host.now())
+        elif self._was_overloaded and arrears.has_drained_enough:
+            buffer.drop_arrears(Reason.RUN_ENDED)
+        buffer.arrears_share = arrears.share if buffer.arrears_bytes else 0.0
+
+    def _reweigh(self) -> None:
+        now, after_s = self._view.host.now(), self._stocking.backlog_after_s
+        if now >= self._reweigh_at:
+            self._reweigh_at = now + max(REWEIGH_S, self.buffer.reservoir.nblocks / REWEIGHED_PER_S)
+            self.buffer.reweigh(now - (after_s or math.inf) if self._was_overloaded else None)
+
     def _thin(self) -> None:
         stocking = self._stocking
         if not (limit_bytes := self._bytes_for(stocking.limit_s)):
@@ -384,18 +420,18 @@ class Shuffler:
             stagers = sorted(self._view.members)
             left_bytes = self._bytes_for(BACKLOG_LEFT * stocking.reserve_s)
             self.buffer.thin_backlog_to(left_bytes, bisect_left(stagers, self._view.me), len(stagers))
-        if self.buffer.ready_bytes > limit_bytes:
+        if self.buffer.ready_bytes - self.buffer.arrears_bytes > limit_bytes:
             next_step_in_s = max(0.0, self._stocked_at + stocking.step_s - self._view.clock())
             self.buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
 
     def _hand_over(self, consumers: list[int], keep_bytes: float) -> None:
         """Pass unseen samples to stagers whose trainers want them, as far as their windows allow."""
         view = self._view
-        while self.buffer.ready and self.buffer.ready_bytes > keep_bytes:
+        while self.buffer.ready and self.stock_bytes > keep_bytes:
             if not (outlets := [outlet for outlet in map(self._outlet, consumers) if outlet.takes_handover]):
                 return
             outlet = view.host.random.choice(outlets)
-            for draw in self.buffer.surrender():
+            for draw in self.buffer.surrender(with_arrears=self.stock_bytes == self.buffer.ready_bytes):
                 stored = draw.block
                 parts = stored.columns.cut(draw.lo, draw.hi)
                 age_s = view.host.now() - stored.born

@@ -1,0 +1,39 @@
+# Replays that make up for a burst
+
+**Problem.** Under overload every step gets about the same time of the trainers, so in [`burst`](uneven.md) three steps of five times the size had 0.34 of their share of the batches
+([bug 818](bugs/bug-818-burst-under-overload.md)). The fresh half cannot be put right without long waits. The replayed half can.
+
+## Options
+
+| Option | |
+|---|---|
+| Replay each sample in proportion to `1 / chance` | While the load is in doubt every used sample has a chance of 1, and a few later ones stand for all the rest. The burst comes in that time, so this would do nothing. Not built. |
+| Replay each stretch of time in proportion to what it offered | Worked out on paper as 0.74: the fresh half is still short, and so are all batches before the burst. |
+| The same, and make up for the fresh half, fading as the root of the run's length | 0.86 in the simulator, and 0.835 in `burst` |
+| **The same, 2.5 times as strongly, fading as the length** | Chosen: see below |
+| Count each stretch's uses, and steer them to its share | It would also undo the many replays that any early step gets, by replaying only the newest. Not built. |
+
+A stager tallies, for each second of puts, how many samples its arrivals stand for, and how many it kept. A backlog that is in doubt counts as not kept.
+There are at most 512 stretches: those of the most like weight are merged, so a burst of 6 s is still told apart after 20,000.
+
+**Drawing.** The reservoir keeps a uniform draw as before, and only the draws from it are weighted. To accept or refuse whole blocks would favour small ones when few are left.
+So each block lends the circle a part of its samples, from a random one on.
+
+**A loss that is weighted by `1 / chance`** would now correct twice. So a replayed sample's chance is multiplied by its weight.
+
+In `burst` the share went from 0.34 to **0.967** (one run, on four shared cores). The fresh samples are as before.
+
+**Cost.** The burst's few samples are replayed often: in `burst`, 0.32 of the replays were distinct. A burst in a run's last moments cannot be made up for.
+The weights are each stager's own, and are not saved or copied: what a stager inherits weighs 1.
+
+## Heavy ranks after churn
+
+After twenty losses of a stager, a rank with large blocks had 3% too little replay (`over_churn` in `tests/stager/test_whole_run.py`). It is the bias of a ratio of small counts, since that test has about 60 blocks of each era.
+Nothing was changed for it.
+
+| Twelve seeds | The heavy rank's share of what is held, over its true one |
+|---|---|
+| As it is | 0.967 ± 0.007 |
+| Eras are shrunk by a count that does not depend on which blocks went | 0.961 ± 0.007 |
+| Blocks are never sliced | 0.967 ± 0.007 |
+| Four times the room and the stream: 8 MB | 0.991 ± 0.002 |

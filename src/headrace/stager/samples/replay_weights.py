@@ -1,0 +1,109 @@
+"""Weights for replay, which give each stretch of time its share of the batches, however little was kept.
+
+Under overload every step gets about the same time of the trainers, so a burst has less than its share of the
+fresh samples, and so has a step that came while the trainers were slow. A stager tallies, by the time of the
+put, how many samples those that reach it stand for, and how many it keeps. Replays are drawn in proportion to
+the first. For a while they also make up for the fresh samples that a stretch lacked, or had too many of.
+
+It goes by stretches, and not by each sample's chance, because that is not known until long after a sample's
+use while the load is in doubt. Nothing is weighted while nothing is lost. See journal/replay-weights.md.
+"""
+
+from bisect import bisect_right
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+STRETCH_S = 1.0
+MOST_STRETCHES, LEFT_BY_MERGING = 512, 384
+PRIOR_SAMPLES = 2  # of the usual weight in each stretch, since a few samples show little
+MOST_WEIGHT = 16.0  # or a few samples would be learnt by heart
+MAKE_UP = 2.5  # 1 would do in an endless run, and if LEAST_PART never held it back
+LEAST_PART = 0.25  # of its share, that a stretch keeps while others are made up for
+
+Floats = NDArray[np.float64]
+Weigh = Callable[[Floats], Floats]  # from the times of puts to weights, whose mean over all that is kept is 1
+
+
+@dataclass(slots=True)
+class Stretch:
+    start: float
+    stop: float
+    offered: float = 0.0  # times the weights of the drop policy
+    kept: int = 0
+    waiting: int = 0  # of those kept
+
+
+class ReplayWeights:
+    def __init__(self, replay_share: float) -> None:
+        self._fresh_per_replay = (1 - replay_share) / replay_share if replay_share else 0.0
+        self._stretches: list[Stretch] = []
+        self._starts: list[float] = []
+        self._has_lost = False
+
+    def note_held(self, born: float, more: int, chance: float, weight: float) -> None:
+        """Samples have come or, if negative, have been handed on."""
+        stretch = self._stretch(born)
+        stretch.offered += more * weight / chance
+        stretch.kept += more
+        self._has_lost |= chance < 1
+
+    def note_dropped(self, born: float, samples: int) -> None:
+        self._stretch(born).kept -= samples
+        self._has_lost = True
+
+    def note_waiting(self, born: float, more: int) -> None:
+        self._stretch(born).waiting += more
+
+    def weigh(self, unlikely_before: float | None) -> Weigh | None:
+        """What is still unseen of puts before that time does not count as kept. None if all weigh alike."""
+        if not self._stretches or (unlikely_before is None and not self._has_lost):
+            return None
+        rows = [(each.start, each.stop, each.offered, each.kept, each.waiting) for each in self._stretches]
+        starts, stops, offered, kept, waiting = np.array(rows, np.float64).T
+        if unlikely_before is not None:
+            kept = kept - waiting * (stops <= unlikely_before)
+        if kept.sum() <= 0 or not (offered := np.maximum(offered, 0)).any():
+            return None
+        fair = _fair_weights(offered, kept)
+        # A sample's replays add up as the logarithm of the run's length, so what makes up for it must fade.
+        made_up = MAKE_UP * self._fresh_per_replay * (fair - 1) * kept.cumsum() / kept.sum()
+        weights = np.clip(np.maximum(fair + made_up, LEAST_PART * fair), 1 / MOST_WEIGHT, MOST_WEIGHT)
+        weights *= kept.sum() / (weights * kept).sum()
+
+        def of(births: Floats) -> Floats:
+            places = np.searchsorted(starts, births, "right") - 1
+            return np.where((places >= 0) & (births < stops[places]), weights[places], 1.0)
+
+        return of
+
+    def _stretch(self, born: float) -> Stretch:
+        place = bisect_right(self._starts, born)
+        if place and born < self._stretches[place - 1].stop:
+            return self._stretches[place - 1]
+        if len(self._stretches) >= MOST_STRETCHES:
+            self._merge()
+            return self._stretch(born)
+        start = born // STRETCH_S * STRETCH_S
+        self._starts.insert(place, start)
+        self._stretches.insert(place, Stretch(start, start + STRETCH_S))
+        return self._stretches[place]
+
+    def _merge(self) -> None:
+        """Joins the neighbours whose weights differ least, so that a burst stays apart in a long run."""
+        stretches = self._stretches
+        offered, kept = np.array([(max(0.0, each.offered), each.kept) for each in stretches]).T
+        kept = np.maximum(kept - [each.waiting / 2 for each in stretches], 1)
+        errors = np.diff(_fair_weights(offered + 1, kept)) ** 2 / (1 / kept[:-1] + 1 / kept[1:])
+        for place in sorted(errors.argsort(kind="stable")[: len(stretches) - LEFT_BY_MERGING], reverse=True):
+            first, second = stretches[place], stretches.pop(place + 1)
+            first.stop, first.offered = second.stop, first.offered + second.offered
+            first.kept, first.waiting = first.kept + second.kept, first.waiting + second.waiting
+        self._starts = [each.start for each in stretches]
+
+
+def _fair_weights(offered: Floats, kept: Floats) -> Floats:
+    weights: Floats = (offered * kept.sum() / offered.sum() + PRIOR_SAMPLES) / (kept + PRIOR_SAMPLES)
+    return weights

@@ -1,0 +1,112 @@
+"""The unseen blocks that wait to be drawn, and the few among them that are *open*, or being drawn from.
+
+To draw from all at once would leave every block half used, and half of the buffer wasted.
+"""
+
+from collections.abc import Callable, Iterator
+from itertools import islice
+from random import Random
+from statistics import median_low
+
+from headrace.stager.samples.blocks import Draw, StoredBlock, fits
+from headrace.stager.samples.sampling import DrawnShares, DrawOrder
+
+MIX = 16  # blocks that each half of a batch is drawn from
+MOST_OPEN = 4 * MIX  # if many of them are small
+HURRIED = 4  # an open block that is overdue gives this many times its share
+OPEN_GRACE = 1.5  # times the wait after which other blocks join the backlog
+
+
+class UnseenQueue:
+    def __init__(self, random: Random, shares: DrawnShares, take: Callable[[StoredBlock, int], Draw]) -> None:
+        """`take` draws up to so many samples of a block, and removes the block if that leaves none."""
+        self._random, self._take = random, take
+        self._blocks: dict[StoredBlock, None] = {}
+        # Those that are not open.
+        self._order = DrawOrder[StoredBlock](random, lambda each: shares.taken(each.span.put) / each.weight)
+        self._open: dict[StoredBlock, int] = {}  # with their sizes
+        self._backlog_after_s = 0.0
+
+    def __iter__(self) -> Iterator[StoredBlock]:
+        return iter(self._blocks)
+
+    def __len__(self) -> int:
+        return len(self._blocks)
+
+    def add(self, block: StoredBlock) -> None:
+        self._blocks[block] = None
+        self._order.add(block, block.span.put, self._waits_from(block))
+
+    def remove(self, block: StoredBlock) -> None:
+        del self._blocks[block]
+        self._order.discard(block)
+        self._open.pop(block, None)
+
+    def hurry(self, born_before: float) -> None:
+        """From now on, samples that were put before this time are drawn ahead of the others."""
+        self._backlog_after_s = 0.0
+        self._order.set_overdue(born_before, last=False)
+        for block in self._open:
+            if block.born < born_before:
+                self._open[block] = HURRIED * len(block.span)
+
+    def postpone(self, now: float, after_s: float) -> None:
+        """From now on, samples that have waited this long are the backlog, and are drawn after the others."""
+        self._backlog_after_s = after_s
+        self._order.set_overdue(now - after_s, last=True)
+        if self._order.has_only_postponed and all(map(self.is_overdue, self._open)):
+            return  # there is nothing to make way for
+        for block in list(filter(self.is_overdue, self._open)):
+            # A small one has a while to be used up, or those that join the backlog soonest would lose most.
+            if len(block.span) <= MIX and self._waits_from(block) > now - OPEN_GRACE * after_s:
+                continue
+            del self._open[block]
+            self._order.add(block, block.span.put, self._waits_from(block))
+
+    def is_overdue(self, block: StoredBlock) -> bool:
+        return self._order.is_overdue(self._waits_from(block))
+
+    def pick(self) -> StoredBlock:
+        """Any block. There must be one."""
+        return next(islice(self._blocks, self._random.randrange(len(self._blocks)), None))
+
+    def open_shapes(self) -> set[tuple[str, bytes]]:
+        self._open_more()
+        return {block.shape for block in self._open}
+
+    def draw(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
+        """Draw from the open blocks in proportion to their sizes, so that all wait about as long."""
+        draws: list[Draw] = []
+        while wanted and self._blocks:
+            self._open_more()
+            sizes = [(block, size) for block, size in self._open.items() if fits(block, schemas)]
+            if not sizes:
+                break
+            self._open[sizes[0][0]] = self._open.pop(sizes[0][0])  # the first decides who fits: take turns
+            sizes.sort(key=lambda each: each[0].span.put.rank)  # so that no region is rounded far
+            asked, total = wanted, sum(size for _, size in sizes)
+            owed = self._random.randrange(total)  # rounds each part up or down at the right odds
+            for block, size in sizes:
+                count, owed = divmod(owed + asked * size, total)
+                if count:
+                    draws.append(draw := self._take(block, count))
+                    wanted -= draw.hi - draw.lo
+        return draws
+
+    def _open_more(self) -> None:
+        """Small blocks count as fractions of one, or a batch could come from a single large block."""
+        blocks, opened = self._blocks, self._open
+        # Picking until enough are open ends on a large block. Among few, that would keep small ones waiting.
+        sizes = [len(block.span) for block in blocks] if len(opened) < len(blocks) <= MOST_OPEN else [1]
+        opens_all = max(sizes) > MIX * median_low(sizes)
+        while len(opened) < min(MOST_OPEN, len(blocks)) and (
+            opens_all or len(opened) < MIX or 2 * sum(opened.values()) < MIX * max(opened.values())
+        ):
+            if self._order.has_only_postponed and not all(map(self.is_overdue, opened)):
+                break
+            block = self._order.take()
+            opened[block] = len(block.span)
+
+    def _waits_from(self, block: StoredBlock) -> float:
+        """What the drop policy favours joins the backlog that much later, and so is drawn more often."""
+        return block.born + (block.weight - 1) * self._backlog_after_s
