@@ -73,6 +73,6 @@ def test_one_that_is_slow_only_as_an_owner_is_tried_ever_more_rarely():
     def transit_s(ends, slow):
         return 0.1 if 1 in ends - slow.relieved else 0.002
 
-    relieved = [1 in slow.relieved for slow in rounds(8, transit_s, 1300)]
+    relieved = [1 in slow.relieved for slow in rounds(8, transit_s, 3100)]
     terms = [len(list(stretch)) for is_relieved, stretch in groupby(relieved) if is_relieved]
-    assert terms[:4] == pytest.approx([80, 160, 320, 640], abs=2)
+    assert terms[:4] == pytest.approx([200, 400, 800, 1600], abs=2)
