@@ -36,6 +36,10 @@ RECOVERY = GapCause("a restore, a retrain or the last commit")
 def find_cause(round: Round, has_state: bool, statuses: list[Status], silent: set[int]) -> GapCause:
     """What the open round is waiting for. `has_state` if the vote on the version before it has ended."""
     planned = round.planned
+    answered = max((status.heartbeat for status in statuses), default=0)
+    needed = planned.needs if planned else ()
+    if quiet := [s.stager for s in statuses if s.heartbeat < answered and s.stager in needed]:
+        return GapCause(SILENCE, quiet)  # the round may end before they are suspected
     if planned and round.phase is RoundPhase.SUMMING:
         return GapCause("slices to arrive", {debtor for debtor, _ in gaps_in(planned.attempt, statuses)})
     current = [status for status in statuses if status.version == round.base]
