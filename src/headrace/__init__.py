@@ -12,6 +12,7 @@ if TYPE_CHECKING:
     from headrace.core.columns import Ragged
     from headrace.core.errors import HeadraceError
     from headrace.core.samples import SampleId
+    from headrace.follower.follower import Follower, follow
     from headrace.launch.local import LocalRun
     from headrace.ledger.ledger import Ledger
     from headrace.producer.producer import Producer
@@ -28,6 +29,7 @@ if TYPE_CHECKING:
 
 # Accelerator and Lightning's strategies are left out, since each needs a library that may not be installed.
 __all__ = [
+    "Follower",
     "HeadraceError",
     "Ledger",
     "Loader",
@@ -39,6 +41,7 @@ __all__ = [
     "SampleId",
     "SavedSamples",
     "Trainer",
+    "follow",
     "overview",
     "retrain",
     "status",
@@ -48,6 +51,7 @@ __all__ = [
 
 _HOMES = {
     "Accelerator": "trainer.frameworks.accelerate",
+    "Follower": "follower.follower",
     "HeadraceError": "core.errors",
     "Ledger": "ledger.ledger",
     "LightningStrategy": "trainer.frameworks.lightning",
@@ -61,6 +65,7 @@ _HOMES = {
     "SampleId": "core.samples",
     "SavedSamples": "trainer.saved_samples",
     "Trainer": "trainer.loop.trainer",
+    "follow": "follower.follower",
     "overview": "watch.overview",
     "retrain": "client.retrain",
     "status": "client.client",

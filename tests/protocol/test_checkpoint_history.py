@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from headrace.core.checkpoints import by_held_out_loss
+from headrace.core.checkpoints import best_first
 from headrace.core.config import MB, TrainingSettings
 from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, FileRef
 from headrace.protocol.log.checkpoint_history import MOST_KEPT, CheckpointHistory
@@ -56,7 +56,7 @@ def test_a_checkpoint_is_judged_by_the_next_evaluation_and_not_by_the_last():
     kept = history.kept()
     assert [each.score and each.score.loss for each in kept] == [2.0, 6e7, None, None]
     assert [each.loss for each in kept] == [3.0, 20.5, 30.5, 40.5]
-    assert by_held_out_loss(kept)[0].version == 5
+    assert best_first(kept)[0].version == 5
 
 
 def files_of(run):

@@ -322,10 +322,10 @@ class TrainingLoop(Receiver):
             return True
         return not self._process.alive and self.driver.machine.has_batch(batch)
 
-    def _evaluate(self, parts: list[Part]) -> float:
+    def _evaluate(self, parts: list[Part]) -> tuple[float, tuple[()]]:
         loss = self._process.random.random()
         self._truth.evaluations.append(Evaluation(self.driver.version, self.replica.digest(), parts, loss))
-        return loss
+        return loss, ()
 
     def _on_version(self, version: int, how: str) -> None:
         if how != "update":

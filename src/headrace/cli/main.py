@@ -347,14 +347,23 @@ def export(
     version: Annotated[
         int | None, Option(min=0, metavar="N", help="One that `headrace checkpoints` lists, not the latest.")
     ] = None,
-    best: Annotated[bool, Option("--best", help="The one with the lowest held-out loss.")] = False,
+    best: Annotated[bool, Option("--best", help="By held-out loss, or by training.best_by.")] = False,
+    follow: Annotated[
+        bool, Option("--follow", help="Replace the file with the newest weights, until the run closes.")
+    ] = False,
     close: tables.Close = None,
     at_hand: tables.AtHand = False,
 ) -> None:
     """Write a checkpoint's state_dict, for plain PyTorch to load."""
     if best and version is not None:
         raise HeadraceError("Give either --version or --best.")
-    from headrace.cli.weights import write_weights
+    from headrace.cli.weights import keep_current, write_weights
+
+    if follow:
+        if best or optimizer or at_hand or version is not None or close is not None:
+            raise HeadraceError("--follow writes the newest weights: give it only --output and --ema.")
+        _exit_on_sigterm()
+        return keep_current(run_dir, output or run_dir / "model.pt", ema)
     from headrace.core.checkpoints import choose
     from headrace.ledger.ledger import Part, parts_of
     from headrace.ledger.source import Source

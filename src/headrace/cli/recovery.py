@@ -28,14 +28,17 @@ def checkpoints(
     rows = describe_checkpoints(Source.with_records(Run.open(run_dir), at_hand, close).pointer)
     if as_json or not rows:
         return print(json.dumps(rows) if as_json else "The run has no checkpoint yet.")
-    columns = (Column(name, justify="right") for name in ("Version", "Saved", "MB", "Loss", "Held-out loss"))
+    names = sorted({name for row in rows for name in row["scores"]})
+    headings = "Version", "Saved", "MB", "Loss", "Held-out loss", *names
+    columns = (Column(name, justify="right") for name in headings)
     table = Table(*columns, "", box=None, pad_edge=False)
     for row in rows:
-        losses = ("-" if row[key] is None else f"{row[key]:.4g}" for key in ("loss", "held_out_loss"))
+        values = row["loss"], row["held_out_loss"], *map(row["scores"].get, names)
+        losses = ("-" if value is None else f"{value:.4g}" for value in values)
         notes = [key for key in ("best", "untrained", "undone") if row[key]] + ["latest"] * (row is rows[-1])
         saved = time.strftime("%b %d %H:%M:%S", time.localtime(row["time"]))
         table.add_row(str(row["version"]), saved, f"{row['nbytes'] / 1e6:,.1f}", *losses, ", ".join(notes))
-    Console(highlight=False).print(table)
+    Console(highlight=False, markup=False, emoji=False).print(table)
 
 
 def retrain(

@@ -19,15 +19,32 @@ except ImportError:
     raise HeadraceError("Exporting needs PyTorch: run `pip install 'headrace[train]'`.") from None
 
 
-def write_weights(weights: dict[str, Any], path: Path) -> None:
-    """Write safetensors if the file's name says so, and else a file for `torch.load(weights_only=True)`."""
+def keep_current(run_dir: Path, path: Path, ema: bool) -> None:
+    from headrace.follower.follower import follow
+
+    if not os.access(path.parent, os.W_OK):  # and not only once the first weights have come
+        raise HeadraceError(f"Cannot write in {path.parent}: choose another --output.")
+    with follow(run_dir, ema=ema) as follower:
+        for version, weights in follower:
+            committed = follower.committed
+            write_weights(weights, path, {"version": str(version), "committed": json.dumps(committed)})
+            print(f"Wrote version {version}{', which is committed,' * committed} to {path}.", flush=True)
+    if follower.version < 0:
+        raise HeadraceError("The run has closed with no weights: see `headrace status` for why.")
+
+
+def write_weights(weights: dict[str, Any], path: Path, header: dict[str, str] | None = None) -> None:
+    """Write safetensors if the file's name says so, and else a file for `torch.load(weights_only=True)`.
+
+    Only the first has a place for the `header`.
+    """
     try:
         # The draft has a name that no file of the user's has, and a mode that lets nobody else read it.
         descriptor, draft = tempfile.mkstemp(prefix=".exporting-", dir=path.parent)
         try:
             with open(descriptor, "wb") as file:
                 if path.suffix == ".safetensors":
-                    file.write(_as_safetensors(weights))
+                    file.write(_as_safetensors(weights, header))
                 else:
                     _save(weights, file)
                 file.flush()
@@ -49,11 +66,12 @@ def _save(weights: dict[str, Any], file: BinaryIO) -> None:
         raise
 
 
-def _as_safetensors(weights: dict[str, Any]) -> bytes:
+def _as_safetensors(weights: dict[str, Any], header: dict[str, str] | None) -> bytes:
     """A `_metadata` entry, such as neuraloperator's, only describes the model, so it goes in the header."""
-    tensors, header = dict(weights), None
+    tensors = dict(weights)
     if isinstance(tensors.get("_metadata"), dict):
-        header = {"_metadata": json.dumps(tensors.pop("_metadata"), skipkeys=True, default=repr)}
+        described = json.dumps(tensors.pop("_metadata"), skipkeys=True, default=repr)
+        header = (header or {}) | {"_metadata": described}
     return safetensors.torch.save(_separate_tensors(tensors), header)
 
 

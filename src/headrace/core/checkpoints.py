@@ -14,9 +14,16 @@ def kept_by(pointer: CommitPointer | None) -> tuple[KeptCheckpoint, ...]:
     return pointer.history or (KeptCheckpoint(pointer.commit),)
 
 
-def by_held_out_loss(history: Sequence[KeptCheckpoint]) -> list[KeptCheckpoint]:
-    """The best first, and the later of two that are equal. Any that is untrained or undone is left out."""
-    scored = [(each.score.loss, -each.version, each) for each in history if each.score]
+def best_first(history: Sequence[KeptCheckpoint]) -> list[KeptCheckpoint]:
+    """The later of two that are equal comes first. Any that is unscored, untrained or undone is left out."""
+    best_by = history[-1].best_by if history else ""
+    name, sign = best_by.removeprefix("-"), -1 if best_by.startswith("-") else 1
+    if best_by:
+        scored = [
+            (sign * each.scores[name].value, -each.version, each) for each in history if name in each.scores
+        ]
+    else:
+        scored = [(each.score.loss, -each.version, each) for each in history if each.score]
     return [each for _, _, each in sorted(scored) if not (each.commit.untrained or _is_undone(each, history))]
 
 
@@ -30,8 +37,13 @@ def choose(pointer: CommitPointer | None, which: int | Literal["best"]) -> KeptC
         raise HeadraceError("The run has no checkpoint yet: wait until a trainer has joined it.")
     versions = ", ".join(str(each.version) for each in history)
     if which == "best":
-        if ranked := by_held_out_loss(history):
+        if ranked := best_first(history):
             return ranked[0]
+        if best_by := history[-1].best_by:
+            raise HeadraceError(
+                f"No checkpoint has the score {best_by.removeprefix('-')!r}, which training.best_by names: "
+                f"have `evaluate` or a follower give it, or name one of the versions {versions}."
+            )
         raise HeadraceError(
             "No checkpoint has a held-out loss, which takes training.held_out_share and the Trainer's "
             f"`evaluate`: name one of the versions {versions}."
@@ -44,7 +56,7 @@ def choose(pointer: CommitPointer | None, which: int | Literal["best"]) -> KeptC
 def describe_checkpoints(pointer: CommitPointer | None) -> list[dict[str, Any]]:
     """As `headrace.status` has them."""
     history = kept_by(pointer)
-    best = by_held_out_loss(history)[:1]
+    best = best_first(history)[:1]
     return [
         {
             "version": each.version,
@@ -53,6 +65,7 @@ def describe_checkpoints(pointer: CommitPointer | None) -> list[dict[str, Any]]:
             "loss": each.loss,
             "held_out_loss": each.score.loss if each.score else None,
             "held_out_version": each.score.version if each.score else None,
+            "scores": {name: score.value for name, score in sorted(each.scores.items())},
             "best": each in best,
             "untrained": bool(each.commit.untrained),
             "undone": _is_undone(each, history),

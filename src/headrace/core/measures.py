@@ -26,12 +26,13 @@ Maxima = Annotated[
 # Of the samples' fields: a checksum of kind and name, and the least and greatest value seen.
 # Only those that have just widened are listed.
 Ranges = Annotated[tuple[tuple[Natural, MetricValue, MetricValue], ...], Meta(max_length=MOST_RANGES)]
+# Named numbers: each with its mean, and how many samples that is over.
+Means = Annotated[tuple[tuple[MetricName, MetricValue, Weight], ...], Meta(max_length=MOST_METRICS)]
 T = TypeVar("T")
 
 
 class Measures(Struct, frozen=True, array_like=True):
-    # Each of the user's metrics: its name, its mean, and how many samples that is over.
-    metrics: Annotated[tuple[tuple[MetricName, MetricValue, Weight], ...], Meta(max_length=MOST_METRICS)] = ()
+    metrics: Means = ()  # the user's
     maxima: Maxima = ()
     ranges: Ranges = ()  # the stager adds these
 
@@ -52,6 +53,10 @@ def pool(parts: Iterable[Measures | None]) -> Measures | None:
     metrics = tuple((name, *_weighted_mean(given[name])) for name in sorted(given)[:MOST_METRICS])
     pooled = Measures(metrics, tuple(sorted(maxima.items())), tuple(ranges.values())[:MOST_RANGES])
     return pooled if metrics or maxima or ranges else None
+
+
+def pool_means(*parts: Means) -> Means:
+    return (pool(map(Measures, parts)) or Measures()).metrics
 
 
 def keep_latest(known: dict[str, T], news: Iterable[tuple[str, T]]) -> None:

@@ -34,6 +34,7 @@ from headrace.core.records import (
     SavedMetrics,
     Version,
     inflate,
+    scores_in,
 )
 
 # What a stager reports.
@@ -346,9 +347,14 @@ class MetricsHistory(Struct):
     user_metrics: dict[str, Curve] = field(default_factory=dict)
     periods: Periods = field(default_factory=Periods)
     loss_watch: LossWatch = field(default_factory=LossWatch)
+    scores: dict[str, Curve] = field(default_factory=dict)
     format: int = migrations.FORMAT
 
     def enter(self, entry: Entry) -> None:
+        for name, named in scores_in(entry):
+            curve = self.scores.get(name) or Curve()
+            curve.add(named.version, named.value, named.weight, USER_CURVE_BINS)
+            keep_latest(self.scores, [(name, curve)])
         if isinstance(entry, PhaseChange) and entry.phase is Phase.RUNNING:
             self.since_opened = SinceOpened()
         self.since_opened.enter(entry)

@@ -20,7 +20,7 @@ from headrace.core import migrations
 from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.eras import Kept, Recollection, Steps, united
-from headrace.core.measures import Maxima, Measures, Ranges
+from headrace.core.measures import Maxima, Means, Measures, Ranges, pool_means
 from headrace.core.migrations import FORMAT
 from headrace.core.samples import MAX_COUNT, PutId, Span
 
@@ -110,15 +110,15 @@ class Evaluated(Record):
     state: int = 0  # the digest of the replica that was scored; 0 in older runs
     is_unchecked: bool = False  # its stager never heard the digest on record, to compare the two
     steps: tuple[Steps, ...] = ()  # the stretches of the run that the samples were drawn from
+    scores: Means = ()  # whatever else `evaluate` returned
 
     def pooled(self, other: "Evaluated") -> "Evaluated":
         """With another for the same version."""
         samples = self.samples + other.samples
         mine, theirs = self.samples / max(1, samples), other.samples / max(1, samples)
         loss = mine * self.loss + theirs * other.loss
-        return Evaluated(
-            self.version, min(samples, MAX_COUNT), loss, self.state, steps=united(self.steps + other.steps)
-        )
+        steps, scores = united(self.steps + other.steps), pool_means(self.scores, other.scores)
+        return Evaluated(self.version, min(samples, MAX_COUNT), loss, self.state, steps=steps, scores=scores)
 
 
 def held_out_figures(scores: Sequence[Evaluated]) -> dict[str, Any]:
@@ -471,6 +471,25 @@ class Commit(Record):
     retraining: Retraining = Retraining()
 
 
+class Scored(Record):
+    """Named scores of a version. As an entry, they are a follower's."""
+
+    version: Natural
+    scores: Means
+
+
+class Score(Struct, frozen=True, array_like=True):
+    """One name's, as the mean of all that were given for a version."""
+
+    version: int
+    value: float
+    weight: int
+
+    def pooled(self, other: "Score") -> "Score":
+        ((_, value, weight),) = pool_means(*((("", each.value, each.weight),) for each in (self, other)))
+        return Score(self.version, value, weight)
+
+
 class KeptCheckpoint(Struct, frozen=True, array_like=True):
     """A checkpoint that the keepers still hold: see protocol/log/checkpoint_history.py."""
 
@@ -479,6 +498,8 @@ class KeptCheckpoint(Struct, frozen=True, array_like=True):
     used: int = 0  # the samples that it was trained on
     loss: float | None = None  # the mean of its last few versions' training losses
     score: Evaluated | None = None  # the first evaluation at or after its version
+    scores: dict[str, Score] = {}  # the same, for each name
+    best_by: str = ""  # the setting, so that whoever reads the pointer ranks checkpoints as the leader does
 
     @property
     def version(self) -> int:
@@ -497,7 +518,13 @@ class SavedMetrics(Record):
     log_state: dict[str, bytes] = {}  # the keeper's, packed, with everything before this entry in them
 
 
-Entry = EventBatch | Joined | Lost | Receipts | Version | Commit | PhaseChange | SavedMetrics
+Entry = EventBatch | Joined | Lost | Receipts | Version | Commit | PhaseChange | SavedMetrics | Scored
+
+
+def scores_in(entry: Entry) -> list[tuple[str, Score]]:
+    """The named scores that it brings, from trainers or from a follower."""
+    given = entry.scores if isinstance(entry, EventBatch) else (entry,) if isinstance(entry, Scored) else ()
+    return [(name, Score(each.version, value, n)) for each in given for name, value, n in each.scores]
 
 
 class Segment(Struct, array_like=True):

@@ -16,9 +16,11 @@ from headrace.core.messages import (
     LeaderReach,
     Message,
     Redirect,
+    ReportScores,
     StagerJoin,
     Stop,
     WantChunk,
+    WantDonor,
     WantFile,
     WantTrace,
 )
@@ -130,7 +132,7 @@ class Keeper(Receiver):
                 self._blobs.serve(link, message, payload)
             case WantChunk() | Collect():
                 self._blobs.checkpoints.serve(link, message, payload)
-            case StagerJoin() | FeederJoin() | Ask() | Stop() | WantTrace():
+            case StagerJoin() | FeederJoin() | Ask() | Stop() | WantTrace() | WantDonor() | ReportScores():
                 if self.leader and not self.leader.ended:
                     self.leader.on_request(link, message)
                 elif isinstance(message, FeederJoin) and message.searched_s > SEARCHING_S:

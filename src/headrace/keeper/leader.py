@@ -20,10 +20,12 @@ from headrace.core.messages import (
     FeederJoin,
     LeaderReach,
     Redirect,
+    ReportScores,
     StagerJoin,
     Status,
     Stop,
     Unavailable,
+    WantDonor,
     WantTrace,
 )
 from headrace.core.messages.assignment import FORGOTTEN
@@ -34,6 +36,7 @@ from headrace.keeper.broadcast import Broadcaster
 from headrace.keeper.checkpoint_links import CheckpointLinks
 from headrace.keeper.flow.admission import Admission
 from headrace.keeper.gap_watch import GapWatch
+from headrace.keeper.guide import Guide
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.metrics import MetricsCollector, TraceCollector, describe
 from headrace.keeper.old_versions import OldVersions
@@ -119,7 +122,7 @@ UNCALLED_S = 2.0
 MAKE_WAY_AFTER_S = 60.0  # of leading with a hung disk
 HUNG_DISK = "a copy of the checkpoint: mend the disk of keeper {}, which hangs, or start the other keepers"
 
-Request = StagerJoin | FeederJoin | Ask | Stop | WantTrace
+Request = StagerJoin | FeederJoin | Ask | Stop | WantTrace | WantDonor | ReportScores
 LeaderEffect = MembershipEffect | CoordinatorEffect | ScheduleEffect | ShutdownEffect
 
 
@@ -222,6 +225,7 @@ class Leader:
         )
         self._archiver = compactor and Archiver(host, writer, blobs, compactor, config.ledger)
         self._gaps = GapWatch(host, clock, commit_log, membership, rounds)
+        self._guide = Guide(writer, rounds, host.random)
         self._old_versions = OldVersions(host, commit_log, blobs)
         self._checkpoint_links: CheckpointLinks | None = None
         self._phase = commit_log.pointer.phase  # as last published
@@ -277,6 +281,9 @@ class Leader:
             self._admission.children.accept(link, message)
         elif isinstance(message, WantTrace):
             self._tracer.serve(link, message)
+        elif isinstance(message, WantDonor | ReportScores):
+            link.send(self._guide.answer(message))
+            link.finish()
         elif isinstance(message, StagerJoin):
             self._carry_out(
                 self._membership.step(JoinAsked(message, self._rounds.needed), self._clock()), link

@@ -59,6 +59,7 @@ NOTES = {
     "held_out_members": "Such as [3, 7]: members of an ensemble that are held out whole.",
     "held_out_draw": "Only for a run that an earlier release began, whose keepers then log what to set.",
     "evaluate_every": "Versions between two evaluations on held-out samples.",
+    "best_by": 'The score that picks the best checkpoint, if not the held-out loss; "-name" for its highest.',
     "leave_timeout_s": "How long a trainer that leaves waits for its commit, before it raises.",
     "max_replays": "Replays stand in for missing fresh samples, up to this many for each fresh one.",
     "train_on_s": "Train on the reservoirs for this long after the stream has ended and been drained.",

@@ -153,6 +153,7 @@ class Events(Struct):
     # batch number.
     checksums: dict[int, dict[int, int]] = field(default_factory=dict)
     repeats: list[tuple[int, int, int]] = field(default_factory=list)  # of event batches in earlier Events
+    reports: list[records.Scored] = field(default_factory=list)
     format: int = FORMAT
 
 
@@ -219,6 +220,9 @@ class Fold:
         known = self._summary
         if isinstance(entry, records.EventBatch):
             return self._admit_batch(entry)
+        if isinstance(entry, records.Scored):
+            self.events.reports.append(entry)
+            return None
         if isinstance(entry, records.Receipts):
             known.receipts |= entry.by_partial
             return None

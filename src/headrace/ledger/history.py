@@ -49,6 +49,13 @@ class HeldOutLoss(NamedTuple):
     ]  # the stretches that the samples were drawn from; empty in an older release's run
 
 
+class NamedScore(NamedTuple):
+    version: int
+    name: str
+    value: float
+    survives: bool
+
+
 class Survivors:
     """The versions in the history that leads to `version`."""
 
@@ -87,6 +94,7 @@ class History:
         self.commits: list[records.Commit] = []
         self.trainer_events: list[records.TrainerEvent] = []
         self.scores: dict[int, records.Evaluated] = {}  # by version, pooled
+        self._reports: list[records.Scored] = []
         self.stalls: list[records.Stalled] = []
         self.relayed: list[records.Relayed] = []
         self.flaws: list[str] = []
@@ -96,6 +104,7 @@ class History:
         for events in facts.events():
             self.decisions += [e.decision for e in events.timeline if isinstance(e, records.Version)]
             self.commits += [entry for entry in events.timeline if isinstance(entry, records.Commit)]
+            self._reports += events.reports
             self.stalls += events.stalls
             self.relayed += events.relayed
             self.flaws += events.flaws
@@ -159,6 +168,19 @@ class History:
             HeldOutLoss(version, score.loss, score.samples, version in self.surviving, score.steps)
             for version, score in sorted(self.scores.items())
             if version <= self.latest  # an event batch can be filed ahead of its version
+        ]
+
+    def named_scores(self) -> list[NamedScore]:
+        pooled: dict[tuple[int, str], records.Score] = {}
+        evaluations = (records.Scored(each.version, each.scores) for each in self.scores.values())
+        for entry in (*evaluations, *self._reports):
+            for name, score in records.scores_in(entry):
+                earlier = pooled.get(key := (score.version, name))
+                pooled[key] = earlier.pooled(score) if earlier else score
+        return [
+            NamedScore(version, name, score.value, version in self.surviving)
+            for (version, name), score in sorted(pooled.items())
+            if version <= self.latest
         ]
 
     def describe(self, entry: records.Version) -> VersionInfo:

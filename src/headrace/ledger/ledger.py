@@ -20,7 +20,7 @@ from headrace.core.samples import Holdout, Permutation, PutId, SampleId
 from headrace.ledger.audit import Violation, audit, longest_block_ms
 from headrace.ledger.facts import EVERY, Facts
 from headrace.ledger.fates import ANY_RANK, Fate, Fates, JudgedSpans, OpenRange
-from headrace.ledger.history import CommitInfo, HeldOutLoss, History, VersionInfo
+from headrace.ledger.history import CommitInfo, HeldOutLoss, History, NamedScore, VersionInfo
 from headrace.ledger.members import EnsembleMember, ensemble_members
 from headrace.ledger.nodes import NodeStarts, node_starts
 from headrace.ledger.skips import Skip, skips
@@ -336,6 +336,10 @@ class Ledger:
     def held_out_losses(self) -> list[HeldOutLoss]:
         """`(version, loss, samples, survives)` for each version that was evaluated."""
         return self.history.held_out_losses()
+
+    def scores(self) -> list[NamedScore]:
+        """`(version, name, value, survives)` for each named score, from `evaluate` or from a follower."""
+        return self.history.named_scores()
 
     def commits(self) -> list[CommitInfo]:
         """The checkpoints, as `(version, state, time)`."""

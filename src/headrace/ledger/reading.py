@@ -144,11 +144,15 @@ def _status_of_ledger(ledger: Ledger) -> dict[str, Any]:
     for decision in updates:
         keep_latest(metrics, decision.metrics)
     scores = [ledger.history.scores[each.version] for each in ledger.held_out_losses() if each.survives]
+    named: dict[str, Any] = {}
+    surviving = (each for each in ledger.scores() if each.survives)
+    keep_latest(named, ((each.name, {"value": each.value, "version": each.version}) for each in surviving))
     return {
         "exact": True,
         "loss": updates[-1].loss if updates else None,
         "metrics": metrics,
         **held_out_figures(scores),
+        "scores": dict(sorted(named.items())),
         **samples_of(ledger),
         "skipped_steps": sum(skip.steps for skip in ledger.skipped_steps()),
         "max_block_ms": ledger.max_block_ms(),

@@ -25,7 +25,7 @@ from headrace.core.records import Phase
 from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.recovery.donor import DigestsRecorded, TrainerMoved
 from headrace.protocol.replica.node import cast_ballots, count_yet_to_vote, wanting_snapshot
-from headrace.protocol.replica.session_events import Ticked
+from headrace.protocol.replica.session_events import ShareSaved, Ticked
 from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
 from headrace.stager.control import Uplink
 from headrace.stager.metrics import IntakeMeter, MetricsSampler
@@ -33,6 +33,7 @@ from headrace.stager.past.carry_over import CarryOver
 from headrace.stager.past.files import InThread
 from headrace.stager.samples.shuffle import Shuffler
 from headrace.stager.training.catch_up import DonorLinks, JoinerLinks, UpdateLinks
+from headrace.stager.training.followers import FollowerLinks
 from headrace.stager.training.reducer import Reducer
 from headrace.stager.training.trainers import Trainers
 from headrace.stager.view import TICK_S, View
@@ -81,12 +82,13 @@ class Stager(Receiver):
             self._log,
             to_allreduce=self._reducer.step,
             report=self._send_status,
-            on_saved=lambda saved: self._donor.step(saved),
-            on_update_sent=lambda: self._donor.step(TrainerMoved()),
+            on_saved=self._on_saved,
+            on_update_sent=self._on_update_sent,
             on_trace=lambda trace: self._uplink.send_trace(trace),
             count_alive=count_trainers,
         )
         self._donor: DonorLinks = DonorLinks(view, self._log, self.trainers)
+        self._followers = FollowerLinks(view, self.trainers, self._donor.machine, self._shuffler.eval_buffer)
         self._joiner = JoinerLinks(view, self._log, self.trainers, self._donor)
         self._updates: UpdateLinks = UpdateLinks(view, self._log, self.trainers, self._joiner.machine)
         self._sampler = MetricsSampler(
@@ -117,6 +119,8 @@ class Stager(Receiver):
                 link.receiver = self._donor
             case "past":
                 link.receiver = self._carry_over.giver
+            case "follow":
+                link.receiver = self._followers
             case "assignments":
                 self._uplink.accept_keeper(link)
             case "reports":
@@ -150,6 +154,7 @@ class Stager(Receiver):
         if is_retrained:
             self.trainers.release_room()
         self._donor.step(DigestsRecorded())
+        self._followers.on_assignment()
         self._updates.fetch(self._lacks())
         self._joiner.on_assignment()
         if view.closing and not view.event_buffer.signed_off:
@@ -186,6 +191,15 @@ class Stager(Receiver):
             ):
                 recorder.mark("plan heard")
 
+    def _on_saved(self, saved: ShareSaved) -> None:
+        if saved.weights:
+            self._followers.on_saved(saved.weights, saved)
+        self._donor.step(TrainerMoved() if saved.weights else saved)  # it may be waiting for that trainer
+
+    def _on_update_sent(self) -> None:
+        self._donor.step(TrainerMoved())
+        self._followers.on_update_sent()
+
     def _on_mean(self) -> None:
         """Tell the trainers that step ahead, once for all the slices that have arrived together."""
 
@@ -212,6 +226,7 @@ class Stager(Receiver):
         self._reducer.links.tick()
         self.trainers.tick()
         self._donor.step(Ticked())
+        self._followers.tick()
         self._carry_over.tick(has_trainers=bool(self.trainers.sessions))
         if not view.closing:
             self._shuffler.tick(idle=not self.trainers.active())

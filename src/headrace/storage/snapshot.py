@@ -27,6 +27,7 @@ from headrace.core import migrations
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.hashing import hash_arrays
+from headrace.core.messages.trainers import WeightsKind
 
 METADATA_KEY = "headrace"
 _BY_ROWS, _BY_COLUMNS = (torch.sparse_csr, torch.sparse_bsr), (torch.sparse_csc, torch.sparse_bsc)
@@ -321,8 +322,8 @@ def loads(data: Bytes | bytes, like: Any = ABSENT) -> Any:
         raise ValueError(f"not a saved state: {error!r}") from None
 
 
-def views(data: Bytes | bytes, like: Any) -> Any:
-    """As `loads`, but the tensors lie in `data` and are neither read nor checked. Never write to them."""
+def views(data: Bytes | bytes, like: Any, own: Callable[[Tensor], Tensor] = lambda view: view) -> Any:
+    """As `loads`, but the tensors lie in `data` and are neither read nor checked. Each goes through `own`."""
     try:
         with warnings.catch_warnings(action="ignore"):  # PyTorch warns that it has no read-only tensors
             whole = torch.frombuffer(data, dtype=torch.uint8)
@@ -331,8 +332,8 @@ def views(data: Bytes | bytes, like: Any) -> Any:
         contents = msgspec.json.decode(header.pop("__metadata__")[METADATA_KEY], type=_Contents)
         tensors = []
         for entry in (header[str(number)] for number in range(len(header))):
-            own = whole[first:][slice(*entry["data_offsets"])]
-            tensors.append(own.view(safetensors.torch._getdtype(entry["dtype"])).view(entry["shape"]))
+            view = own(whole[first:][slice(*entry["data_offsets"])])
+            tensors.append(view.view(safetensors.torch._getdtype(entry["dtype"])).view(entry["shape"]))
         return unflatten(bytes(contents.tree), tensors, like)
     except (ValueError, TypeError, LookupError, RuntimeError, msgspec.MsgspecError) as error:
         raise ValueError(f"not a saved state: {error!r}") from None
@@ -386,6 +387,35 @@ def require_trained_weights(state: dict[str, Any]) -> None:
             'optimizer.eval(): run `headrace export --optimizer`, load its "model" and "optimizer" into ones '
             "that are set up as for training, and call that."
         )
+
+
+def weights_alone(state: dict[str, Any], kind: WeightsKind) -> dict[str, Any]:
+    """The state that followers get. If there are no such weights, it says why, for them to raise."""
+    try:
+        if kind == "model":
+            require_trained_weights(state)
+        entries = state["model"] if kind == "model" else averaged_entries(state)
+    except HeadraceError as error:
+        return {"refusal": str(error)}
+    return {"model": entries, "modules": state.get("modules")}
+
+
+def mapped_weights(fd: int, nbytes: int, kind: WeightsKind) -> dict[str, Any]:
+    """From a file of `weights_alone`, or a checkpoint. Nothing is copied until it is written to."""
+
+    def with_own_storage(view: Tensor) -> Tensor:  # which `torch.save` needs
+        return torch.from_numpy(view.numpy()) if len(view) else view.clone()
+
+    data = torch.from_file(f"/proc/self/fd/{fd}", shared=False, size=nbytes, dtype=torch.uint8, device="cpu")
+    state = views(data.numpy(), ABSENT, with_own_storage)
+    state = weights_alone(state, kind) if "optimizer" in state else state
+    if "refusal" in state:
+        raise HeadraceError(state["refusal"])
+    weights = model_weights(state)
+    for name, value in weights.items():
+        if isinstance(value, Tensor) and value.is_complex() and value.layout is torch.strided:
+            weights[name] = torch.view_as_complex(torch.view_as_real(value).clone())  # it may not be aligned
+    return weights
 
 
 def optimizer_state(state: dict[str, Any]) -> dict[str, Any]:

@@ -8,6 +8,7 @@ from headrace.core.chunks import Share
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
+from headrace.core.messages.trainers import WeightsKind
 from headrace.core.records import Decision
 
 
@@ -111,6 +112,9 @@ class Replica(Protocol):
 
     def begin_save(self, share: Share, room: Bytes) -> Saving:
         """For a share of the state that `digest` describes, as safetensors. The loop may run meanwhile."""
+
+    def begin_giving(self, kind: WeightsKind, room: Bytes) -> Saving:
+        """As `begin_save`, for a whole file of those weights alone."""
 
     def load(self, data: Bytes) -> None:
         """Become a saved state. Raises ValueError if the data is not one of this model's."""

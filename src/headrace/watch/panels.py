@@ -45,6 +45,10 @@ def curves(metrics_history: MetricsHistory) -> dict[str, Any]:
             name: [list(point) for point in curve.points()]
             for name, curve in sorted(metrics_history.user_metrics.items())
         },
+        "scores": {
+            name: [list(point) for point in curve.points()]
+            for name, curve in sorted(metrics_history.scores.items())
+        },
         "restores": metrics_history.restores,
     }
 

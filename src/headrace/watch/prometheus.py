@@ -66,6 +66,8 @@ def _figures(seen: Overview) -> Iterator[Metric]:
     yield _gauges(
         "metric", "The latest value of each of the loop's own metrics.", "name", seen.get("metrics", {})
     )
+    scores = {name: score["value"] for name, score in seen.get("scores", {}).items()}
+    yield _gauges("score", "The latest value of each named score.", "name", scores)
     diverging = seen.get("diverging") or {}
     yield _gauge("diverging", "Whether the loss is far above what the samples explain.", bool(diverging))
     if (good := diverging.get("good_checkpoint")) is not None:

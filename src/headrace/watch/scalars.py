@@ -60,9 +60,10 @@ class Scalars:
         for name in ("training", "held_out"):
             for version, loss in seen["curves"][name]:
                 self._add(f"loss/{name}", version, loss)
-        for name, points in seen["curves"]["metrics"].items():
-            for version, value in points:
-                self._add(f"metrics/{name}", version, value)
+        for group in ("metrics", "scores"):
+            for name, points in seen["curves"][group].items():
+                for version, value in points:
+                    self._add(f"{group}/{name}", version, value)
         # The newest step may not have been heard of from every rank yet.
         settled = slice(None, -1 if seen["live"] else None)
         for step, blocked_ms, _ in seen["blocks"]["points"][settled]:

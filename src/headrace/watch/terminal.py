@@ -154,6 +154,11 @@ def _training(seen: Overview, room: int) -> Iterator[Text]:
     yield Text(_versions(seen))
     if (mean := seen.get("held_out_mean")) is not None:
         yield Text(f"held-out loss {mean:.4g} over the last {RECENT_SCORES} evaluations")
+    if scores := seen.get("scores"):
+        each = (
+            f"{name} {score['value']:.4g} at version {score['version']:,}" for name, score in scores.items()
+        )
+        yield Text("scores: " + ", ".join(each))
     if metrics := seen.get("metrics"):
         yield Text(", ".join(f"{name} {value:.4g}" for name, value in sorted(metrics.items())))
     if rates["versions_s"]:

@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 
 from headrace.core.bounds import Name, Natural
 from headrace.core.chunks import MOST_SHARES
+from headrace.core.layout import Member
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.records import CommitPointer, FileRef, TrainOn
 
@@ -90,3 +91,4 @@ class Answer(Message):
     status: dict[str, Any]  # docs/reference/status.md lists the keys
     metrics_history: bytes = b""  # if it was asked for, and the keeper has it yet
     is_retraining: bool = False  # a retrain that this pointer lacks is offered, or on its way into it
+    donor: Member | None = None  # if WantDonor asked for one, and there is one

@@ -9,7 +9,7 @@ from headrace.core.messages.base import Cargo, Message
 from headrace.core.samples import Span
 
 # Each kind of traffic has links of its own, so that none queues behind another.
-Lane = Literal["samples", "gradients", "catch_up", "past", "assignments", "reports"]
+Lane = Literal["samples", "gradients", "catch_up", "past", "follow", "assignments", "reports"]
 
 # Stagers that cannot use their samples hand them over to others: see keeper/flow/balance.py.
 HUNGRY_FILL = 0.5  # handovers fill a buffer no further than this

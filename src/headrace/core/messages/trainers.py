@@ -7,7 +7,7 @@ from msgspec import Struct
 from headrace.core.bounds import Name, Natural, Seconds, Weight
 from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec
-from headrace.core.measures import Measures
+from headrace.core.measures import Means, Measures
 from headrace.core.messages.base import Message
 from headrace.core.records import Decision, FileRef, FirstWeights
 from headrace.core.samples import Span
@@ -18,6 +18,7 @@ WhyAbandoned = Literal["non_finite", "skipped", "unused", "crashed"]  # the last
 # Of the version that a trainer leaves with. "outvoted": the run has another state for it. "damaged": it is
 # committed, but the keepers have no good copy of the latest checkpoint, and will have that saved again.
 VersionFate = Literal["saved", "undone", "outvoted", "damaged", "unknown"]
+WeightsKind = Literal["model", "ema"]
 
 
 class Attach(Message):
@@ -146,6 +147,7 @@ class EvalBatch(Message):
 class EvalLoss(Message):
     version: int
     loss: float
+    scores: Means = ()
 
 
 class Verdict(Message):
@@ -195,6 +197,7 @@ class Save(Message):
     offset: int
     room: int
     source: FileRef | None = None  # the checkpoint that a new trainer is to make its first weights of
+    weights: WeightsKind | None = None  # for followers: only these, in place of the whole state
 
 
 class Saved(Message):

@@ -6,15 +6,16 @@ that a newer one names. No restore reads the list: only the user goes back to an
 """
 
 import math
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Iterable
 from statistics import fmean
 
 from msgspec.structs import replace
 
-from headrace.core.checkpoints import by_held_out_loss
+from headrace.core.checkpoints import best_first
 from headrace.core.config import TrainingSettings
-from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, KeptCheckpoint
+from headrace.core.measures import keep_latest
+from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, KeptCheckpoint, Score
 
 MOST_KEPT = 16  # every swap and every keeper's heartbeat carries the list
 LATEST_FEW, BEST_FEW = 3, 2  # the runner-up too, since the best may be scored by only some trainers so far
@@ -33,6 +34,7 @@ class CheckpointHistory:
         self.wanted: int | None = None  # a version that the next commit must leave
         self._losses: OrderedDict[int, float] = OrderedDict()  # of this term's latest updates
         self._scores = {each.version: each for each in [*(k.score for k in self._kept if k.score), *scores]}
+        self._named: deque[tuple[str, Score]] = deque(maxlen=MOST_LOSSES)  # for a commit that is on its way
 
     def note_version(self, decision: Decision) -> None:
         if decision.restores is not None:
@@ -48,6 +50,30 @@ class CheckpointHistory:
         if len(self._scores) > MOST_SCORES:
             del self._scores[min(self._scores)]
 
+    def note_named_score(self, name: str, score: Score) -> None:
+        self._named.append((name, score))
+        for place in range(len(self._kept)):
+            self._attach(place, name, score)
+
+    def _attach(self, place: int, name: str, score: Score) -> None:
+        kept = self._kept[place]
+        known = kept.scores.get(name)
+        if kept.version <= score.version < self._end_of(place, known.version if known else None):
+            scores = dict(kept.scores)
+            keep_latest(
+                scores, [(name, known.pooled(score) if known and known.version == score.version else score)]
+            )
+            self._kept[place] = replace(kept, scores=scores)
+
+    def _end_of(self, place: int, scored_at: int | None) -> int:
+        """The first version whose score does not count for that checkpoint."""
+        kept = self._kept[place]
+        end = kept.version + self._settings.evaluate_every if scored_at is None else scored_at + 1
+        others = (
+            each for each in self._kept[place + 1 :] if each.commit.first_weights != kept.commit.first_weights
+        )
+        return min([end, *(each.version for each in others)])
+
     def add(self, commit: Commit, used: int) -> None:
         last, version = self._kept[-1] if self._kept else None, commit.file.number
         if last and (last.commit.state, last.commit.first_weights) == (commit.state, commit.first_weights):
@@ -57,20 +83,20 @@ class CheckpointHistory:
         loss = fmean([self._losses[each] for each in recent if each in self._losses] or [math.nan])
         number = last.number + 1 if last else 1
         self._kept.append(KeptCheckpoint(commit, number, used, loss if math.isfinite(loss) else None))
+        for named in self._named:
+            self._attach(len(self._kept) - 1, *named)
         self._thin()
 
     def kept(self) -> tuple[KeptCheckpoint, ...]:
         """Oldest first, with the latest."""
-        self._kept = [self._scored(place) for place in range(len(self._kept))]
+        best_by = self._settings.best_by
+        self._kept = [replace(self._scored(place), best_by=best_by) for place in range(len(self._kept))]
         return tuple(self._kept)
 
     def _scored(self, place: int) -> KeptCheckpoint:
         """An evaluation from before a checkpoint would vouch for one that had just begun to diverge."""
         kept = self._kept[place]
-        end = kept.score.version + 1 if kept.score else kept.version + self._settings.evaluate_every
-        for later in self._kept[place + 1 :]:
-            if later.commit.first_weights != kept.commit.first_weights:
-                end = min(end, later.version)
+        end = self._end_of(place, kept.score.version if kept.score else None)
         if (version := min((v for v in self._scores if kept.version <= v < end), default=None)) is None:
             return kept
         score = self._scores[version]
@@ -79,7 +105,7 @@ class CheckpointHistory:
     def _thin(self) -> None:
         kept = list(self.kept())
         room = self._settings.history_bytes(max(each.commit.file.nbytes for each in kept))
-        best = by_held_out_loss(kept)[:BEST_FEW]
+        best = best_first(kept)[:BEST_FEW]
         abandoned = kept[-1].commit.retraining.abandoned
         needed, self.wanted = (self.wanted, *abandoned[-1:]), None  # these stay, even beyond the bound
 

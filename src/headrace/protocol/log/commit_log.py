@@ -40,6 +40,7 @@ from headrace.core.records import (
     Receipts,
     Segment,
     Version,
+    scores_in,
 )
 from headrace.protocol.effects import FileReceipts, Then
 from headrace.protocol.log.checkpoint_history import CheckpointHistory
@@ -273,6 +274,8 @@ class CommitLog:
             self.history.add(entry, self.log_state.used_by_commit)
         for score in entry.scores if isinstance(entry, EventBatch) else ():
             self.history.note_score(score)
+        for named in scores_in(entry):
+            self.history.note_named_score(*named)
         if isinstance(entry, Version):
             self.history.note_version(entry.decision)
             self._fresh.append(sum(partial.fresh - partial.carried for partial in entry.partials))

@@ -32,10 +32,12 @@ from headrace.core.records import (
     Phase,
     PhaseChange,
     Reason,
+    Score,
     TrainOn,
     Version,
     held_out_figures,
     inflate,
+    scores_in,
 )
 from headrace.protocol.log.past import Chronicle
 from headrace.protocol.log.starts import StartsOnRecord
@@ -190,6 +192,7 @@ class LogState(Struct):
     stop_drains: bool = True  # no stop has asked to do without
     used_when_cut: int | None = None  # samples in surviving versions, when training on was last cut
     doubted_period_s: float = 0.0  # that of `doubted_load`, which a new leader cannot measure in a drain
+    named_scores: dict[str, Score] = field(default_factory=dict)  # each name's, for its latest version
 
     @property
     def closed(self) -> bool:
@@ -239,12 +242,17 @@ class LogState(Struct):
             "exact": False,
             "metrics": dict(self.metrics),
             **held_out_figures([self.scores[v] for v in sorted(self.scores) if score and v <= score.version]),
+            **self.score_figures(),
             **self.past.figures(),
             "samples": samples | {"in_flight": max(0, in_flight), "dropped": dropped | unknown},
             "lost_processes": lost_processes,
             "at_least": any_lost or bool(counts.get("carried")),
             "skipped_steps": counts.get("skipped_steps", 0),
         }
+
+    def score_figures(self) -> dict[str, Any]:
+        named = sorted(self.named_scores.items())
+        return {"scores": {name: {"value": each.value, "version": each.version} for name, each in named}}
 
     def verdict(self, trainer: int, gradient: int, base: int) -> int:
         """The version that has this trainer's latest gradient, 0 if none has, or FORGOTTEN.
@@ -351,6 +359,8 @@ class LogState(Struct):
 
     def enter(self, entry: Entry) -> None:
         self._enter_in_past(entry)
+        for name, score in scores_in(entry):
+            self._enter_named_score(name, score)
         match entry:
             case EventBatch():
                 self._enter_batch(entry)
@@ -425,10 +435,19 @@ class LogState(Struct):
             self.opened_ranks = (BitMap.deserialize(self.opened_ranks) | opened | finished).serialize()
             self.finished_ranks = (BitMap.deserialize(self.finished_ranks) - opened | finished).serialize()
 
-    def _enter_score(self, score: Evaluated) -> None:
+    def _is_undone(self, version: int) -> bool:
         restored_at, checkpoint = self.restore
-        is_replaced = score.version < restored_at == checkpoint  # by first weights
-        if is_replaced or checkpoint < score.version < restored_at or not math.isfinite(score.loss):
+        is_replaced = version < restored_at == checkpoint  # by first weights
+        return is_replaced or checkpoint < version < restored_at
+
+    def _enter_named_score(self, name: str, score: Score) -> None:
+        known = self.named_scores.get(name)
+        if not self._is_undone(score.version) and (known is None or known.version <= score.version):
+            is_same = known is not None and known.version == score.version
+            keep_latest(self.named_scores, [(name, known.pooled(score) if known and is_same else score)])
+
+    def _enter_score(self, score: Evaluated) -> None:
+        if self._is_undone(score.version) or not math.isfinite(score.loss):
             return
         earlier = self.scores.get(score.version)
         self.scores[score.version] = earlier.pooled(score) if earlier else score
@@ -449,6 +468,8 @@ class LogState(Struct):
             self.uncommitted, self.restore = [], (number, version.decision.restores)
             self.lost_nodes = {}
             self.scores = {v: score for v, score in self.scores.items() if v <= version.decision.follows}
+            named = self.named_scores.items()
+            self.named_scores = {name: s for name, s in named if s.version <= version.decision.follows}
             return
         keep_latest(self.metrics, version.decision.metrics)
         counts: Counter[str] = Counter()

@@ -162,6 +162,13 @@ class SnapshotDonor:
     def passes_on(self) -> bool:
         return any(held.from_peer for held in self._held)
 
+    @property
+    def is_asked(self) -> bool:
+        return bool(self._requests)
+
+    def digest_on_record(self, version: int) -> int | None:
+        return self._states.get(version)
+
     def step(
         self, event: DonorEvent, run: RunFacts, sessions: Iterable[TrainerSession], now: float
     ) -> Effects:
@@ -207,8 +214,8 @@ class SnapshotDonor:
         # Those whose first weights the leader may ask for. The stager's status names the first one's model.
         newcomers = active if run.version < 0 else [s for s in sessions if s.offers_its_start(run, now)]
         # A trainer is silent while it saves, for as long as that takes. It is for the reader to give up.
-        coming = [s.saving.request.share for s in sessions if s.saving and not s.dismissed]
-        saving = {session: session.saving.request.share for session in active + newcomers if session.saving}
+        coming = [_share_saved_by(s) for s in sessions if s.saving and not s.dismissed]
+        saving = {session: _share_saved_by(session) for session in active + newcomers if session.saving}
         for reader, (wanted, asked_at) in list(self._requests.items()):
             able = _able_to_save(wanted, newcomers if wanted.version < 0 else active, run)
             fits = [h for h in self._held if h.answers(wanted)]
@@ -387,6 +394,11 @@ class SnapshotDonor:
         for held in self._held:
             if held.readers.pop(reader, None) is not None:
                 held.used_at = now
+
+
+def _share_saved_by(session: TrainerSession) -> Share | None:
+    """None if it is copying its weights for followers, which answers no request here."""
+    return session.saving.request.share if session.saving and not session.saving.request.weights else None
 
 
 def _able_to_save(wanted: WantSnapshot, active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:

@@ -316,12 +316,13 @@ class ReplicaMachine:
 
     def _needs_check(self, event: ev.NeedsCheck) -> bool:
         if self._held.integrity is Integrity.VERIFIED:
-            return isinstance(event, Save) or (self._held.trusts_moments and self._needs_whole_check(event))
+            return _is_snapshot(event) or (self._held.trusts_moments and self._needs_whole_check(event))
         return self.has_version
 
     def _needs_whole_check(self, event: ev.NeedsCheck) -> bool:
         """The quick one may take the optimizer's moments on trust. Wrong ones lose the next vote."""
-        if isinstance(event, Save | Load):  # C1: a changed moment is neither saved nor silently replaced
+        # C1: a changed moment is neither saved nor silently replaced
+        if _is_snapshot(event) or isinstance(event, Load):
             return True
         if self._steps_ahead:  # its update checks them
             return False
@@ -368,8 +369,8 @@ class ReplicaMachine:
             case EvalBatch(version):
                 self._held.distrust()
                 return [ev.RunEvaluation(event)] if self.has_version and version == self.version else []
-            case ev.EvaluationRan(version, loss):
-                return [EvalLoss(version, loss)]
+            case ev.EvaluationRan(version, loss, scores):
+                return [EvalLoss(version, loss, scores)]
 
     # Saving. A Save always gets an answer.
 
@@ -385,3 +386,8 @@ class ReplicaMachine:
         (request, version, state), self._save = self._save, None
         self._saves_at_once |= ended.checksum is None and request.share.room(ended.nbytes) <= request.room
         return [Saved(version, state, ended.nbytes, ended.checksum)]
+
+
+def _is_snapshot(event: ev.NeedsCheck) -> bool:
+    """A copy for followers has no moments, so it is checked as a gradient is."""
+    return isinstance(event, Save) and event.weights is None

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from headrace.core.layout import ModelSpec
-from headrace.core.measures import Measures
+from headrace.core.measures import Means, Measures
 from headrace.core.messages import (
     BatchRef,
     EvalBatch,
@@ -125,6 +125,7 @@ class RunEvaluation:
 class EvaluationRan:
     version: int
     loss: float
+    scores: Means = ()
 
 
 NeedsCheck = GradientWritten | Update | Repeat | GoBack | Load | Save | EvalBatch | EvaluationRan

@@ -278,12 +278,9 @@ class TrainerSession:
                 effects = self._on_abandon(message)
             case Saved() if self.saving:
                 asked, self.saving, self.has_begun_save = self.saving, None, False
-                request = asked.request
-                effects = [
-                    ev.ShareSaved(
-                        request.share, asked.room, request.room, message, self.offer, request.source
-                    )
-                ]
+                save = asked.request
+                what = self.offer, save.source, save.weights
+                effects = [ev.ShareSaved(save.share, asked.room, save.room, message, *what)]
             case Leave(version, state):
                 self.replica.leaver, self.supply.wants = Leaver(self.trainer, version, state), False
                 self.replica.skips_ahead, self._told_fate = False, None

@@ -13,6 +13,7 @@ from headrace.core.layout import ModelSpec, Routes
 from headrace.core.measures import Measures
 from headrace.core.memory_budget import Budget
 from headrace.core.messages import Assignment, Begin, Gradient, Message, Part, Save, Saved, Snapshot, Written
+from headrace.core.messages.trainers import WeightsKind
 from headrace.core.records import Decision, FileRef, FirstWeights, Reason, TrainerEvent
 from headrace.protocol.effects import Buffer
 
@@ -266,7 +267,8 @@ class ShareSaved:
     room_bytes: int
     saved: Saved
     offer: tuple[ModelSpec, FirstWeights] | None = None  # the trainer's
-    source: FileRef | None = None  # see Save
+    source: FileRef | None = None  # see Save, as for the next
+    weights: WeightsKind | None = None
 
 
 @dataclass(slots=True)

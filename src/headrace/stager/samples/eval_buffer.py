@@ -107,11 +107,8 @@ class EvalBuffer:
                 draws[0].block.deaths = deaths.without(draws[0].block.deaths, draws[0].lo, draws[0].hi)
             elif math.isfinite(message.loss):
                 samples = sum(len(draw.span) for draw in draws)
-                self._scores.append(
-                    Evaluated(
-                        version, samples, message.loss, session.replica.state, steps=self._covered[session]
-                    )
-                )
+                score = Evaluated(version, samples, message.loss, session.replica.state)
+                self._scores.append(replace(score, steps=self._covered[session], scores=message.scores))
                 self._write_scores()
         if view.closing:
             return None
@@ -161,6 +158,12 @@ class EvalBuffer:
     def draw(self, size: int) -> list[Draw]:
         """Up to this many samples, each with about the same chance, and none of them twice."""
         return self.reservoir.draw(size, MOST_PARTS, {})
+
+    def draw_for_follower(self, size: int, most_bytes: float) -> list[Draw]:
+        """It has at least one sample, if there is any."""
+        size = min(size, self.reservoir.samples)
+        size = min(size, max(1, int(most_bytes * self.reservoir.samples / max(1, self.reservoir.nbytes))))
+        return _unsuspected(self.draw(size)) if size else []
 
     def steps_of(self, draws: list[Draw]) -> tuple[Steps, ...]:
         """What these stand for. A batch has one shape of each kind, which may leave out whole eras."""

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
-from headrace.core.measures import Measures
+from headrace.core.measures import Means, Measures
 from headrace.core.messages import Abandon, BatchRef, Load, Message, Save, Slot, Written
 from headrace.core.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
@@ -32,7 +32,7 @@ BatchT = TypeVar("BatchT")
 @dataclass(frozen=True)
 class Evaluator(Generic[BatchT]):
     every: int  # versions
-    score: Callable[[BatchT], float]
+    score: Callable[[BatchT], tuple[float, Means]]  # the loss, and any other scores
 
 
 class Draft:
@@ -271,14 +271,17 @@ class ReplicaDriver(Generic[BatchT]):
                 return ev.DigestRead(message, state)
             case ev.StartSave(request, wait):
                 room = self._memory[request.offset : request.offset + request.room]
-                self._saving = replica.begin_save(request.share, room)
+                if request.weights:
+                    self._saving = replica.begin_giving(request.weights, room)
+                else:
+                    self._saving = replica.begin_save(request.share, room)
                 self._saving.start()
                 return self._end_save() if wait or self._saving.done() else None
             case ev.AwaitSave(postponed):
                 return self._end_save(postponed)
             case ev.RunEvaluation(request) if self._evaluator:
-                loss = self._evaluator.score(self._copy_batch(request.ref, self._memory))
-                return ev.EvaluationRan(request.version, loss)
+                scores = self._evaluator.score(self._copy_batch(request.ref, self._memory))
+                return ev.EvaluationRan(request.version, *scores)
             case ev.WarnUser(text):
                 log.warning("%s", text)
             case ev.RaiseError(text):

@@ -5,7 +5,7 @@ Whether a trainer gets an evaluation depends on timing, so it must leave no trac
 
 import logging
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
 from typing import Any
@@ -14,8 +14,10 @@ import numpy as np
 import torch
 
 from headrace.core.config import TrainingSettings
+from headrace.core.measures import Means
 from headrace.trainer.batch import Batch
 from headrace.trainer.loop.driver import Evaluator
+from headrace.trainer.loop.metrics import named_numbers
 from headrace.trainer.state import unsaved_buffers
 from headrace.trainer.team.tensors import number_in
 
@@ -37,7 +39,7 @@ def evaluator_for(
     return Evaluator(settings.evaluate_every, partial(score, model, evaluate))
 
 
-def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> float:
+def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> tuple[float, Means]:
     modes = [(module, module.training) for module in model.modules()]
     try:
         model.eval()
@@ -47,10 +49,15 @@ def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> float:
         for module, training in modes:  # parents first, so a layer that was left in eval mode stays so
             if module.training != training:
                 module.train(training)
+    others = dict(loss) if isinstance(loss, Mapping) else {"loss": loss}
     try:
-        return number_in(loss)
-    except (TypeError, ValueError, RuntimeError):
-        raise TypeError("Have `evaluate` return one number: the mean loss over its batch.") from None
+        loss = number_in(others.pop("loss"))
+    except (KeyError, TypeError, ValueError, RuntimeError):
+        raise TypeError(
+            "Have `evaluate` return one number: the mean loss over its batch. For more scores, return a "
+            'dictionary that has that as "loss".'
+        ) from None
+    return loss, named_numbers(others, max(1, len(batch)), "Headrace, from `evaluate`,", "score")
 
 
 @contextmanager

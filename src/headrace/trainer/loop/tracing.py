@@ -18,6 +18,7 @@ SPANS = {
     "repeat": "repeat the step",
     "digest": "digest",
     "begin_save": "save a snapshot",
+    "begin_giving": "copy weights for followers",
     "load": "load a snapshot",
 }
 

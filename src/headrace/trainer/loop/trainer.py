@@ -16,6 +16,7 @@ from torch import nn
 from headrace.client.exits import tell_launcher_of_name
 from headrace.core.errors import HeadraceError
 from headrace.core.host import new_id
+from headrace.core.measures import Means, Measures
 from headrace.core.memory_budget import Models, divide_trainer_node
 from headrace.core.records import Decision
 from headrace.core.run import Run, check_settled, node_name
@@ -80,7 +81,8 @@ class Trainer:
         on_version: Called as `on_version(version, how)` whenever the model has moved to another version.
             `how` is `"update"`, which is always by +1, or `"load"`, for a snapshot on joining, rejoining or a
             restore.
-        evaluate: Called with a batch of held-out samples, and returns the loss on it.
+        evaluate: Called with a batch of held-out samples, and returns the loss on it, or a dictionary of
+            scores with that as `"loss"`.
         run: The run's directory. The default is `HEADRACE_RUN`.
         node: The name of the stager's node. The default is `HEADRACE_NODE`, or the host name.
         name: For people to read; it need not be unique. The default is `HEADRACE_NAME`.
@@ -338,11 +340,12 @@ class Trainer:
         if not (is_mid_gradient or self._access.is_closed):  # another update may follow at once
             self._replica.refuse_unshared_change()
 
-    def _score(self, evaluator: Evaluator[Batch], batch: Batch) -> float:
+    def _score(self, evaluator: Evaluator[Batch], batch: Batch) -> tuple[float, Means]:
         with self._access.giving_way():
-            loss = evaluator.score(batch)
+            loss, scores = evaluator.score(batch)
         batch._require_mask()
-        return self._team.mean(batch, loss)[0]
+        loss, pooled = self._team.mean(batch, loss, Measures(scores))
+        return loss, pooled.metrics if pooled else ()
 
 
 def _team_on(mesh: Any) -> Team:

@@ -19,10 +19,11 @@ from torch import nn
 from torch.optim import Optimizer
 
 from headrace.core import int8
-from headrace.core.chunks import Share
+from headrace.core.chunks import WHOLE, Share
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
+from headrace.core.messages.trainers import WeightsKind
 from headrace.core.records import Decision
 from headrace.core.trace import Recorder
 from headrace.storage import snapshot
@@ -318,7 +319,14 @@ class TorchReplica:
 
     def begin_save(self, share: Share, room: Bytes) -> Saving:
         self.state.form.check_entries()
-        return ShareCopy(snapshot.image(self.state.tree(reads=MOST_READS)), share, room)
+        return self._saving_of(self.state.tree(reads=MOST_READS), share, room)
+
+    def begin_giving(self, kind: WeightsKind, room: Bytes) -> Saving:
+        self.state.form.check_entries()
+        return self._saving_of(snapshot.weights_alone(self.state.tree(reads=MOST_READS), kind), WHOLE, room)
+
+    def _saving_of(self, tree: dict[str, Any], share: Share, room: Bytes) -> Saving:
+        return ShareCopy(snapshot.image(tree), share, room)
 
     def load(self, data: Bytes | bytes) -> None:
         self.state.load(data, self._read, self._before_change)

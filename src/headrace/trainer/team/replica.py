@@ -22,7 +22,6 @@ from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.gradients.writer import GradientWriter
 from headrace.trainer.interfaces import Saving
 from headrace.trainer.state.replica import TorchReplica
-from headrace.trainer.state.whole_state import MOST_READS
 from headrace.trainer.team.boxes import box_of, distributed_like, distributed_moments
 from headrace.trainer.team.channel import Channel
 from headrace.trainer.team.checks import ELEMENTWISE, check_division
@@ -101,9 +100,8 @@ class TeamReplica(TorchReplica):
         self._others_bytes = sum((t.numel() - local(t).numel()) * t.element_size() for t in tensors)
         return snapshot.dumps(tree_map_only(Tensor, local, tree))
 
-    def begin_save(self, share: Share, room: Bytes) -> Saving:
-        self.state.form.check_entries()
-        return TeamSaving(self._lockstep, self._saves, self.state.tree(reads=MOST_READS), share, room)
+    def _saving_of(self, tree: dict[str, Any], share: Share, room: Bytes) -> Saving:
+        return TeamSaving(self._lockstep, self._saves, tree, share, room)
 
     def _find_device(self) -> Device:
         check_division(self._model, self._optimizer, self._mesh, self._lockstep)

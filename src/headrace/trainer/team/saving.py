@@ -78,7 +78,7 @@ class TeamSaving:
 
     def _write_file(self) -> None:
         channel = self._channel
-        window = channel.shared_memory(max(WINDOW_BYTES, *self._sizes))
+        window = channel.shared_memory(max([WINDOW_BYTES, *self._sizes]))
         hashes = {
             number: hash_array_alone(whole)
             for number, whole in self._gathered([*range(len(self._tensors))], window)

@@ -55,6 +55,13 @@ function describeCharts({ periods, curves, blocks }, shown, from, to) {
   const losses = stretches(shown).map((run) => run.filter(({ loss }) => loss !== null).map(({ start, end, loss }) => [(start + end) / 2, loss]));
   const mean = (key) => shown.reduce((sum, period) => sum + period.time_shares[key], 0) / shown.length;
   const upTo = (n) => (period) => 100 * phases.slice(0, n + 1).reduce((sum, [key]) => sum + period.time_shares[key], 0);
+  const own = (name, byVersion, what, now, colour) => {
+    const points = visible(byVersion);
+    return {
+      name, own: true, key: [[null, `your ${what}, now ${digits(now ?? byVersion.at(-1)?.[1])}`]],
+      lines: [[points, colour]], say: (_, time) => `${name} ${digits(nearest(points, time))}`,
+    };
+  };
   return [
     {
       name: "Loss", key: [["waiting", "training"], heldOut.length && ["held", "held out"]],
@@ -79,13 +86,8 @@ function describeCharts({ periods, curves, blocks }, shown, from, to) {
       areas: [[(period) => period.blocked_ms, "flight"], [({ blocked_ms }) => (blocked_ms > blocks.limit_ms ? blocked_ms : 0), "critical"]],
       say: ({ blocked_ms }) => `blocked for at most ${digits(blocked_ms)} ms`,
     },
-    ...Object.entries(curves.metrics).map(([name, byVersion]) => {
-      const points = visible(byVersion);
-      return {
-        name, own: true, key: [[null, `your metric, now ${digits(seen.metrics?.[name] ?? byVersion.at(-1)?.[1])}`]],
-        lines: [[points, "metric"]], say: (_, time) => `${name} ${digits(nearest(points, time))}`,
-      };
-    }),
+    ...Object.entries(curves.scores ?? {}).map(([name, byVersion]) => own(name, byVersion, "score", seen.scores?.[name]?.value, "held")),
+    ...Object.entries(curves.metrics).map(([name, byVersion]) => own(name, byVersion, "metric", seen.metrics?.[name], "metric")),
   ];
 }
 

@@ -1,0 +1,68 @@
+"""The messages of followers, which read a run's weights and have no part in it: see core/weight_tree.py."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+from headrace.core.bounds import Int31, Name, Natural
+from headrace.core.measures import Means
+from headrace.core.messages.base import Cargo, Message
+from headrace.core.messages.trainers import BatchRef, WeightsKind
+
+MOST_AVOIDED = 8
+
+
+class WantDonor(Message):
+    """To the leader, whose Answer names a stager that has these. It costs no swap."""
+
+    of: Literal["weights", "held_out"]
+    failed: Natural = 0  # the stager that was named last time, if it did not serve
+
+
+class Follow(Message):
+    """Asks for a place in the tree. It is answered with a Standing, a Redirect or Unavailable."""
+
+    kind: WeightsKind
+    address: Name  # at which the sender takes children of its own
+    has: int  # the version that it could pass on, or -1
+    avoid: Annotated[list[Name], Meta(max_length=MOST_AVOIDED)]  # followers that it could not reach
+
+
+class Following(Message):
+    """From a child, for each chunk, and as its heartbeat."""
+
+    version: int  # that is arriving, or arrived last
+    filled: Natural  # bytes of it
+    followers: Int31  # in its branch, with itself
+
+
+class Standing(Message):
+    """What the run has saved. It is a parent's heartbeat."""
+
+    committed: int = -1
+    restore: tuple[int, int] = (0, 0)  # as in Assignment
+    has_closed: bool = False
+
+    def covers(self, version: int) -> bool:
+        """Whether that version is known to be committed. Of the restores, it knows only the latest."""
+        restored_at, checkpoint = self.restore
+        if version in self.restore:
+            return checkpoint <= self.committed
+        return restored_at < version <= self.committed
+
+
+class ReportScores(Message):
+    """To the leader, which sends an Answer if it takes them."""
+
+    version: Natural
+    scores: Means
+
+
+class WantHeldOut(Message):
+    """To a stager, which answers with HeldOutSamples, or with Unavailable if it is too soon."""
+
+    size: Int31
+
+
+class HeldOutSamples(Cargo):
+    ref: BatchRef  # its offsets are into the payload

@@ -1,0 +1,148 @@
+"""The tree down which a run's newest weights flow: from one stager to a follower, and from that to others.
+
+A parent sends each child one version's file at a time, in chunks, as it gets them itself. A child that has
+finished is sent the newest, so a slow one skips versions, and holds up only its own children. A parent whose
+places are taken redirects a newcomer to its smallest branch. Either end hangs up on the other's silence.
+
+A follower that loses its parent drops its children, and all ask the stager again. So only a process with no
+children ever looks for a place, and no circle can form. `Branch` is the parent's side; follower/member.py has
+the child's.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from headrace.core.chunks import chunk_at, chunk_bytes
+from headrace.core.columns import Bytes, checksum
+from headrace.core.host import Link, Receiver
+from headrace.core.messages import FileChunk, Follow, Following, Message, Redirect, Standing, Unavailable
+from headrace.core.records import FileRef
+
+BEAT_S, SILENT_S = 0.2, 1.0
+SPARE_PLACES = 4  # for followers that cannot reach any child, as when that is behind a firewall
+WINDOW_CHUNKS = 8
+THREADS_FROM_BYTES = 8 << 20
+
+
+@dataclass(eq=False)
+class WeightsFile:
+    """One version's weights. The file has that version's number."""
+
+    file: FileRef
+    data: Bytes
+    filled: int  # bytes. A file is whole only once its checksum has been found right.
+
+    @property
+    def version(self) -> int:
+        return self.file.number
+
+
+class Pulse:
+    """Tells when nothing has come on a link for too long. Bytes of a chunk count, however slow they are."""
+
+    def __init__(self, link: Link, clock: Callable[[], float]) -> None:
+        self._link, self._clock = link, clock
+        self._received, self._heard_at = link.received, clock()
+
+    def has_stopped(self, limit_s: float = SILENT_S) -> bool:
+        """Ask often."""
+        if (received := self._link.received) != self._received:
+            self._received, self._heard_at = received, self._clock()
+        return self._clock() - self._heard_at > limit_s
+
+
+@dataclass(slots=True)
+class _Child:
+    address: str
+    pulse: Pulse
+    has: int  # the latest version that it holds, or is being sent
+    followers: int = 1
+    sending: WeightsFile | None = None
+    sent: int = 0
+    taken: int = 0
+    began_at: float = 0.0
+
+
+class Branch(Receiver):
+    def __init__(self, clock: Callable[[], float], places: int) -> None:
+        """It takes children while it has a `standing`."""
+        self._clock, self._places = clock, places
+        self.standing: Standing | None = None
+        self.newest: WeightsFile | None = None
+        self.transfers_s: deque[float] = deque(maxlen=3)  # what the last few took
+        self._children: dict[Link, _Child] = {}
+        self._beat_at = 0.0
+
+    @property
+    def followers(self) -> int:
+        return min(sum(child.followers for child in self._children.values()), 1 << 30)
+
+    def stand(self, standing: Standing | None) -> None:
+        """With None it has lost its own source, and drops its children."""
+        is_news, self.standing = standing != self.standing, standing
+        for link in list(self._children) if is_news else ():
+            link.send(standing) if standing else self.on_down(link)
+
+    def offer(self, newest: WeightsFile | None) -> None:
+        """Call it again whenever the file has grown."""
+        self.newest = newest
+        for link, child in self._children.items():
+            self._feed(link, child)
+
+    def tick(self) -> None:
+        is_due = self._clock() >= self._beat_at
+        self._beat_at = self._clock() + BEAT_S / 2 if is_due else self._beat_at
+        for link, child in list(self._children.items()):
+            if child.pulse.has_stopped():
+                self.on_down(link)
+            elif is_due and self.standing and not link.backlog:
+                link.send(self.standing)
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        child = self._children.get(link)
+        if child is None and isinstance(message, Follow):
+            return self._admit(link, message)
+        if child is None or not isinstance(message, Following):
+            return self.on_down(link)
+        child.followers = message.followers
+        if child.sending and message.version == child.sending.version:
+            child.taken = min(message.filled, child.sent)
+            if child.taken == child.sending.file.nbytes:
+                child.sending = None
+                self.transfers_s.append(self._clock() - child.began_at)
+            self._feed(link, child)
+
+    def on_down(self, link: Link) -> None:
+        link.close()
+        self._children.pop(link, None)
+
+    def _admit(self, link: Link, follow: Follow) -> None:
+        for former in [each for each, child in self._children.items() if child.address == follow.address]:
+            self.on_down(former)
+        reachable = [child for child in self._children.values() if child.address not in follow.avoid]
+        if self.standing and len(self._children) < self._places + SPARE_PLACES * (not reachable):
+            link.receiver = self
+            self._children[link] = child = _Child(follow.address, Pulse(link, self._clock), follow.has)
+            link.send(self.standing)
+            return self._feed(link, child)
+        if smallest := min(reachable, key=lambda each: each.followers, default=None):
+            smallest.followers += 1
+        link.send(Redirect(smallest.address) if smallest else Unavailable())
+        link.finish()
+
+    def _feed(self, link: Link, child: _Child) -> None:
+        newest, restored_at = self.newest, self.standing.restore[0] if self.standing else 0
+        # What came before a restore or a retrain may be undone, and even of another model.
+        if child.sending is None and newest and newest.version > max(child.has, restored_at - 1):
+            child.sending, child.has, child.began_at = newest, newest.version, self._clock()
+            child.sent = child.taken = 0
+            if newest.file.nbytes >= THREADS_FROM_BYTES:
+                link.use_threads()
+        if (sending := child.sending) is None:
+            return
+        file = sending.file
+        while child.sent < min(sending.filled, child.taken + WINDOW_CHUNKS * chunk_bytes(file.nbytes)):
+            chunk = sending.data[child.sent : child.sent + chunk_at(file.nbytes, child.sent)]
+            link.send(FileChunk(checksum(chunk), file, child.sent), chunk)
+            child.sent += len(chunk)

@@ -1,0 +1,166 @@
+"""A follower's own process, which `headrace.follow` starts. It loads no PyTorch.
+
+A thread would not do: a simulation may hold the interpreter's lock for a whole step, and the weights would
+then neither arrive nor be passed on. While no stager has any to give, it reads the latest checkpoint instead.
+"""
+
+import os
+import sys
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple, cast
+
+import numpy as np
+from msgspec.structs import replace
+
+from headrace.client.exits import is_being_reopened
+from headrace.core.columns import Bytes
+from headrace.core.errors import HeadraceError
+from headrace.core.layout import Member
+from headrace.core.messages import Standing, WantDonor
+from headrace.core.messages.trainers import WeightsKind
+from headrace.core.records import Phase
+from headrace.core.run import Run
+from headrace.core.weight_tree import SPARE_PLACES
+from headrace.follower.mailbox import Delivery, Postbox
+from headrace.follower.member import PLACES, TreeMember
+from headrace.ledger.source import Source
+from headrace.transport.host import RealHost, own_address
+from headrace.transport.keepers import ask
+from headrace.transport.machine import dump_no_memory
+
+MAX_LINKS = PLACES + SPARE_PLACES + 10  # the rest are newcomers, on their way further down
+REPLY_S, LOOK_EVERY_S = 1.5, 0.5
+CHECKPOINT_AFTER_S = 3.0  # with no stager. Sooner, a crowd would compete with the trainers that restore it.
+WARN_AFTER_S = 10.0
+
+
+class Finding(NamedTuple):
+    """What the keepers, or their disks, had to say."""
+
+    donor: Member | None = None
+    standing: Standing | None = None
+    checkpoint: tuple[int, Bytes] | None = None  # with its version, if that is news
+    is_over: bool = False
+    trouble: str = ""
+    own_host: str = ""  # as others reach this machine
+
+
+class FollowerService:
+    def __init__(self, run: Run, kind: WeightsKind, only_checkpoints: bool, postbox: Postbox) -> None:
+        self._run, self._only_checkpoints, self._postbox = run, only_checkpoints, postbox
+        self._delivery = Delivery()
+        self._data: Bytes | None = None
+        self.host = RealHost(run)
+        self._member = TreeMember(self.host, kind, postbox.allocate, self._on_news, self._on_lost)
+        self._began_at = self.host.now()
+        self._is_looking = False
+        self._look(0)
+
+    def _on_news(self) -> None:
+        member = self._member
+        if (whole := member.whole) and whole.version > self._delivery.version:
+            self._hold(whole.version, whole.data)
+        self._post(
+            standing=member.standing, has_ended=member.standing.has_closed and not self._lacks, warning=""
+        )
+        if member.standing.has_closed:  # at once, since the keepers are about to exit
+            self._look(0)
+
+    @property
+    def _lacks(self) -> bool:
+        """Whether it was told of a commit or a restore that is later than its weights."""
+        told = self._member.standing
+        return self._delivery.version < max(told.committed, told.restore[0])
+
+    @property
+    def _unserved_s(self) -> float:
+        return self.host.now() - max(self._began_at, self._member.placed_at)
+
+    def _on_lost(self, stager: int) -> None:
+        self.host.after(0 if self._unserved_s < LOOK_EVERY_S else LOOK_EVERY_S, partial(self._look, stager))
+
+    def _look(self, failed: int) -> None:
+        if not (self._is_looking or self._delivery.has_ended):
+            self._is_looking = True
+            self.host.in_thread(partial(self._find, failed), self._on_found)
+
+    def _find(self, failed: int) -> Finding:
+        """On a thread."""
+        with suppress(HeadraceError):  # each Slurm job moves the keepers, and the file may be half written
+            self._run = Run.open(self._run.directory)
+        replies = ask(self._run, WantDonor("weights", failed), REPLY_S)
+        is_due = self._only_checkpoints or self._unserved_s > CHECKPOINT_AFTER_S
+        answer = replies.answer
+        donor = answer.donor if answer and answer.pointer.phase is not Phase.CLOSED else None
+        try:
+            if donor and not (self._only_checkpoints or (failed and is_due)):
+                return Finding(donor, own_host=own_address(self._run, None))
+            return self._read_records(Source(self._run, replies), is_due)
+        except HeadraceError as error:
+            return Finding(trouble=str(error))
+
+    def _read_records(self, source: Source, is_due: bool) -> Finding:
+        pointer = source.pointer
+        if pointer is None or not (source.is_leaders or source.crashed):
+            return Finding(trouble="no keeper is in charge")
+        if doubts := source.doubts():
+            return Finding(trouble=doubts[0])
+        is_over = pointer.phase is Phase.CLOSED and not is_being_reopened(self._run)
+        trouble = "no stager that has a trainer can be reached" if source.is_leaders else "no keeper is up"
+        found = Finding(
+            is_over=is_over, trouble="" if self._only_checkpoints and source.is_leaders else trouble
+        )
+        if pointer.commit is None or pointer.decision is None:
+            return found
+        saved = pointer.commit.file.number
+        version = pointer.decision.version if pointer.is_saved and not self._only_checkpoints else saved
+        found = found._replace(standing=Standing(saved, (version, saved)))
+        if version <= self._delivery.version or not (is_due or is_over):
+            return found
+        contents = source.file(pointer.commit.file)
+        data = self._postbox.allocate(len(contents))
+        data[:] = np.frombuffer(contents, np.uint8)
+        return found._replace(checkpoint=(version, data))
+
+    def _on_found(self, found: Finding) -> None:
+        member, self._is_looking = self._member, False
+        if found.donor:
+            member.address = member.address or self.host.listen(
+                f"{found.own_host}:0", member, limit=MAX_LINKS
+            )
+            return member.join(found.donor)
+        if found.checkpoint and found.checkpoint[0] > self._delivery.version:
+            self._hold(*found.checkpoint)
+        is_over, warning = found.is_over, ""
+        if not is_over and self._unserved_s > WARN_AFTER_S and found.trouble:
+            is_over = member.standing.has_closed
+            what = (
+                "The run has closed, and its last weights are out of reach" if is_over else "No new weights"
+            )
+            warning = f"{what}: {found.trouble.rstrip('.')}."
+        self._post(standing=found.standing or self._delivery.standing, has_ended=is_over, warning=warning)
+        self.host.after(LOOK_EVERY_S * self.host.random.uniform(0.5, 1.5), partial(self._look, 0))
+
+    def _hold(self, version: int, data: Bytes) -> None:
+        self._delivery, self._data = replace(self._delivery, version=version, nbytes=len(data)), data
+
+    def _post(self, **changes: object) -> None:
+        if self._delivery.has_ended:
+            return
+        self._delivery = replace(self._delivery, **changes)
+        self._postbox.post(self._delivery, self._data)
+        if self._delivery.has_ended:
+            self.host.stop()
+
+
+def main(directory: str, kind: str, only_checkpoints: str, own_fd: str, programs_fd: str) -> None:
+    dump_no_memory()
+    postbox = Postbox(int(own_fd), int(programs_fd))
+    service = FollowerService(Run.open(directory), cast(WeightsKind, kind), only_checkpoints == "1", postbox)
+    service.host.watch(sys.stdin.fileno(), lambda: os._exit(0))  # the program has gone
+    service.host.run()
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
