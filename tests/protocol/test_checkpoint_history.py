@@ -1,5 +1,6 @@
 """Earlier checkpoints are kept within a bound, as safely as the latest, and no crash goes back to one."""
 
+from functools import partial
 from itertools import pairwise
 from random import Random
 
@@ -7,7 +8,7 @@ import pytest
 
 from headrace.core.checkpoints import best_first
 from headrace.core.config import MB, TrainingSettings
-from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, FileRef
+from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, FileRef, Score
 from headrace.protocol.log.checkpoint_history import MOST_KEPT, CheckpointHistory
 from tests.protocol.script import KEEPERS, story
 
@@ -102,3 +103,26 @@ def test_by_default_even_a_very_large_model_has_four_to_go_back_to():
     for version in range(1, 20):
         history.add(Commit(FileRef("checkpoint", version, version, 12_000 * MB + version), version, 0.0), 0)
     assert len(history.kept()) == 5
+
+
+@pytest.mark.parametrize("best_by", ["skill", "-skill"])
+def test_a_named_score_keeps_its_best_checkpoint_whether_it_comes_before_the_commit_or_after(best_by):
+    random, skills = Random(best_by), {}
+    history = new_history(checkpoint_history_mb=3, best_by=best_by)
+    for version in range(50, 3000, 50):
+        values = [random.random() for _ in range(3)]
+        skills[version] = (values[0] + 3 * values[1]) / 4
+        scores = [Score(version + 2, values[0], 1), Score(version + 2, values[1], 3)]
+        scores += [
+            Score(version - 1, -5.0, 1),
+            Score(version + 3, values[2], 1),
+        ]  # too early, and not the first
+        events = [partial(history.note_named_score, "skill", score) for score in scores]
+        events.append(partial(history.add, commit_of(version), 0))
+        for event in random.sample(events, len(events)):
+            event()
+        history.note_score(Evaluated(version, 8, random.random()))
+        pointer = CommitPointer.from_json(CommitPointer(history=history.kept()).to_json())
+        best = best_first(pointer.history)[0]
+        assert best.version == (max if "-" in best_by else min)(skills, key=skills.get)
+        assert best.scores["skill"].value == pytest.approx(skills[best.version])

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from headrace.core import int8
-from headrace.core.chunks import Share, ShareWriter
+from headrace.core.chunks import WHOLE, Share, ShareWriter
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
@@ -197,6 +197,10 @@ class Replica:
 
     def begin_save(self, share: Share, room: Bytes) -> "Saving":
         return Saving(self, share, room)
+
+    def begin_giving(self, kind: str, room: Bytes) -> "Saving":
+        """With the momentum, so that the file's checksum is the replica's digest."""
+        return Saving(self, WHOLE, room)
 
     def load(self, data: Bytes) -> None:
         self.state = np.frombuffer(data, np.float64).reshape(self.state.shape).copy()
