@@ -17,6 +17,7 @@ nav:
           - Lightning and Accelerate: guides/frameworks.md
           - Metrics, schedules, resuming: guides/habits.md
           - Held-out error: guides/evaluation.md
+          - Using a model while it learns: guides/following.md
           - GPUs: guides/gpus.md
           - One model on several GPUs: guides/teams.md
       - Running:

@@ -186,6 +186,19 @@ def bridge(here):
     assert totals(here / "runs/first")["used"] == 20 * 16
 
 
+def following(here):
+    (page := Page("docs/guides/following.md")).save_files(here)
+    with free_keepers(1) as keepers:
+        shell(f"headrace init guessing --keepers {keepers[0]}", here)
+        settings = tomlkit.parse((here / "guessing/run.toml").read_text())
+        settings["training"].update(tomlkit.parse(page.block_with("[training]"))["training"].unwrap())
+        (here / "guessing/run.toml").write_text(tomlkit.dumps(settings))
+        said = shell(*page.blocks("sh"), here)
+    first, *_, last = map(int, re.findall(r"(\d+) iterations", said))
+    assert last < first and "Traceback" not in said
+    assert totals(here / "guessing")["held_out"] and (here / "now.safetensors").exists()
+
+
 def sizing(here):
     assert "set by what the trainers take" in shell(*Page("docs/guides/sizing.md").blocks("sh"), here)
 
@@ -193,7 +206,7 @@ def sizing(here):
 # The longest come first.
 WALKS = [
     *(tutorial_and_its_results, tutorials_drill, evaluation, python_guide, lightning, accelerate, readme),
-    *(teams, separate_machines, bridge, python_guides_rollouts, loader, habits, sizing),
+    *(following, teams, separate_machines, bridge, python_guides_rollouts, loader, habits, sizing),
 ]
 
 
