@@ -11,7 +11,7 @@ import torch
 
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Standing
-from headrace.follower.mailbox import Delivery, Postbox, collect
+from headrace.follower.mailbox import MAPPED_FROM_BYTES, MOST_SPARES, Delivery, Postbox, collect, contents
 from headrace.storage import snapshot
 from headrace.trainer.state.replica import TorchReplica
 
@@ -48,8 +48,7 @@ def delivered(model, kind, mail, times=1):
     for _ in range(times):
         postbox.post(Delivery(0, len(data)), data)
         delivery, fd = collect(programs)
-        with open(fd):
-            yield snapshot.mapped_weights(fd, delivery.nbytes, kind)
+        yield snapshot.weights_in(contents(fd, delivery.nbytes), kind)
 
 
 def test_it_is_an_ordinary_state_dict_whose_changes_nobody_else_sees(mail):
@@ -75,7 +74,22 @@ def test_only_the_newest_waits_for_a_program_that_does_not_look(mail):
     delivery, fd = collect(programs)
     os.close(fd)
     assert (delivery.version, collect(programs)) == (999, None)
-    assert len(os.listdir("/proc/self/fd")) <= fds
+    assert len(os.listdir("/proc/self/fd")) <= fds + 2 * MOST_SPARES
+
+
+def test_memory_is_used_again_but_never_while_the_program_has_any_of_it(mail):
+    (postbox, programs), random, kept, rooms = mail, np.random.default_rng(0), {}, set()
+    for version in range(1, 60):
+        (data := postbox.allocate(MAPPED_FROM_BYTES + version))[:] = version
+        rooms.add(os.fstat(postbox._rooms[id(data)]._fd).st_ino)
+        postbox.post(Delivery(version, len(data)), data)
+        if random.random() < 0.7:
+            delivery, fd = collect(programs)
+            contents(os.dup(fd), delivery.nbytes)[:] = 0  # which nobody else sees
+            kept[version] = contents(fd, delivery.nbytes)[-100:]
+        kept = {number: part for number, part in kept.items() if random.random() < 0.6}
+        assert all((part == number).all() for number, part in kept.items())
+    assert len(rooms) < 30
 
 
 def test_no_version_that_a_restore_may_have_undone_is_called_committed():

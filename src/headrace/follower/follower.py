@@ -20,7 +20,7 @@ from headrace.core.messages.trainers import WeightsKind
 from headrace.core.privacy import SAFE_PATH
 from headrace.core.records import Phase
 from headrace.core.run import Run
-from headrace.follower.mailbox import Delivery, collect
+from headrace.follower.mailbox import Delivery, collect, contents
 from headrace.transport.blocking import Connection
 from headrace.transport.keepers import ask
 
@@ -87,11 +87,8 @@ class Follower:
         self._collect()
         if not self._unread:
             return None
-        fd, delivery = self._unread.pop(), self._delivery
-        try:
-            weights = snapshot.mapped_weights(fd, delivery.nbytes, self._kind)
-        finally:
-            os.close(fd)
+        delivery = self._delivery
+        weights = snapshot.weights_in(contents(self._unread.pop(), delivery.nbytes), self._kind)
         self.version, self._is_committed = delivery.version, delivery.standing.covers(delivery.version)
         return self.version, weights
 

@@ -400,14 +400,13 @@ def weights_alone(state: dict[str, Any], kind: WeightsKind) -> dict[str, Any]:
     return {"model": entries, "modules": state.get("modules")}
 
 
-def mapped_weights(fd: int, nbytes: int, kind: WeightsKind) -> dict[str, Any]:
-    """From a file of `weights_alone`, or a checkpoint. Nothing is copied until it is written to."""
+def weights_in(data: Bytes, kind: WeightsKind) -> dict[str, Any]:
+    """From a file of `weights_alone`, or a checkpoint. They lie in `data`, which is not checked."""
 
     def with_own_storage(view: Tensor) -> Tensor:  # which `torch.save` needs
         return torch.from_numpy(view.numpy()) if len(view) else view.clone()
 
-    data = torch.from_file(f"/proc/self/fd/{fd}", shared=False, size=nbytes, dtype=torch.uint8, device="cpu")
-    state = views(data.numpy(), ABSENT, with_own_storage)
+    state = views(data, ABSENT, with_own_storage)
     state = weights_alone(state, kind) if "optimizer" in state else state
     if "refusal" in state:
         raise HeadraceError(state["refusal"])
