@@ -25,7 +25,14 @@ from tests.system.notes import Notes
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, samples, until
 
 pytestmark = pytest.mark.long
-SIMULATION = [sys.executable, "-m", "tests.stored.simulate", "0", "1000000", "0.05"]
+SIMULATION = [
+    sys.executable,
+    "-m",
+    "tests.stored.simulate",
+    "0",
+    "1000000",
+    "0.25",
+]  # so that the drain is short
 
 
 def training(folder, width):

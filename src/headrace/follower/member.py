@@ -53,8 +53,8 @@ class TreeMember(Receiver):
             self._ask(root.address)
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
-        """A parent begins a file only once this has told it that the last one is whole."""
-        if isinstance(message, FileChunk) and self._parent and link is self._parent[0]:
+        """A parent begins a file only once this has told it that the last is whole. Any thread may call it."""
+        if isinstance(message, FileChunk) and (parent := self._parent) and link is parent[0]:
             file, offset = message.file, message.offset
             if self._arriving is None and offset == 0 < file.nbytes <= MAX_FILE_BYTES:
                 self._arriving = WeightsFile(file, self._allocate(file.nbytes), 0)

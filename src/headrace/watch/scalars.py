@@ -61,7 +61,7 @@ class Scalars:
             for version, loss in seen["curves"][name]:
                 self._add(f"loss/{name}", version, loss)
         for group in ("metrics", "scores"):
-            for name, points in seen["curves"][group].items():
+            for name, points in seen["curves"].get(group, {}).items():
                 for version, value in points:
                     self._add(f"{group}/{name}", version, value)
         # The newest step may not have been heard of from every rank yet.

@@ -286,7 +286,10 @@ class TrainerSession:
                 self.replica.skips_ahead, self._told_fate = False, None
                 effects = [*self._dismiss_if_blank(), ev.SendUpdates()]
             case Present(is_saving):
-                self.has_begun_save |= is_saving and self.saving is not None
+                # Nobody waits for a copy that is only for followers.
+                self.has_begun_save |= (
+                    is_saving and self.saving is not None and not self.saving.request.weights
+                )
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
                 return []
         return [*effects, ev.StatusChanged()]

@@ -1,0 +1,65 @@
+# Following a run's weights
+
+## The problem
+
+The only way to see a live model was to attach a `Trainer`. One that only watched had a vote, was waited for, and threw away 68% of the stream with `skip`.
+`headrace export` gave a checkpoint that was up to 30 s old, with the optimizer's moments, from the keepers' disks. `evaluate` could return one number.
+
+The aims: exactly a version's bits; no cost without a follower; at least 0.97 of the goodput with 64 followers of a 25 M model, some paused; and a lag of at most 2 s.
+
+## What a trainer pays
+
+Processor time on one core, for 25 M parameters under Adam, the least of five:
+
+| A copy of | In the loop | On a thread | Bytes |
+|---|---|---|---|
+| The whole state, as for a joiner | 41 ms for the whole check, and 41 for the tensors' hashes | 108 ms | 300 MB |
+| The weights alone | 41 and 14 | 36 | 100 MB |
+| The same, checked as a gradient is | 14, since the digest was taken just before | 36 | 100 MB |
+
+The last is built. The check that is left out reads the moments, which followers do not get. The rest of C1 stands: the thread hashes what it copies, and the stager gives
+nothing out until the replica's digest is on record. With that last guard removed, the simulator's followers soon get a glitched replica's weights (`tests/simulator/test_followers.py`).
+
+Sending each update in place of the weights would be the same bytes, and a follower would need the script's optimizer and every version. It was not built.
+
+## Who serves whom
+
+| Option | Why not, or why |
+|---|---|
+| `WantSnapshot` for weights alone, through the joiners' donor | That was the plan. But a donor holds three shares, so a follower's could evict a checkpoint's, and each request may cause a save, so the cost would grow with the followers. |
+| The leader places each follower, as it does joiners | It would hear from all of them, and its sockets are few. |
+| **They place themselves, below one stager** | The stager has one child, and each follower two. A full parent redirects to its smallest branch. The leader only names the stager, with no swap. |
+
+Chunks are pushed under a window, since a parent knows when there is a new version, and a request would add a round trip at each of seven levels.
+An orphan drops its own children. That costs more links than keeping the branch, but no circle can form, and whatever a follower has whole stays with it.
+A follower behind a firewall would have blocked everybody below it, so a newcomer says whom it could not reach, and a parent has four spare places for that.
+
+The pace is the stager's: a copy at most every 0.25 s, every 100 MB a second, and five times the quickest of the last three transfers. The last keeps a thin link for the gradients.
+
+## A process, not a thread
+
+The first design ran the tree on a thread of the user's program. It was dropped before it ran: a solver that holds the interpreter's lock for a step lets a thread make
+about one system call a step, and a transfer takes hundreds. The event loop would also have frozen the program's garbage collector.
+So a follower starts a process with no PyTorch, which hands over a descriptor of shared memory. Only the newest waits in the socket, as the sender takes back what was not read.
+
+| For 100 MB | |
+|---|---|
+| `snapshot.loads`, in the program | 46 ms |
+| A private mapping, with a tensor over each part | 0.8 ms, which is what `poll` costs |
+| Filling new shared memory | 103 ms; 104 with `MAP_POPULATE`, and 60 by `write` |
+| Filling ordinary memory, in huge pages | 11 ms |
+
+I had guessed that shared memory would cost about what the copy did that it saved. It cost ten times that, so it is used again. A lock on the descriptor that the program maps tells when it may be.
+
+## Scores
+
+A follower's report goes straight to the leader, as a `Scored` entry. Going through a stager's event batch would have reused more, but a follower of checkpoints talks to no stager.
+Which checkpoint is best is a setting and not an option of `export`, since the history is thinned by it: a checkpoint that was best only in hindsight would be gone.
+The leader writes the setting into the commit pointer, so that readers rank as it does.
+
+## What is left
+
+- A slow follower slows those below it, and if it is the stager's child, the pace of all. Only silence costs it its place.
+- Followers of checkpoints do not pass them on, and read the moments too.
+- The run's last checkpoint cannot be scored by a follower, as the close does not wait for one.
+- There is one secret, so a follower could stop the run.
