@@ -61,7 +61,9 @@ def test_every_spelling_means_what_it_does_in_python(world, text):
     out, path = world.producer_and_ring()
     reader = RingReader(memory := np.memmap(path))
     data_at = reader.geometry.data_at
-    assert len(memory) - data_at == ring_bytes(config, node_bytes(), local_ranks(), data_at)
+    assert len(memory) - data_at == ring_bytes(
+        config, node_bytes(), local_ranks(), reader.geometry.attached_at
+    )
     reader.steer(0.0003, stopped=False)
     reader.next()
     for kind in KINDS:
@@ -79,7 +81,8 @@ def test_the_ranks_of_a_node_divide_its_memory(world, monkeypatch, variable, val
     (world.directory / "run.toml").write_text("simulation.memory_mb = 1024")
     monkeypatch.setenv(variable, value)
     _out, path = world.producer_and_ring()
-    assert len(np.memmap(path)) == (1024 - 128) * MB // 8
+    geometry = RingReader(memory := np.memmap(path)).geometry
+    assert len(memory) - (geometry.data_at - geometry.attached_at) == (1024 - 128) * MB // 8
 
 
 def test_a_damaged_file_is_opened_or_refused_but_never_when_python_would_read_it(world):

@@ -8,7 +8,7 @@
 #include <unistd.h>
 
 #define FEEDER_BYTES (64 * MB)
-#define TABLES_BYTES ((int64_t)offsetof(Ring, data))
+#define TABLES_BYTES ((int64_t)offsetof(Ring, attached))
 #define LOOK_EVERY_S 1.0 /* and whenever the ring has grown */
 #define LOOK_S 0.04
 

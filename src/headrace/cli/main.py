@@ -150,6 +150,9 @@ def run(
     mpi: Annotated[bool, Option("--mpi", help="The simulation's command starts all the ranks.")] = False,
     members: Annotated[int, Option(min=0, help="Run an ensemble: the simulation this many times.")] = 0,
     at_once: Annotated[int, Option(min=1, help="How many members run side by side.")] = 1,
+    attach: Annotated[
+        Path | None, Option(metavar="FIRST_DIR", help="Train on that run's simulation, as a run of its own.")
+    ] = None,
     quiet: Annotated[bool, Option("--quiet", help="Leave what the programs print in their logs.")] = False,
 ) -> None:
     """Run everything on this machine. In a directory that has a run already, resume it.
@@ -176,6 +179,7 @@ def run(
             mpi=mpi,
             members=members,
             at_once=at_once,
+            attach=attach,
         )
     except ValueError as error:
         raise HeadraceError(f"Correct the options: {str(error).rstrip('.').lower()}.") from None
@@ -332,6 +336,15 @@ def stop(
         run_dir, patience_s, wait, train_on_s=train_on_s, train_on_versions=train_on_versions
     )
     print("The run is draining." if close is None else f"The run has closed. This is close {close}.")
+
+
+@app.command()
+def detach(run_dir: RunDir) -> None:
+    """Take a run off the simulation that it is attached to. If it is running, stop it first."""
+    from headrace.launch.attachment import detach
+
+    close = detach(Run.open(run_dir))
+    print("The run is detached" + ("." if close is None else f", and has closed. This is close {close}."))
 
 
 @app.command()

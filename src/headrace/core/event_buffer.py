@@ -72,6 +72,11 @@ class EventBuffer:
     def settled(self) -> bool:
         return not self._rows and not self._waiting
 
+    @property
+    def last_batch(self) -> int:
+        """Once this one is durable, so is every row that has been written."""
+        return self.open_batch if self._rows else self.open_batch - 1
+
     def write(self, row: Row) -> None:
         self._rows.append(row)
 

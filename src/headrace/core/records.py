@@ -48,6 +48,7 @@ class Reason(StrEnum):
     # Archives number the reasons by their place here, so new ones go last.
     HELD_OUT_OVERLAP = "held_out_overlap"  # it would put a held-out sample's state in a gradient
     FATAL = "fatal"  # three trainers died with it in their batches
+    LAGGED = "lagged"  # its run was behind another on the same ring, which needed the room
 
 
 class Phase(StrEnum):
@@ -163,6 +164,22 @@ class Ended(Record):
     how: Literal["finished", "aborted", "unknown"]
 
 
+class Tapped(Record):
+    """The run was attached while this incarnation ran, and is offered nothing of it before this step."""
+
+    rank: int
+    incarnation: int
+    from_step: int
+
+
+class Missed(Record):
+    """The run lagged, and the ring went on without it. From this step on, its records may have gaps."""
+
+    rank: int
+    incarnation: int
+    from_step: int
+
+
 class Unrecorded(Record):
     """Steps dropped whole while even the ring's table of records was full: a closed range, with a count."""
 
@@ -223,7 +240,7 @@ class SignedOff(Record):
 
 Row = (
     Offered | Held | Doubted | Dropped | RankOpened | RankClosed | Unrecorded | Superseded | Followed
-    | Started | Ended | HeldOut | Evaluated | Stalled | Relayed | TrainerEvent | SignedOff
+    | Started | Ended | HeldOut | Evaluated | Stalled | Relayed | TrainerEvent | SignedOff | Tapped | Missed
 )  # fmt: skip
 
 

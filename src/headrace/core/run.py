@@ -34,9 +34,9 @@ class Run:
     secret: bytes = field(repr=False)
 
     @staticmethod
-    def open(directory: str | os.PathLike[str] | None = None) -> "Run":
+    def open(directory: str | os.PathLike[str] | None = None, secret: bytes = b"") -> "Run":
         """With no directory, the one that HEADRACE_RUN names."""
-        run = Run.for_rank(directory)
+        run = Run.for_rank(directory, secret)
         training = run.config.training
         if training.held_out_share and (notes := _notes(run)):
             draw = migrations.own_draw(run.config, {note.held_out_by for note in notes})
@@ -44,7 +44,7 @@ class Run:
         return replace(run, config=msgspec.structs.replace(run.config, training=training))
 
     @staticmethod
-    def for_rank(directory: str | os.PathLike[str] | None = None) -> "Run":
+    def for_rank(directory: str | os.PathLike[str] | None = None, secret: bytes = b"") -> "Run":
         """As `open`, with no look at the keepers' notes: a rank need not know which steps are held out."""
         directory = directory or os.environ.get("HEADRACE_RUN")
         if not directory:
@@ -59,7 +59,12 @@ class Run:
                 f"Cannot read {path / 'run.toml'} ({error.strerror}): check the path, "
                 f"or run `headrace init {path}`."
             ) from None
-        return Run(path, parse_config(text, str(path / "run.toml")), _read_secret(path / "secret"))
+        return Run(path, parse_config(text, str(path / "run.toml")), secret or _read_secret(path / "secret"))
+
+    @staticmethod
+    def beside(directory: Path) -> "Run":
+        """Another run on the same stream. HEADRACE_SECRET is the caller's own, so it is not used."""
+        return Run.open(directory, _read_secret(directory / "secret", variable=False))
 
     def key(self, purpose: str) -> bytes:
         """A key of its own for each use of the secret, and for each run that shares it."""
@@ -137,8 +142,8 @@ def create_secret(directory: Path) -> None:
         raise
 
 
-def _read_secret(path: Path) -> bytes:
-    secret = os.environb.get(b"HEADRACE_SECRET")
+def _read_secret(path: Path, variable: bool = True) -> bytes:
+    secret = os.environb.get(b"HEADRACE_SECRET") if variable else None
     if not secret:
         try:
             if path.stat().st_mode & 0o077:

@@ -61,6 +61,50 @@ class Feeder:
         self._most_ring_bytes = 0  # that running ranks have had room for at one time
         # Refuses further rings, so that their ranks leave notes, and attaches those that have been offered.
         self.take_last_rings: Callable[[], None] = lambda: None
+        # Asked once the stream has stopped: whether the attached runs, which end with this, are done.
+        self.are_others_done: Callable[[], bool] = lambda: True
+
+    @property
+    def has_signed_off(self) -> bool:
+        return self._event_buffer.signed_off
+
+    @property
+    def has_filed_all(self) -> bool:
+        return self._event_buffer.signed_off and self._event_buffer.settled
+
+    @property
+    def holds_samples(self) -> bool:
+        return not self._sender.drained or any(s.reader.unread for s in self._sources if not s.ended)
+
+    @property
+    def rings(self) -> int:
+        return len(self._sources)
+
+    @property
+    def feeders(self) -> int:
+        """How many the run has."""
+        return self._news.feeders if self._news else 0
+
+    @property
+    def is_heard(self) -> bool:
+        """Whether its keepers have spoken lately."""
+        return bool(self._news) and self._host.now() - self._heard_at < self._config.run.lost_after_s
+
+    def give_way(self, source: RingSource, put_before: float) -> None:
+        """The run lags on a ring that others need, and loses its claim on so old a part of it."""
+        source.stop_awaiting_news()
+        self._read()
+        self._backlog.drop(Reason.LAGGED, put_before, source.reader)
+        self._sender.cut_off(source.reader, put_before)
+        if self._event_buffer.full or self._event_buffer.signed_off:
+            source.pass_over()
+
+    def abandon(self) -> None:
+        """Stop for good, in a process that goes on. To its ledger that is a death."""
+        self.is_outdated = True
+        self.uplink.stop()
+        self._backlog.drop(Reason.RUN_ENDED)
+        self._sender.hang_up()
 
     def follow(self, predecessor: int) -> None:
         self._event_buffer.write(Followed(predecessor))
@@ -246,7 +290,7 @@ class Feeder:
             demand=demand,
             step_s=step_s,
             open_ranks=len(running),
-            drained=stopped and self._sender.drained and not unread,
+            drained=stopped and self.are_others_done() and self._sender.drained and not unread,
             blocked_ms=self._blocked_ms,
             burst_bytes=float(sum(source.burst_bytes for source in running)),
             sockets=self._host.sockets(),

@@ -34,6 +34,7 @@ class HeldChunk:
     slot: int
     entry: ChunkEntry
     sent: int  # the first priority that has not left
+    stored: ChunkEntry  # as it lies in the ring. `entry` is this run's share of that.
     whole: bool = False  # it has whole arrays, which windows.py frees; `entry.nbytes` is their cut size
     unanswered: int = 0  # blocks
     columns: Columns | Cutter | None = None
@@ -102,7 +103,8 @@ class HeldPut:
         entry = chunk.entry
         if chunk.columns is None:
             try:
-                chunk.columns = Columns(self.schema, entry.hi - entry.lo, self.reader.data(entry))
+                stored = chunk.stored
+                chunk.columns = Columns(self.schema, stored.hi - stored.lo, self.reader.data(stored))
             except ValueError:
                 self._drop_chunk(Reason.CORRUPT)
                 return None

@@ -22,6 +22,7 @@ from headrace.core.layout import Layout, Member
 from headrace.core.messages import Block, Hello, Message, Taken
 from headrace.feeder.backlog import Backlog, Shares, reach
 from headrace.feeder.held_put import OutgoingBlock
+from headrace.ring.reader import RingReader
 
 WINDOW_BYTES, WINDOW_BLOCKS = 4 << 20, 64
 TURN_BYTES = 32 << 20
@@ -126,6 +127,13 @@ class Sender(Receiver):
     def hang_up(self) -> None:
         for lane in list(self._lanes.values()):
             self._close(lane)
+
+    def cut_off(self, ring: RingReader, put_before: float) -> None:
+        """Close the silent links whose blocks tie up so old a part of that ring. Those are then in doubt."""
+        for lane in list(self._lanes.values()):
+            is_silent = self._clock() - lane.heard_at > PATIENCE_S
+            if is_silent and any(b.put.reader is ring and b.put.put_at < put_before for b in lane.unanswered):
+                self._fail(lane)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         lane, now = self._lanes[link], self._clock()

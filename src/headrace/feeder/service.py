@@ -19,8 +19,9 @@ from headrace.core.records import Started
 from headrace.core.run import Run, check_settled, node_name
 from headrace.feeder.feeder import Feeder
 from headrace.feeder.note_taker import NoteTaker
+from headrace.feeder.outlets import Outlets
 from headrace.feeder.source import RingSource
-from headrace.feeder.uplink import FANOUT
+from headrace.feeder.uplink import FANOUT, SPARE_LINKS
 from headrace.ledger.traces import note_idle, swap_trace
 from headrace.ring.endings import clock_of_node, endings_of_node, forget_bytes
 from headrace.ring.handover import OtherSettings, count_foreign_ranks, find_rings, receive_ring
@@ -31,7 +32,6 @@ from headrace.transport.host import RealHost, own_address
 from headrace.transport.logs import ThrottledLog, start_logging
 from headrace.transport.role_names import RoleNames
 
-SPARE_LINKS = 8  # beside the children's, for those who are about to be redirected
 MAX_UNPROVED, PROOF_S = 64, 5.0
 ACCEPT_PAUSE_S = 0.5
 SIGNAL_S, FOREIGN_S = 0.2, 2.0  # between looks for each
@@ -57,9 +57,10 @@ def _serve(run: Run, node: str | None, host: str | None, detector: CloseDetector
     """One feeder's life. Returns whether another must follow."""
     real = RealHost(run)
     service = FeederService(real, run, node, own_address(run, host), real.stop)
+    service.outlets.watch()
     service.collect_rings()
     real.after(FOREIGN_S, service.look_for_foreign_ranks)
-    _leave_at_signals(real, service.feeder)
+    _leave_at_signals(real, service.feeder, service.outlets)
     uplink = service.feeder.uplink
     detector.watch(real, lambda: not uplink.searching, real.stop, lambda: uplink.has_had_farewell)
     try:
@@ -70,14 +71,14 @@ def _serve(run: Run, node: str | None, host: str | None, detector: CloseDetector
     return service.feeder.is_outdated
 
 
-def _leave_at_signals(host: RealHost, feeder: Feeder) -> None:
+def _leave_at_signals(host: RealHost, feeder: Feeder, outlets: Outlets) -> None:
     """At SIGUSR1 it hands over what it holds and signs off. At SIGUSR2 it drops the rest."""
     received = set[int]()
     for number in signal.SIGUSR1, signal.SIGUSR2:
         signal.signal(number, lambda number, frame: received.add(number))
 
     def look() -> None:
-        if received:
+        if received and outlets.are_done():
             feeder.leave(at_once=signal.SIGUSR2 in received)
         host.after(SIGNAL_S, look)
 
@@ -103,6 +104,7 @@ class FeederService:
         self.feeder = Feeder(host, run.config, node_name(node), on_closed)
         self.feeder.clock = clock_of_node(node_name(node)) or self.feeder.id
         self.feeder.take_last_rings = self._take_last_rings
+        self.outlets = Outlets(host, run, node, ip, self.feeder)
         # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
         self.feeder.report_starts(notes_of_node(run, node))
         self.feeder.report_endings(endings_of_node(run, node), self._notes.forget_endings)
@@ -136,6 +138,7 @@ class FeederService:
 
     def close(self) -> None:
         self._names.stop()
+        self.outlets.close()
         self._notes.finish()
         if (
             self._idle
@@ -214,7 +217,7 @@ class FeederService:
         """Some rank believes that its ring was taken, and may end before it offers it again."""
         if not self._has_missed:
             self._has_missed = True
-            self.feeder.report_starts([Started(None, 0)])
+            self.outlets.report_start(Started(None, 0))
 
     def _on_readable(self, peer: Line) -> None:
         if isinstance(peer, socket.socket) and peer in self._unproved:
@@ -230,11 +233,11 @@ class FeederService:
         if self.feeder.note_ending(source := self._ranks[peer]):
             self._notes.leave_ending(source.reader.last_words)
         if alive:
-            self.feeder.wake()
+            self.outlets.wake()
         else:
             if self._run.config.simulation.ranks_per_member:
                 self._notes.forget_bytes()  # it is awake, and bounds those rings itself
-            self.feeder.hung_up(source)
+            self.outlets.hung_up(source)
             self._hang_up(peer)
 
     def _take_offer(self, peer: socket.socket) -> None:
@@ -262,9 +265,9 @@ class FeederService:
         try:
             reader = RingReader(memory)
         except OtherVersion as ring:  # its rank is told at its next call, and has put for nothing until then
-            self.feeder.report_starts([Started(ring.rank, 0)])
+            self.outlets.report_start(Started(ring.rank, 0))
             raise
-        return self.feeder.attach(reader, partial(self._empty, memory, reader))
+        return self.outlets.attach(reader, partial(self._empty, memory, reader))
 
     def _empty(self, memory: mmap.mmap, reader: RingReader, done: int = 0) -> None:
         """Give a finished ring's memory back, since the rank may keep its mapping for long.

@@ -17,6 +17,7 @@ from headrace.core.records import (
     Doubted,
     Dropped,
     Held,
+    Missed,
     Offered,
     RankClosed,
     RankNews,
@@ -27,13 +28,15 @@ from headrace.core.records import (
     Stalled,
     Started,
     Superseded,
+    Tapped,
     Unrecorded,
 )
-from headrace.core.samples import Holdout, PutId, Span
+from headrace.core.samples import Holdout, Permutation, PutId, Span
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.demand import Demand
 from headrace.feeder.held_put import HeldChunk, HeldPut
 from headrace.feeder.windows import WholeCopy, Windows
+from headrace.ring.claims import own_part, step_of
 from headrace.ring.declaration import Recipe, read_recipe
 from headrace.ring.layout import (
     CUT_REASONS,
@@ -65,7 +68,7 @@ class RingSource:
         clock: int | None = None,
     ) -> None:
         self.reader, self._event_buffer, self._backlog = reader, event_buffer, backlog
-        self._drops = config.drops
+        self._drops, self._seed = config.drops, config.run.seed
         self.demand = Demand()
         self.hung_up = False  # set by whoever sees the rank's socket close
         self.has_gone: Callable[[], bool] = lambda: False  # looks at that socket, ahead of its turn
@@ -89,6 +92,14 @@ class RingSource:
         if self._predecessor not in (0, event_buffer.writer):
             self._inherited_to = reader.last_published + bool(reader.last_tally(self._incarnation))
             event_buffer.write(Superseded(self._predecessor))
+        self._missed: dict[int, int] = {}  # by incarnation: the step of the last Missed row
+        self._unfiled_in = 0  # the event batch that makes up for the reader's `unfiled`
+        if before := reader.last_step_before:
+            event_buffer.write(Tapped(reader.rank, before[0], before[1] + 1))
+        if unfiled := reader.unfiled:
+            self._miss(*unfiled)
+            if 0 < self._incarnation != unfiled[0]:
+                self._miss(self._incarnation, 0)
 
     @property
     def done(self) -> bool:
@@ -154,6 +165,39 @@ class RingSource:
             self._windows.give_up(Reason.RUN_ENDED)
         return False
 
+    def stop_awaiting_news(self) -> None:
+        """For a ring that other runs need. I19: the run may have closed, so what was read is never sent."""
+        if self._awaits_news:
+            self._awaits_news = False
+            self.reader.write_off_inherited()
+
+    def pass_over(self) -> None:
+        """For a run that cannot read, and holds others up: give it an open range in place of the entries."""
+        reader, may_write = self.reader, not self._event_buffer.signed_off
+        self._windows.give_up(Reason.LAGGED)
+        while reader.unread:
+            place, entry = reader.next()
+            if isinstance(entry, OpenEntry) and may_write:
+                self._take_open(place, entry)
+                continue
+            if missed := entry and step_of(entry):
+                reader.mark_unfiled(*missed)
+                if may_write:
+                    self._miss(*missed)
+            if isinstance(entry, PutEntry):
+                reader.mark_passed_over(place)
+            reader.mark_settled(place, staged=False)
+
+    def note_unfiled(self) -> None:
+        """The ring has let go of entries whose rows are written, and not durable."""
+        self._unfiled_in = self._event_buffer.last_batch
+
+    def _miss(self, incarnation: int, step: int) -> None:
+        if step < self._missed.get(incarnation, step + 1):
+            self._missed[incarnation] = step
+            self._event_buffer.write(Missed(self.reader.rank, incarnation, step))
+            self.note_unfiled()
+
     def sign_off(self) -> None:
         """Write down all that there is."""
         while self.read():
@@ -194,6 +238,9 @@ class RingSource:
         """More of the event buffer has become durable."""
         while self._once_durable and self._once_durable[0][0] <= self._event_buffer.durable:
             self._once_durable.popleft()[1]()
+        if 0 < self._unfiled_in <= self._event_buffer.durable and not self._event_buffer.signed_off:
+            self._unfiled_in = 0
+            self.reader.mark_filed()
 
     def _note_block(self, blocked_ms: float, unexcused_ms: float) -> None:
         self.blocked_ms = max(self.blocked_ms, blocked_ms)
@@ -256,10 +303,7 @@ class RingSource:
         if isinstance(entry, PutEntry):
             self._take_put(place, entry)
         elif isinstance(entry, OpenEntry):
-            if entry.previous:
-                self._close(entry.previous, "rewound")
-            self._open(entry.incarnation)
-            self._settle(place)
+            self._take_open(place, entry)
         elif isinstance(entry, TallyEntry):
             self._write_tally(entry, place.serial)
             self._once_durable.append((self._tally_batch, partial(self.reader.mark_settled, place, False)))
@@ -267,6 +311,12 @@ class RingSource:
             step = None if entry.step == STREAM_ENDED else entry.step
             self._event_buffer.write(Relayed(self.reader.rank, *entry[:3], step))
             self._settle(place)
+
+    def _take_open(self, place: Place, entry: OpenEntry) -> None:
+        if entry.previous:
+            self._close(entry.previous, "rewound")
+        self._open(entry.incarnation)
+        self._settle(place)
 
     def _take_put(self, place: Place, entry: PutEntry) -> None:
         reader, event_buffer = self.reader, self._event_buffer
@@ -276,17 +326,21 @@ class RingSource:
         kind, schema = name
         put = PutId(reader.rank, entry.incarnation, entry.step, kind, entry.samples, entry.first)
         self._windows.reach(put.incarnation, put.step)
-        chunks = reader.chunks(entry, place.serial)
+        chunks, weight = reader.chunks(entry, place.serial), self._drops.weight(put.rank, kind)
+        copied, share = entry.kept, reader.own_share(place, [slot for slot, _ in chunks], weight)
         if recipe := read_recipe(schema):  # from here on, sizes are those of the samples as cut
             entry = entry._replace(nbytes=recipe.cut_bytes(put.count, entry.nbytes))
             chunks = [(slot, c._replace(nbytes=entry.nbytes * c.hi // put.count)) for slot, c in chunks[:1]]
-        self.demand.note(
-            put.incarnation, put.step, entry.put_at, entry.nbytes, (kind, self._drops.weight(put.rank, kind))
-        )
+        self.demand.note(put.incarnation, put.step, entry.put_at, entry.nbytes, (kind, weight))
+        stored = dict(chunks)
+        if share is None or share < entry.keep_share:  # another run wanted more
+            entry, chunks = own_part(entry, chunks, share, Permutation(self._seed, put))
         self._write_offer(place, entry, put, [chunk for _, chunk in chunks])
+        for slot in () if recipe else list(stored)[len(chunks) :]:
+            reader.mark_freed(slot)
 
-        unsent = self._claim(put, chunks, whole=recipe is not None)
-        all_here = sum(chunk.entry.hi - chunk.sent for chunk in unsent) == entry.kept
+        unsent = self._claim(put, chunks, stored, whole=recipe is not None)
+        all_here = sum(chunk.entry.hi - chunk.sent for chunk in unsent) == copied
 
         def on_gone(all_taken: bool) -> None:
             self._held_puts -= 1
@@ -352,7 +406,9 @@ class RingSource:
             self._windows.add(copy, None)
             copy.finish(staged=True)
 
-    def _claim(self, put: PutId, chunks: list[tuple[int, ChunkEntry]], whole: bool) -> list[HeldChunk]:
+    def _claim(
+        self, put: PutId, chunks: list[tuple[int, ChunkEntry]], stored: dict[int, ChunkEntry], whole: bool
+    ) -> list[HeldChunk]:
         """Write who holds each priority. What a dead feeder may have sent stays in that one's name."""
         unsent: list[HeldChunk] = []
         held: list[Held | Doubted] = []
@@ -368,7 +424,7 @@ class RingSource:
                     sent = reached
             if sent < entry.hi:
                 _add_holder(held, Span(put, sent, entry.hi), me)
-                unsent.append(HeldChunk(slot, entry, sent, whole))
+                unsent.append(HeldChunk(slot, entry, sent, stored[slot], whole))
             elif not whole:
                 self.reader.mark_freed(slot)
         for sender in sorted({row.process for row in held} - {me, self._predecessor}):

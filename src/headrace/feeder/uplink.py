@@ -33,6 +33,7 @@ from headrace.core.messages import (
 from headrace.core.relay import Children, patience_s
 
 FANOUT = 32
+SPARE_LINKS = 8  # beside the children's, for those who are about to be redirected
 FIRST_EVERY_S = 0.25
 FIRST_BACKOFF_S = 0.05
 MAX_REDIRECTS = 12

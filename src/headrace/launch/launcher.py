@@ -15,7 +15,9 @@ from typing import Any
 from headrace.client.exits import is_stop_asked
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
+from headrace.core.records import Phase
 from headrace.core.run import Run
+from headrace.launch.attachment import Attachment
 from headrace.launch.children import hold_stream
 from headrace.launch.lifecycle import Lifecycle
 from headrace.launch.lifecycle_events import (
@@ -100,6 +102,8 @@ class Shell(ABC):
 class Launcher(Shell):
     """One that has the run's keepers."""
 
+    attachment: Attachment | None = None  # if its samples come from another run's simulation
+
     def begin(self, launch: Launch, rules: LaunchRules, members: int, simulates: bool) -> None:
         """Start the roles next, and then call `tick` until the lifecycle is over."""
         self.launch = launch
@@ -109,7 +113,8 @@ class Launcher(Shell):
             self.lifecycle = Lifecycle(rules, [None] if simulates else None, time.monotonic())
         else:
             self.lifecycle = Lifecycle(rules, queue.to_run, time.monotonic(), queue.has_succeeded)
-        hold_stream(self.run.directory, simulates or rules.is_job)  # a job hears of its simulation's end
+        # A job hears of its simulation's end, and so does an attached run.
+        hold_stream(self.run.directory, simulates or rules.is_job or bool(self.attachment))
 
     @property
     def run(self) -> Run:
@@ -126,6 +131,10 @@ class Launcher(Shell):
     def tick(self) -> None:
         seen, launch = self.look(), self.launch  # first, so that no exit is later than the phase
         is_stopped = is_stop_asked(self.run.directory)
+        if self.attachment:
+            if launch.phase is Phase.RUNNING and launch.has_had_leader():
+                self.attachment.ask_for_samples(self.run)
+            seen = replace(seen, elsewhere=self.attachment.ending())
         self.tell(
             replace(seen, phase=launch.phase, has_trained=launch.has_trained(), is_stop_asked=is_stopped)
         )

@@ -235,13 +235,15 @@ class Lifecycle:
 
     def _follow_simulation(self, now: float) -> Iterator[LaunchEffect]:
         ended, patience_s = self.seen.elsewhere, self._rules.successor_s
-        if ended and ended.failure and not self.failures:
+        if ended and ended.failure and not self.failures and not self._rules.is_attached:
             self._failed_at = now
             advice = f"submit another within {patience_s:.0f} s, or the run is closed"
             yield TellUser(ERROR, f"The simulation's job has failed ({ended.failure}): {advice}.")
         self.failures = {None: ended.failure} if ended and ended.failure else {}
         if ended and not ended.failure:
             yield from self._end_stream(FINISHED)
+        elif ended and self._rules.is_attached:  # the first run's launcher has had the last word on it
+            yield from self._end_stream(f"The simulation has failed ({ended.failure})")
         elif ended and now >= self._failed_at + patience_s:
             yield from self._end_stream("No other simulation has come")
 

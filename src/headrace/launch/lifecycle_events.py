@@ -30,6 +30,7 @@ class LaunchRules:
     is_job: bool = False
     keeps_run: bool = True  # it has the keepers, and so it drains and closes
     successor_s: float = 0.0  # how long a simulation that has failed elsewhere has to be submitted again
+    is_attached: bool = False  # to another run's simulation
 
 
 # Events.

@@ -17,6 +17,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
 from headrace.core.run import Run, check_settled
+from headrace.launch.attachment import Attachment, open_first, settings_like
 from headrace.launch.children import command_of, hold_stream
 from headrace.launch.lifecycle import LEFT_TO_FINISH
 from headrace.launch.local_launcher import LocalLauncher, LocalSpec
@@ -82,6 +83,8 @@ class LocalRun:
         members: Run the simulation this many times, as an ensemble. Its processes have names like
             `rank-0.member-7`.
         at_once: How many members run side by side.
+        attach: In place of a `simulation`, the directory of a run whose simulation this one shares. A new
+            `run.toml` begins with that run's settings.
         wrap: Gets each process's name and command, and may change the command: to put it in a namespace, say.
     """
 
@@ -106,6 +109,7 @@ class LocalRun:
         mpi: bool = False,
         members: int = 0,
         at_once: int = 1,
+        attach: str | os.PathLike[str] | None = None,
         wrap: Callable[[str, list[str]], Sequence[str]] = lambda name, argv: argv,
     ) -> None:
         if at_once < 1 or (at_once > 1 and not members):
@@ -119,6 +123,8 @@ class LocalRun:
         ranks, trainers = ranks if simulation else 0, trainers if training else 0
         if (ranks and not feeders) or (trainers and not stagers):
             raise ValueError("Give the ranks at least one feeder, and the trainers at least one stager.")
+        if attach and simulation:
+            raise ValueError("Give either a simulation, or a run to attach to.")
         if mpi and feeders != 1:
             raise ValueError("Give one feeder to ranks that start together, since they share a node.")
         self._spec = LocalSpec(
@@ -127,7 +133,7 @@ class LocalRun:
             simulation=simulation,
             training=team_command(team, training),
             ranks=ranks,
-            feeders=feeders,
+            feeders=0 if attach else feeders,
             trainers=trainers,
             stagers=stagers,
             restart_ranks=restart_ranks,
@@ -138,6 +144,8 @@ class LocalRun:
         self._keepers, self._settings = keepers, dict(settings or {})
         self._exits = contextlib.ExitStack()
         self._interrupted = ""
+        self._attach = attach
+        self._attachment: Attachment | None = None
 
     def __enter__(self) -> Self:
         with contextlib.ExitStack() as exits:
@@ -270,11 +278,12 @@ class LocalRun:
 
     def _prepare(self, exits: contextlib.ExitStack) -> bool:
         """Claims the directory, and checks that the run can be launched. Returns whether it is new."""
-        spec = self._spec
+        spec, first = self._spec, open_first(self._attach) if self._attach else None
         exits.enter_context(claim_directory(self.directory))
         if spec.ranks:
             exits.enter_context(claim_simulation(self.directory))
         if is_new := not (self.directory / "run.toml").exists():
+            self._settings = dict(settings_like(first, self._settings)) if first else self._settings
             run = dict(self._settings.get("run", {}))
             if "keepers" not in run:
                 run["keepers"] = exits.enter_context(free_keepers(self._keepers))
@@ -289,6 +298,8 @@ class LocalRun:
         if spec.members:
             check_ensemble(opened, spec.members, spec.ranks)
         check_ranks(opened, spec.ranks)
+        if first:
+            self._attachment = exits.enter_context(contextlib.closing(Attachment(opened, first)))
         return is_new
 
     def _launch_if_open(self, exits: contextlib.ExitStack) -> bool:
@@ -312,7 +323,7 @@ class LocalRun:
             if self._launch.earlier_close and is_stop_asked(self.directory):
                 raise HeadraceError("The run was stopped as it was being resumed: launch it again to go on.")
             exits.callback(hold_stream, self.directory, False)
-            self._launcher = launcher = LocalLauncher(self._launch, spec)
+            self._launcher = launcher = LocalLauncher(self._launch, spec, self._attachment)
             self._supervisor = launcher.supervisor
             exits.callback(lambda: launcher.finish(self._interrupted))
             joining = exits.enter_context(contextlib.ExitStack())

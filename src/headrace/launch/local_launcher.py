@@ -17,6 +17,7 @@ from pathlib import Path
 from headrace.core.memory_budget import ring_bytes
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
+from headrace.launch.attachment import Attachment
 from headrace.launch.children import ChildFactory
 from headrace.launch.launcher import Launcher, live_status, unheard_ranks
 from headrace.launch.lifecycle import LaunchStage
@@ -56,12 +57,13 @@ class LocalSpec:
 
 
 class LocalLauncher(Launcher):
-    def __init__(self, launch: Launch, spec: LocalSpec) -> None:
+    def __init__(self, launch: Launch, spec: LocalSpec, attachment: Attachment | None = None) -> None:
         """Call `start`, then run `follow` on a thread, and end with `leave`."""
         self._spec, self._keepers = spec, len(launch.run.config.run.keepers)
         counts = {"keeper": self._keepers, "stager": spec.stagers, "feeder": spec.feeders}
         self._counts = counts | {"trainer": spec.trainers}  # which `add_trainer` raises
-        rules = LaunchRules(counts=self._counts, roles_start_s=ROLES_START_S)
+        self.attachment = attachment
+        rules = LaunchRules(counts=self._counts, roles_start_s=ROLES_START_S, is_attached=bool(attachment))
         self.has_crashed = launch.phase is Phase.RUNNING
         self.begin(launch, rules, spec.members, simulates=spec.ranks > 0)
         everybody = spec.ranks * spec.at_once + sum(self._counts.values()) + self._keepers  # each has an etcd
@@ -222,6 +224,8 @@ class LocalLauncher(Launcher):
             _first_failure(self.children(role)) or (self._mistake if self._mistake.startswith(role) else "")
             for role in ("rank", "trainer")
         )
+        if self.attachment:
+            return self.lifecycle.failures.get(None, ""), training
         return simulation if self._spec.ranks else None, training
 
     def note_exits(self) -> None:

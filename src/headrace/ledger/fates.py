@@ -87,13 +87,14 @@ class Fate(NamedTuple):
     """What became of a sample.
 
     Attributes:
-        state: `used`, `held_out`, `dropped`, `in_flight`, `open` or `unaccounted`.
+        state: `used`, `held_out`, `dropped`, `in_flight`, `open` or `unaccounted`; or `not_offered`, for a
+            step from before the run was attached.
         reason: Why it was dropped.
         version: The version that used it, even if that was undone. `None` once its records have shrunk.
         process: The process that had it last, as "name (id)", if that is what its fate rests on.
     """
 
-    state: Literal["used", "held_out", "dropped", "in_flight", "open", "unaccounted"]
+    state: Literal["used", "held_out", "dropped", "in_flight", "open", "unaccounted", "not_offered"]
     reason: str | None = None
     version: int | None = None  # that used it, even if it was undone; None once its records have shrunk
     process: str | None = None  # that had it last, as "name (id)", if that is what its fate rests on
@@ -227,6 +228,9 @@ class Fates:
             return OPEN
         if any(puts.first_step <= step <= puts.last_step for puts in life.unrecorded.values()):
             return DROPPED[Reason.RING_FULL]
+        offered_from = min(life.tapped_at or 0, math.inf if life.missed_from is None else life.missed_from)
+        if step < offered_from:
+            return Fate("not_offered")
         if not life.closed and (life.last_step is None or step >= life.last_step):
             return OPEN
         return OPEN if self._open_from.get((rank, incarnation), math.inf) <= step else UNACCOUNTED
@@ -258,8 +262,13 @@ class Fates:
         summary = self._summary
         # The last step on record is included, since it may have had more kinds.
         starts = {
-            key: life.last_step or 0 for key, life in summary.incarnations.items() if self._is_cut_off(life)
+            key: life.last_step or life.tapped_at or 0
+            for key, life in summary.incarnations.items()
+            if self._is_cut_off(life)
         }
+        for key, missed in summary.incarnations.items():
+            if missed.missed_from is not None:
+                starts[key] = min(starts.get(key, missed.missed_from), missed.missed_from)
         for put in self._facts.unoffered():
             key = put.rank, put.incarnation
             life = summary.incarnations.get(key)

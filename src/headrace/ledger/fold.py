@@ -48,6 +48,8 @@ class Incarnation(Struct, array_like=True, gc=False):
     closed: str | None = None  # how
     unrecorded: dict[int, CountedPuts] = field(default_factory=dict)  # by serial
     noted: str | None = None  # how it ended, by its own note. Unlike `closed`, this vouches for no records.
+    tapped_at: int | None = None  # the first step that an attached run was offered
+    missed_from: int | None = None  # see records.Missed
 
     @property
     def ending(self) -> str | None:
@@ -340,6 +342,12 @@ class Fold:
                 # The writer is none of its feeders, so what they did not record keeps its open range.
                 unheard = Incarnation(began_by=known.segment)
                 known.incarnations.setdefault((rank, incarnation), unheard).noted = how
+            case records.Tapped(rank, incarnation, step):
+                life = self._incarnation(rank, incarnation, writer)
+                life.tapped_at = step if life.tapped_at is None else min(step, life.tapped_at)
+            case records.Missed(rank, incarnation, step):
+                life = self._incarnation(rank, incarnation, writer)
+                life.missed_from = step if life.missed_from is None else min(step, life.missed_from)
             case records.Stalled():
                 self.events.stalls.append(row)
             case records.Started(rank, incarnation):

@@ -120,7 +120,9 @@ class Producer:
             raise HeadraceError(f"Set {START_VARIABLE} to this start's number, not '{start}'.")
         geometry = Geometry()
         self._data_at = geometry.data_at
-        most_bytes = min(ring_bytes(opened.config, node_bytes(), local_ranks(), self._data_at), RAM_BYTES)
+        most_bytes = min(
+            ring_bytes(opened.config, node_bytes(), local_ranks(), geometry.attached_at), RAM_BYTES
+        )
         if (left := address_space_left()) is not None:
             most_bytes = min(most_bytes, mappable_ring_bytes(opened.config, left))
         try:
@@ -140,7 +142,7 @@ class Producer:
                 finally:
                     lock.release()
 
-        share = RingShare(opened, node, doorbell, self._data_at)
+        share = RingShare(opened, node, doorbell, geometry.attached_at)
         # Not SystemRandom: each of its draws lets go of the interpreter, and a step may make thousands.
         self._rank = Rank(
             opened.config, rank, self._memory, geometry, stopwatch, Random(), remind, share.most_bytes

@@ -36,8 +36,7 @@ from headrace.ring.declaration import PLACE_BITS, Cut, Declaration
 from headrace.ring.layout import Ending, Geometry, PutEntry
 from headrace.ring.writer import PublishedEntry, RingWriter, WrittenChunk
 
-MIN_CAPACITY_BYTES = 64 * MB
-STEPS_OF_ROOM = 3
+MIN_CAPACITY_BYTES, STEPS_OF_ROOM = ring.LEAST_ROOM_MB * MB, ring.STEPS_OF_ROOM
 # Reclaiming looks at every unsettled put. So after a step's first few puts it is done only for lack of room,
 # and only as often as comes to so many looks a put.
 RECLAIMING_PUTS, LOOKS_A_PUT = 8, 16

@@ -1,8 +1,8 @@
 """The memory layout of a rank's ring. docs/ring.md is the specification.
 
-A ring is a header, a queue, a table of slots, the kinds' names and schemas, and the data. The rank
-fills slots with *entries* and publishes them by advancing one cursor. The feeder answers with *marks*
-beside them. Every word has one writer at a time, so neither side ever holds a lock.
+A ring is a header, a queue, a table of slots, the kinds' names and schemas, the marks of attached runs,
+and the data. The rank fills slots with *entries* and publishes them by advancing one cursor. The feeder
+answers with *marks* beside them. Every word has one writer at a time, so neither side ever holds a lock.
 """
 
 import struct
@@ -18,6 +18,7 @@ from headrace.core.records import Reason
 MAGIC = int.from_bytes(b"HEADRNG7", "little")  # a new one for every change of layout
 OTHER_SETTINGS = 1  # in REFUSED, where otherwise the feeder's MAGIC would be
 PAGE_BYTES = 4096
+LEAST_ROOM_MB, STEPS_OF_ROOM = 64, 3  # that a rank uses of its ring, if it may
 START_VARIABLE, MAX_START = "HEADRACE_START", (1 << 48) - 1  # see protocol/run/rank_order.py
 
 # The header's words, written by the rank,
@@ -31,6 +32,12 @@ LATEST_UNOPENED = 28  # the tally of the last of those that do not fit below
 START = 32  # the number in START_VARIABLE, or 0
 UNOPENED = range(36, PAGE_BYTES // 8, 4)
 OPENED_NS, CLOSED_NS = 26, 27  # by the node's monotonic clock
+# The feeder's again: the earliest step that it let go of before its rows were durable. See claims.py.
+UNFILED_INCARNATION, UNFILED_STEP = 33, 34
+
+# An attached run has a header of its own, with the feeder's words as above, and these in place of the rank's.
+RUN_ID, BESIDE, JOINED, LAST_INCARNATION_BEFORE, LAST_STEP_BEFORE = range(5)
+MOST_ATTACHED, ATTACHED_HEADERS_BYTES, ATTACHED_HEADER_WORDS = 7, 64 << 10, 64
 
 # A slot's words: the entry,
 SERIAL, CHECK, TYPE, BODY = range(4)
@@ -41,7 +48,9 @@ SENT, SENDER, FREED = range(21, 24)
 WRITTEN_OFF = -1  # as SENT: the run has closed since a feeder read the chunk
 # Beyond a chunk's body, feeders that inherit it keep the earlier pairs of SENT and SENDER, up to a SENT of 0.
 EARLIER_SENDS = range(8, 18, 2)
-SLOT_WORDS = 24
+SHARE_OF, SHARE = SENT, SENDER  # in a put's slot, while runs share the ring: see RingReader.own_share
+SLOT_WORDS, FIRST_MARK = 24, EARLIER_SENDS[0]
+MARK_WORDS = SLOT_WORDS - FIRST_MARK
 
 NO_SLOT = NO_STEP = STREAM_ENDED = -1
 MAX_RELAYED = 1 << 48  # of a stream's id, and of its steps' numbers
@@ -122,8 +131,34 @@ class Geometry(NamedTuple):
         return self.table_at + 8 * SLOT_WORDS * self.slots
 
     @property
+    def attached_at(self) -> int:
+        """What lies from here to the data takes no memory until a run is attached."""
+        return _whole_pages(self.names_at + self.names_bytes)
+
+    @property
     def data_at(self) -> int:
-        return -(-(self.names_at + self.names_bytes) // PAGE_BYTES) * PAGE_BYTES
+        tables_bytes = _whole_pages(MOST_ATTACHED * 8 * MARK_WORDS * self.slots)
+        return self.attached_at + ATTACHED_HEADERS_BYTES + tables_bytes
+
+
+def _whole_pages(nbytes: int) -> int:
+    return -(-nbytes // PAGE_BYTES) * PAGE_BYTES
+
+
+class AttachedMarks:
+    """One attached run's own copy of every word that a feeder writes. The rank never looks at it."""
+
+    def __init__(self, buffer: Any, geometry: Geometry, number: int) -> None:
+        region = memoryview(buffer)[geometry.attached_at : geometry.data_at]
+        header_bytes, table_bytes = 8 * ATTACHED_HEADER_WORDS, 8 * MARK_WORDS * geometry.slots
+        self.header = atomics.integers(region[number * header_bytes :][:header_bytes])
+        self._table = atomics.integers(region[ATTACHED_HEADERS_BYTES + number * table_bytes :][:table_bytes])
+
+    def get(self, slot: int, word: int) -> int:
+        return self._table[slot * MARK_WORDS + word - FIRST_MARK]
+
+    def set(self, slot: int, word: int, value: int) -> None:
+        self._table[slot * MARK_WORDS + word - FIRST_MARK] = value
 
 
 class Ring:

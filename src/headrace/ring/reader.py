@@ -4,7 +4,7 @@ import math
 from collections import deque
 from functools import partial
 from itertools import takewhile
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 from headrace.core import atomics
 from headrace.core.columns import Bytes, checksum
@@ -14,11 +14,25 @@ from headrace.ring.endings import LastWords
 from headrace.ring.layout import ChunkEntry, Ending, Entry, Geometry, OpenEntry, PutEntry, Ring, TallyEntry
 
 MAX_SLOTS = 1 << 16
+WHOLE_SHARE = 1 << 52  # a share is stored as a whole number of these parts,
+STOPPED_SHARE, PASSED_OVER = -1, -2  # or as one of these
 
 
 class Place(NamedTuple):
     slot: int
     serial: int
+
+
+class Sharing(Protocol):
+    """What a reader tells, in place of the rank, while several runs read the ring: see claims.py."""
+
+    @property
+    def is_shared(self) -> bool: ...
+    def awaits(self, reader: "RingReader", serial: int) -> bool: ...
+    def free(self, reader: "RingReader", chunk_slot: int) -> None: ...
+    def settle(self, reader: "RingReader", serial: int, staged: bool) -> None: ...
+    def catch_up(self) -> None: ...
+    def steer(self) -> None: ...
 
 
 class OtherVersion(ValueError):
@@ -45,7 +59,17 @@ class RingReader:
             raise ValueError("its parts do not fit in it")
         if not 0 <= self.rank <= MAX_COUNT:
             raise ValueError("its rank makes no sense")
-        self._ring, self._header = Ring(buffer, geometry), header
+        self.buffer, self._ring, self._header = buffer, Ring(buffer, geometry), header
+        # Where this run's marks lie. An attached run has its own.
+        self._marks: Ring | ring.AttachedMarks = self._ring
+        self._own = header
+        self.sharing: Sharing | None = None
+        self.keep_rate, self.stopped = 1.0, False  # what this run asks for
+        self.is_heard = True  # its keepers have spoken lately, so that is worth the rank's time
+        self.joined = 0  # the last serial that is not this run's
+        self.last_step_before: tuple[int, int] | None = None  # with its incarnation; likewise
+        self.predecessor = 0
+        self.has_read = False
         self.capacity_bytes = len(self._ring.data)
         self._read = self._top = 0
         self._inherited: deque[Place] = deque()
@@ -56,55 +80,126 @@ class RingReader:
 
         Unsettled entries are read again.
         """
-        before, get = self._header[ring.FEEDER], self._ring.get
-        self._header[ring.FEEDER] = feeder
-        if before:
+        self.predecessor, self._own[ring.FEEDER] = self._own[ring.FEEDER], feeder
+        self._read = self.joined
+        if self.predecessor:
             self._read = max(0, self._header[ring.PUBLISHED])
-            used = range(min(self._header[ring.SLOTS_USED], self._ring.slots))
-            serials = sorted((get(slot, ring.SERIAL), slot) for slot in used)
             self._inherited.extend(
-                Place(slot, serial)
-                for serial, slot in serials
-                if 0 < serial <= self._read and get(slot, ring.SETTLED) != serial
+                place for place in self.unsettled(self._read) if place.serial > self.joined
             )
-            self._count_release()  # it may have died between a mark and its count
-        return before
+            self.count_release()  # it may have died between a mark and its count
+        return self.predecessor
+
+    def unsettled(self, last_serial: int) -> list[Place]:
+        """In the order in which they were published."""
+        get, used = self._ring.get, range(min(self._header[ring.SLOTS_USED], self._ring.slots))
+        return [
+            Place(slot, serial)
+            for serial, slot in sorted((get(slot, ring.SERIAL), slot) for slot in used)
+            if 0 < serial <= last_serial and get(slot, ring.SETTLED) != serial
+        ]
+
+    def use_marks(self, marks: ring.AttachedMarks) -> None:
+        """Read for an attached run. Call it before `take_over`."""
+        self._marks, self._own, self.is_heard = marks, marks.header, False
+        self.joined = max(0, marks.header[ring.JOINED])
+        if (incarnation := marks.header[ring.LAST_INCARNATION_BEFORE]) > 0:
+            self.last_step_before = incarnation, max(0, marks.header[ring.LAST_STEP_BEFORE])
+
+    @property
+    def unfiled(self) -> tuple[int, int] | None:
+        """The incarnation and step from which this run's rows may be missing, if its feeder dies now."""
+        incarnation, step = self._own[ring.UNFILED_INCARNATION], self._own[ring.UNFILED_STEP]
+        return (incarnation, max(0, step)) if incarnation > 0 else None
+
+    def mark_unfiled(self, incarnation: int, step: int) -> None:
+        if (known := self.unfiled) is None or (known[0] == incarnation and step < known[1]):
+            self._own[ring.UNFILED_STEP], self._own[ring.UNFILED_INCARNATION] = step, incarnation
+
+    def mark_filed(self) -> None:
+        self._own[ring.UNFILED_INCARNATION] = 0
 
     @property
     def may_have_missed_a_close(self) -> bool:
         """Whether an earlier feeder was in touch with a leader. Ask before `note_resumes`."""
-        return self._header[ring.OPENING] != 0
+        return self._own[ring.OPENING] != 0
 
     def note_resumes(self, resumes: int) -> None:
         """If the run has closed since earlier feeders read the inherited chunks, those are written off."""
         # I19: the closed ledger may call them lost, so they are never sent.
-        if self._header[ring.OPENING] not in (0, 1 + resumes):
-            self._write_off_inherited()
-        self._header[ring.OPENING] = 1 + resumes
+        if self._own[ring.OPENING] not in (0, 1 + resumes):
+            self.write_off_inherited()
+        self._own[ring.OPENING] = 1 + resumes
 
-    def _write_off_inherited(self) -> None:
+    def write_off_inherited(self) -> None:
         for place in self._inherited:
-            if isinstance(put := self._ring.load(*place), PutEntry):
+            if isinstance(put := self._ring.load(*place), PutEntry) and not self._has_stale_marks(place):
                 for slot, _ in self.chunks(put, place.serial):
-                    if self._ring.get(slot, ring.SENDER):
-                        self._ring.set(slot, ring.SENT, ring.WRITTEN_OFF)
+                    if self._marks.get(slot, ring.SENDER):
+                        self._marks.set(slot, ring.SENT, ring.WRITTEN_OFF)
+
+    def _has_stale_marks(self, place: Place) -> bool:
+        """The rank clears only the first run's marks on a new chunk."""
+        return self._marks is not self._ring and not self._was_read(place)
+
+    def _was_read(self, place: Place) -> bool:
+        return abs(self._marks.get(place.slot, ring.RECORDED)) == place.serial
 
     @property
     def unread(self) -> bool:
         return bool(self._inherited) or 0 < self._header[ring.PUBLISHED] - self._read <= self._ring.slots
 
     def next(self) -> tuple[Place, Entry | None]:
-        """Read the next entry, which is None if it is invalid. Call it only while `unread`."""
+        """Read the next entry, which is None if it is invalid or not this run's. Only while `unread`."""
+        self.has_read = True
         if self._inherited:
             place = self._inherited.popleft()
         else:
             self._read += 1
             place = Place(self._ring.queue[self._read % self._ring.slots], self._read)
-        entry = self._ring.load(*place)
-        if entry is None or not _sensible(entry):
-            self.damaged = True
+        if self.sharing:
+            self.sharing.catch_up()
+        entry = self.entry_at(place)
+        self.damaged |= entry is None
+        if isinstance(entry, PutEntry) and (
+            (entry.incarnation, entry.step) == self.last_step_before  # a run begins with a whole step
+            or self._stored_share(place) == PASSED_OVER
+        ):
+            self.mark_settled(place, staged=False)
             return place, None
         return place, entry
+
+    def has_passed(self, serial: int) -> bool:
+        return serial < self._inherited[0].serial if self._inherited else serial <= self._read
+
+    def entry_at(self, place: Place) -> Entry | None:
+        entry = self._ring.load(*place)
+        return entry if entry is not None and _sensible(entry) else None
+
+    def own_share(self, place: Place, chunk_slots: list[int], weight: float) -> float | None:
+        """The most of this put that this run wants, or None if it had stopped. Ask before `claim_count`.
+
+        The rank copied for the run that wants most. The answer is stored, so that an heir drops the same.
+        """
+        for chunk_slot in chunk_slots if self._has_stale_marks(place) else ():
+            self._marks.set(chunk_slot, ring.SENT, 0)
+            self._marks.set(chunk_slot, ring.SENDER, 0)
+        if self.sharing and self.sharing.is_shared and not self._was_read(place):
+            wanted = int(min(1.0, self.keep_rate * weight) * WHOLE_SHARE)
+            self._store_share(place, STOPPED_SHARE if self.stopped else wanted)
+        return parts / WHOLE_SHARE if (parts := self._stored_share(place)) >= 0 else None
+
+    def mark_passed_over(self, place: Place) -> None:
+        """For a put. Its data may go back to the rank while its slot stays, so an heir must not send it."""
+        self._store_share(place, PASSED_OVER)
+
+    def _store_share(self, place: Place, parts: int) -> None:
+        self._marks.set(place.slot, ring.SHARE, parts)
+        self._marks.set(place.slot, ring.SHARE_OF, -1 - place.serial)  # which no chunk has left as its SENT
+
+    def _stored_share(self, place: Place) -> int:
+        is_stored = self._marks.get(place.slot, ring.SHARE_OF) == -1 - place.serial
+        return self._marks.get(place.slot, ring.SHARE) if is_stored else WHOLE_SHARE
 
     @property
     def last_published(self) -> int:
@@ -232,39 +327,49 @@ class RingReader:
         return self._read if self._ring.published(self._read) == last_tally else self._read + 1
 
     def steer(self, keep_rate: float, stopped: bool) -> None:
+        self.keep_rate, self.stopped = keep_rate, stopped
+        if self.sharing:
+            return self.sharing.steer()
         self._ring.header_floats[ring.KEEP_RATE] = keep_rate
         self._header[ring.STOPPED] = int(stopped)
 
     def claim_count(self, place: Place) -> bool:
         """Whether no feeder has counted this put yet. The caller then does."""
-        if abs(self._ring.get(place.slot, ring.RECORDED)) == place.serial:
+        if self._was_read(place):
             return False
-        self._ring.set(place.slot, ring.RECORDED, -place.serial)
+        self._marks.set(place.slot, ring.RECORDED, -place.serial)
         return True
 
     def mark_recorded(self, place: Place) -> None:
-        self._ring.set(place.slot, ring.RECORDED, place.serial)
+        if not self.sharing or self.sharing.awaits(self, place.serial):  # or the slot may be another's now
+            self._marks.set(place.slot, ring.RECORDED, place.serial)
 
     def counted_tally(self) -> tuple[int, int]:
         """The serial and samples of the last tally whose row is durable."""
-        return self._header[ring.COUNTED_SERIAL], max(0, self._header[ring.COUNTED_SAMPLES])
+        return self._own[ring.COUNTED_SERIAL], max(0, self._own[ring.COUNTED_SAMPLES])
 
     def mark_counted(self, serial: int, samples: int) -> None:
-        self._header[ring.COUNTED_SAMPLES] = 0  # so that dying here pairs no serial with another's samples
-        self._header[ring.COUNTED_SERIAL], self._header[ring.COUNTED_SAMPLES] = serial, samples
+        self._own[ring.COUNTED_SAMPLES] = 0  # so that dying here pairs no serial with another's samples
+        self._own[ring.COUNTED_SERIAL], self._own[ring.COUNTED_SAMPLES] = serial, samples
 
     def mark_settled(self, place: Place, staged: bool) -> None:
+        if self.sharing:
+            self.sharing.settle(self, place.serial, staged)
+        else:
+            self.give_back_entry(place, staged)
+
+    def give_back_entry(self, place: Place, staged: bool) -> None:
         if staged:
             self._ring.set(place.slot, ring.STAGED, place.serial)
         self._ring.set(place.slot, ring.SETTLED, place.serial)
-        self._count_release()
+        self.count_release()
 
     def claim(self, chunk_slot: int, feeder: int) -> list[tuple[int, int]]:
         """Mark the chunk as read, and return what earlier feeders may have sent of it, in order.
 
         Each pair is a priority, or WRITTEN_OFF, and the feeder that had sent everything below it.
         """
-        get, put = partial(self._ring.get, chunk_slot), partial(self._ring.set, chunk_slot)
+        get, put = partial(self._marks.get, chunk_slot), partial(self._marks.set, chunk_slot)
         sent, sender, words = get(ring.SENT), get(ring.SENDER), ring.EARLIER_SENDS
         if not sender:
             put(words[0], 0)
@@ -283,14 +388,20 @@ class RingReader:
         return sends
 
     def mark_sent(self, chunk_slot: int, priority: int, feeder: int) -> None:
-        self._ring.set(chunk_slot, ring.SENDER, feeder)
-        self._ring.set(chunk_slot, ring.SENT, priority)
+        self._marks.set(chunk_slot, ring.SENDER, feeder)
+        self._marks.set(chunk_slot, ring.SENT, priority)
 
     def mark_freed(self, chunk_slot: int) -> None:
-        self._ring.set(chunk_slot, ring.FREED, 1)
-        self._count_release()
+        if self.sharing:
+            self.sharing.free(self, chunk_slot)
+        else:
+            self.give_back_chunk(chunk_slot)
 
-    def _count_release(self) -> None:
+    def give_back_chunk(self, chunk_slot: int) -> None:
+        self._ring.set(chunk_slot, ring.FREED, 1)
+        self.count_release()
+
+    def count_release(self) -> None:
         self._header[ring.RELEASES] = (self._header[ring.RELEASES] + 1) % (1 << 62)
 
 

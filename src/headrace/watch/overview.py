@@ -26,6 +26,7 @@ from headrace.protocol.log.log_state import FinalAttendance
 from headrace.transport.keepers import Replies, ask
 from headrace.watch import diverging, panels
 from headrace.watch.diagnosis import judge, out_of_touch, succeeded, unreadable
+from headrace.watch.side_by_side import SideBySide
 from headrace.watch.situation import Situation
 
 Overview = dict[str, Any]
@@ -45,7 +46,7 @@ class Watcher:
     def __init__(self, run: Run, exact: bool = False) -> None:
         """With `exact`, it folds a ledger of any size."""
         self.run, self._exact = run, exact
-        self._losses = LiveLosses()
+        self._losses, self._others = LiveLosses(), SideBySide(run.directory)
         self._last: Overview = {}
         self._read_to: FileRef | None = None  # the last segment, when the records were last read
         self._exits: Exits | None = None  # and what a launcher had said of them
@@ -56,6 +57,12 @@ class Watcher:
 
         A launcher gives its own `exits`. Anybody else reads them from the run's directory.
         """
+        return self._with_others(self._look(exits))
+
+    def _with_others(self, seen: Overview) -> Overview:
+        return seen | {"runs": self._others.rows(seen)}
+
+    def _look(self, exits: Exits | None) -> Overview:
         replies = self._ask()
         # Keepers linger after the close, but by then the records have more to tell.
         closed = replies.answer is not None and replies.answer.pointer.phase is Phase.CLOSED
@@ -80,7 +87,8 @@ class Watcher:
 
     def look_live(self) -> Overview | None:
         """The overview, but only if a keeper answers."""
-        return self._take_answer(ask(self.run, Ask(metrics_history=True), REPLY_S))
+        seen = self._take_answer(ask(self.run, Ask(metrics_history=True), REPLY_S))
+        return seen and self._with_others(seen)
 
     def glance(self) -> Overview:
         """As `look`, for a view that stays open: damaged records give a verdict and nothing else."""

@@ -1,6 +1,7 @@
 """Draws the overview in a terminal. Every state has a shape as well as a colour, so it reads in a log too."""
 
 import math
+import os
 import re
 from collections.abc import Callable, Iterator, Sequence
 from statistics import fmean
@@ -44,6 +45,7 @@ def render(seen: Overview, width: int) -> RenderableType:
         **({"Members": _members(seen)} if seen.get("members") else {}),
         "Samples": _samples(seen),
         "Training": _training(seen, room),
+        **({"Runs": _runs(seen["runs"])} if seen.get("runs") else {}),
         "Trainers": _trainers(seen, room),
         seen["map"]["shows"].capitalize(): _map(seen["map"], room),
         "Buffers": _buffers(seen),
@@ -169,6 +171,20 @@ def _training(seen: Overview, room: int) -> Iterator[Text]:
             low, span = min(levels), max(levels) - min(levels) or 1.0
             bars = "".join(_pick(BARS, (level - low) / span) for level in levels)
             yield Text.assemble((bars, colour), (f" {name}, {losses[0]:.3g} to {losses[-1]:.3g}", "dim"))
+
+
+def _runs(runs: list[dict[str, Any]]) -> Iterator[Text]:
+    width = max(len(os.path.basename(run["run"])) for run in runs)
+    for run in runs:
+        loss, steps = run["held_out_loss"], run["held_out_steps"]
+        parts = [
+            f"held-out loss {loss:.4g} on steps {describe_steps(steps or [])}" if loss is not None else "",
+            f"version {run['version']:,}" if (run["version"] or 0) > 0 else "",
+            f"{run['used']:,} used" if run["used"] else "",
+            f"{run['lagged']:,} lagged" if run["lagged"] else "",
+            run["phase"],
+        ]
+        yield Text(f"{os.path.basename(run['run']):{width}}  {', '.join(filter(None, parts))}")
 
 
 def _trainers(seen: Overview, room: int) -> Iterator[Text]:

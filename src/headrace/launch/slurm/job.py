@@ -37,6 +37,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
 from headrace.core.run import Run, check_settled
+from headrace.launch.attachment import Attachment, open_first, settings_like
 from headrace.launch.launcher import Launcher, live_status, unheard_ranks
 from headrace.launch.lifecycle import LaunchStage
 from headrace.launch.lifecycle_events import (
@@ -51,7 +52,7 @@ from headrace.launch.members import MemberQueue, check_ensemble, check_ranks
 from headrace.launch.move import former_keepers, has_begun, move_keepers, note_begun
 from headrace.launch.reaper import LateStarts
 from headrace.launch.record import Launch
-from headrace.launch.rundir import claim_directory, free_keepers
+from headrace.launch.rundir import claim_directory, create_run, free_keepers
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.node import NodeSpec, this_node
 from headrace.launch.slurm.placement import NodeRoles, place, trainers_last
@@ -73,11 +74,16 @@ ROLES_START_S = 120.0
 def run_job(directory: Path, options: Options) -> None:
     allocation, warnings = Allocation(), time_limit_warnings()
     with ExitStack() as exits:
+        first = options.attach and open_first(options.attach, is_requeued=allocation.requeues > 0)
+        if first and not (directory / "run.toml").exists():
+            with claim_directory(directory):
+                create_run(directory, settings_like(first, {}))
         run = Run.open(directory)
         if allocation.requeues and handed_on(run).jobs.get(allocation.id):
             return log.info("The run was stopped while this job was in the queue")
         for claim in [claim_directory] if options.only else [claim_directory, claim_simulation]:
             exits.enter_context(claim(run.directory, LOCKS_S if allocation.requeues else 0))
+        attachment = exits.enter_context(closing(Attachment(run, first))) if first else None
         supervisor = exits.enter_context(closing(Supervisor()))
         launch = _first_launch(run, allocation, options)
         while True:
@@ -87,7 +93,7 @@ def run_job(directory: Path, options: Options) -> None:
                 log.info("The run has ended, so this job has nothing more to do")
                 exits.close()  # while the lock is held, a killed job's record looks like a live one's
                 return _check_succeeded(run)
-            job = SlurmJob(launch, options, allocation, supervisor, warnings)
+            job = SlurmJob(launch, options, allocation, supervisor, warnings, attachment)
             job.run_to_close()
             if failure := job.lifecycle.gave_up:
                 job.finish(failure)
@@ -161,12 +167,13 @@ class SlurmJob(JobShell, Launcher):
         allocation: Allocation,
         supervisor: Supervisor,
         warnings: list[int],
+        attachment: Attachment | None = None,
     ) -> None:
         """Starts everything but the simulation."""
         super().__init__(
             options, allocation, supervisor, warnings, _place(allocation, options), launch.starts
         )
-        self.launch = launch
+        self.launch, self.attachment = launch, attachment
         self._check_can_start(launch.run)
         self._move_keepers(LOCKS_S)
         training = self.run.config.training
@@ -175,6 +182,7 @@ class SlurmJob(JobShell, Launcher):
             drain_s=options.drain_s,
             trains_on=bool(training.train_on_s or training.train_on_versions),
             successor_s=options.wait_s,
+            is_attached=bool(attachment),
         )
         self.begin(launch, rules, options.members, simulates=not options.only)
         self.lifecycle.find_ending(launch.phase)

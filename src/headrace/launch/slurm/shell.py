@@ -50,6 +50,7 @@ class Options:
     no_locks: bool
     only: str
     wait_s: float
+    attach: Path | None = None  # the run whose simulation this one shares
 
 
 def time_limit_warnings() -> list[int]:

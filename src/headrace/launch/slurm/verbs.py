@@ -25,6 +25,7 @@ TEMPLATE = """\
 # Add trainers to it:        sbatch --nodes=2 job.sbatch --join
 # Or a job for each side:    sbatch --nodes=3 job.sbatch --only simulation
 #                            sbatch --nodes=1 job.sbatch --only training
+# Train another model too:   sbatch --nodes=1 job.sbatch --attach-as DIR --training CMD
 
 # Add your site's --account, --partition and --gpus-per-node here.
 #SBATCH --job-name=headrace
@@ -124,6 +125,10 @@ def slurm(
         str, Option(metavar="simulation|training", help="Run one side, and leave the other to another job.")
     ] = "",
     wait_s: Annotated[float, Option(min=0, help="With --only: how long one job waits for the other.")] = 300,
+    attach_as: Annotated[
+        Path | None,
+        Option(metavar="DIR", help="Train another run, in that directory, on this one's simulation."),
+    ] = None,
 ) -> None:
     """Run everything on a Slurm job's nodes. The job.sbatch that `headrace init` writes calls this."""
     from headrace.launch.children import command_of
@@ -138,6 +143,10 @@ def slurm(
         raise HeadraceError("Give --warn as USR1 or USR2: srun passes on no other signal.")
     if only not in ("", "simulation", "training") or (only and join):
         raise HeadraceError("Give --only as simulation or training, and not with --join.")
+    if attach_as and (only or join):
+        raise HeadraceError("Leave out --only and --join: with --attach-as, every node of this job trains.")
+    if attach_as:  # the script's other options are for the first run's simulation
+        only, members = "training", 0
     if only and members:
         raise HeadraceError(
             "An ensemble's members wait for the training, so they need it in their own job: "
@@ -172,8 +181,9 @@ def slurm(
         no_locks=no_locks,
         only=only,
         wait_s=wait_s,
+        attach=run_dir if attach_as else None,
     )
-    (run_job if trains else run_simulation_job)(run_dir, options)
+    (run_job if trains else run_simulation_job)(attach_as or run_dir, options)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)  # a requeue sends it while the interpreter is exiting
 
 

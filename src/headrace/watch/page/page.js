@@ -12,7 +12,7 @@ const REASONS = {
   buffer_full: ["shed", "evicted unseen"], too_old: ["shed", "over max_age_s"],
   deadline: ["waste", "no time to copy"], ring_full: ["waste", "no room to copy"],
   no_target: ["shed", "no later step"], target_dropped: ["waste", "later step not copied"],
-  held_out_overlap: ["shed", "window partly held out"],
+  held_out_overlap: ["shed", "window partly held out"], lagged: ["waste", "behind another run"],
   skipped: ["waste", "batch skipped"], non_finite: ["critical", "gradient refused"],
   fatal: ["critical", "killed its trainers"],
   corrupt: ["critical", "damaged in the ring"], lost: ["critical", "its node died"],
@@ -125,6 +125,15 @@ function drawLoss({ curves, loss, held_out_loss, held_out_steps = [], version, c
   }
 }
 
+function drawRuns({ runs = [] }) {
+  $("#runs").hidden = !runs.length;
+  put("#runs .figures", runs.map(({ run, phase, version, held_out_loss, held_out_steps }) => {
+    const covered = (held_out_steps ?? []).map(([first, last]) => `${first}–${last}`).join(", ");
+    const label = [run.split("/").pop(), phase, version > 0 && `version ${version}`, covered && `steps ${covered}`];
+    return figure(digits(held_out_loss), label.filter(Boolean).join(", "), "color: var(--held)");
+  }));
+}
+
 function drawTrainers({ grid, trainer_states }) {
   const all = grid.flat(), named = all.length <= MOST_TILES, box = $("#trainers .grid");
   put("#trainers h2 small", `${whole(all.length)} in ${grid.length} group${grid.length === 1 ? "" : "s"}`);
@@ -198,7 +207,7 @@ function draw() {
   drawVerdict(seen.verdict);
   $("main").hidden = !seen.as_of;
   // Charts take the room that the other panels leave.
-  if (seen.as_of) [drawLedger, drawTrainers, drawPlumbing, drawMembers, drawBlocks, drawLoss, drawMap, drawClock, drawPhases].forEach((panel) => panel(seen));
+  if (seen.as_of) [drawLedger, drawTrainers, drawPlumbing, drawMembers, drawBlocks, drawLoss, drawRuns, drawMap, drawClock, drawPhases].forEach((panel) => panel(seen));
   drawFreshness();
 }
 

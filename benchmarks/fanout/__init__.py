@@ -1,0 +1,1 @@
+"""Several runs on one stream, and followers of one run."""

@@ -1,0 +1,84 @@
+"""Which runs are attached to a run's simulation, as links in the runs' directories.
+
+    FIRST/attached/ID         each run that has ever been attached, for `status`
+    FIRST/attached/ID.LAUNCH  one that wants samples now. Feeders open it once, so each launch has its own.
+    OTHER/attached-to         the way back
+
+Whoever can write these can read the secrets beside them, so no message and no run's secret attaches anything.
+"""
+
+import hashlib
+import os
+from contextlib import suppress
+from pathlib import Path
+
+from headrace.core.config import Config
+from headrace.core.errors import HeadraceError
+from headrace.core.run import Run
+
+ATTACHED_DIRECTORY, FIRST_LINK = "attached", "attached-to"
+
+# What the ranks draw by, and what makes held-out losses comparable.
+SHARED_SETTINGS = {
+    "run": ("seed",),
+    "simulation": ("ranks", "ranks_per_member"),
+    "drops": ("policy", "kind_weights", "rank_weights"),
+    "training": ("held_out_share", "held_out_steps", "held_out_members", "held_out_draw"),
+}
+
+
+def check_alike(first: Run, other: Run) -> None:
+    if other.config.run.id in (0, first.config.run.id) or other.secret == first.secret:
+        raise HeadraceError(
+            f"{other.directory} needs an id and a secret of its own: give a new directory, and copy no files."
+        )
+    if differing := _differences(first.config, other.config):
+        raise HeadraceError(
+            f"Runs on one stream must agree on {', '.join(differing)}: copy those from "
+            f"{first.directory / 'run.toml'} to {other.directory / 'run.toml'}, or give a new directory."
+        )
+
+
+def _differences(one: Config, other: Config) -> list[str]:
+    return [
+        f"{section}.{key}"
+        for section, keys in SHARED_SETTINGS.items()
+        for key in keys
+        if getattr(getattr(one, section), key) != getattr(getattr(other, section), key)
+    ]
+
+
+def name_prefix(run: Run) -> str:
+    """Of its link. It tells a feeder that a network file system still shows the keepers' old addresses."""
+    keepers = hashlib.sha256(" ".join(run.config.run.keepers).encode()).hexdigest()[:8]
+    return f"{run.config.run.id}.{keepers}-"
+
+
+def wanting_samples(first: Path) -> set[str]:
+    """The names of their links. Raises OSError if the file system cannot say."""
+    try:
+        return {name for name in os.listdir(first / ATTACHED_DIRECTORY) if "." in name}
+    except FileNotFoundError:
+        return set()
+
+
+def first_of(directory: Path) -> Path | None:
+    """The run whose simulation this one is attached to."""
+    with suppress(OSError):
+        return (directory / FIRST_LINK).readlink()
+    return None
+
+
+def on_one_stream(directory: Path) -> list[Path]:
+    """All the runs that have shared this one's simulation, the first one first. Empty if it is alone."""
+    first, others = first_of(directory) or directory, []
+    with suppress(OSError):
+        others = sorted({p.readlink() for p in (first / ATTACHED_DIRECTORY).iterdir() if "." not in p.name})
+    return [first, *others] if others else []
+
+
+def withdraw(first: Path, run: Run) -> None:
+    """The feeders sign off from that run, when they next look."""
+    for name in wanting_samples(first):
+        if name.startswith(f"{run.config.run.id}."):
+            (first / ATTACHED_DIRECTORY / name).unlink(missing_ok=True)

@@ -1,0 +1,248 @@
+"""Fans a node's rings out to the runs that are attached to its simulation.
+
+Each attached run gets an *outlet*: a whole `Feeder` of its own, with that run's keys, links, event buffer and
+backlog, in this process. So to its keepers and stagers it is a feeder like any other. Only the rings are
+shared, as ring/claims.py describes. With no run attached, this only looks at one directory now and then.
+"""
+
+import logging
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
+from math import inf
+
+from headrace.client.close_detector import phase_on_disk
+from headrace.core.attachments import ATTACHED_DIRECTORY, check_alike, name_prefix, wanting_samples
+from headrace.core.errors import HeadraceError
+from headrace.core.records import Phase, Started
+from headrace.core.run import Run, node_name
+from headrace.feeder.feeder import Feeder
+from headrace.feeder.source import RingSource
+from headrace.feeder.uplink import FANOUT, SPARE_LINKS
+from headrace.ledger.traces import swap_trace
+from headrace.ring.claims import Claims
+from headrace.ring.layout import MOST_ATTACHED
+from headrace.ring.notes import notes_of_node
+from headrace.ring.reader import RingReader
+from headrace.transport.host import RealHost
+from headrace.transport.logs import ThrottledLog
+
+log = logging.getLogger(__name__)
+
+TICK_S = 0.05
+LOOK_S, LOOKS_PER_S = 0.5, 100  # at the shared file system: by one feeder, and by all of a run's together
+SEND_S, FILE_S = 5.0, 2.0  # that an outlet has to send what it holds once the stream ends, and to file that
+MOST_LEFT_RINGS = 256  # of ranks that have gone, whose records wait for one run's keepers
+
+
+@dataclass
+class Outlet:
+    run: Run
+    host: RealHost
+    feeder: Feeder
+    withdrawn_at: float = inf
+
+
+@dataclass
+class SharedRing:
+    first: RingSource
+    on_unused: Callable[[], None]
+    claims: Claims | None = None  # from when a run was first attached
+    sources: dict[Feeder, RingSource] = field(default_factory=dict)
+    is_done: bool = False  # for some run
+
+
+class Outlets:
+    def __init__(self, host: RealHost, run: Run, node: str | None, ip: str, first: Feeder) -> None:
+        self._host, self._run, self._node, self._ip, self._first = host, run, node, ip, first
+        self._outlets: dict[str, Outlet] = {}  # by the name of its link
+        self._ended: set[str] = set()  # links that are not opened again
+        self._rings: dict[RingSource, SharedRing] = {}
+        self._stopped_at = inf  # the stream
+        self._is_ticking = self._is_sharing_out = self._is_closed = False
+        self._complain = ThrottledLog()
+        first.are_others_done = self.are_done
+
+    def watch(self) -> None:
+        """Call it before any ring is taken, so that the attached runs go on where the last feeder was."""
+        self._follow(*self._look(set()))
+        for outlet in self._outlets.values():
+            outlet.feeder.report_starts(notes_of_node(self._run, self._node))
+
+    def attach(self, reader: RingReader, on_unused: Callable[[], None]) -> RingSource:
+        """As `Feeder.attach`, for every run."""
+        source = self._first.attach(reader, lambda: self._note_done(shared))
+        self._rings[source] = shared = SharedRing(source, on_unused, sources={self._first: source})
+        for outlet in self._outlets.values():
+            self._tap(shared, outlet)
+        return source
+
+    def wake(self) -> None:
+        self._first.wake()
+        for outlet in self._outlets.values():
+            outlet.feeder.wake()
+        if self._outlets and not self._is_sharing_out:
+            self._is_sharing_out = True
+            self._host.after(0, self._share_out)
+
+    def hung_up(self, source: RingSource) -> None:
+        sources = self._rings[source].sources if source in self._rings else {self._first: source}
+        for feeder, its in sources.items():
+            feeder.hung_up(its)
+
+    def report_start(self, start: Started) -> None:
+        for feeder in (self._first, *(outlet.feeder for outlet in self._outlets.values())):
+            if feeder is self._first or not feeder.has_signed_off:
+                feeder.report_starts([start])
+
+    def are_done(self) -> bool:
+        """Says that the stream has stopped, and asks whether this process may end."""
+        self._stopped_at = min(self._stopped_at, now := self._host.now())
+        is_late = now > self._stopped_at + SEND_S + FILE_S
+        return is_late or all(outlet.feeder.has_filed_all for outlet in self._outlets.values())
+
+    def close(self) -> None:
+        """Their claims stay in the rings, for the next feeder."""
+        self._is_closed = True
+        for outlet in self._outlets.values():
+            outlet.host.close()
+
+    def _look(self, known: set[str]) -> tuple[set[str] | None, dict[str, Run]]:
+        """Which runs want samples, if the file system says; and the new ones among them."""
+        try:
+            names = wanting_samples(self._run.directory)
+        except OSError:
+            return None, {}
+        new = {}
+        for name in sorted(names - known):
+            try:
+                run = Run.beside((self._run.directory / ATTACHED_DIRECTORY / name).readlink())
+                check_alike(self._run, run)
+                if name.startswith(name_prefix(run)) and phase_on_disk(run) is not Phase.CLOSED:
+                    new[name] = run
+            except (HeadraceError, OSError) as error:
+                self._complain("an attached run", str(error))
+        return names, new
+
+    def _look_on_thread(self) -> None:
+        """A file system that hangs must hold up neither the samples nor the exit."""
+        known = self._outlets.keys() | self._ended
+
+        def look() -> None:
+            self._host.loop.post(partial(self._follow, *self._look(known)))
+
+        threading.Thread(target=look, name="headrace-attached", daemon=True).start()
+
+    def _follow(self, names: set[str] | None, new: dict[str, Run]) -> None:
+        if self._is_closed:
+            return
+        self._host.after(max(LOOK_S, self._first.feeders / LOOKS_PER_S), self._look_on_thread)
+        if names is not None:
+            self._ended &= names
+            for name in self._outlets.keys() - names:
+                self._outlets[name].withdrawn_at = min(self._outlets[name].withdrawn_at, self._host.now())
+        for name, run in new.items():
+            ids = [outlet.run.config.run.id for outlet in self._outlets.values()]
+            if run.config.run.id not in ids and len(ids) < MOST_ATTACHED and self._stopped_at == inf:
+                self._open(name, run)
+
+    def _open(self, name: str, run: Run) -> None:
+        log.info("Feeding %s too", run.directory)
+        host, node = RealHost(run, self._host.loop), node_name(self._node)
+
+        def on_closed() -> None:
+            if name in self._outlets and self._outlets[name].feeder is feeder:
+                if not feeder.is_outdated:  # or else another takes its place
+                    self._ended.add(name)
+                self._end(name)
+
+        def follow(predecessor: int) -> None:
+            if predecessor and not feeder.has_signed_off:
+                feeder.follow(predecessor)
+
+        def leave_trace() -> None:
+            host.loop.post(partial(follow, swap_trace(run.directory, node, feeder.id)))
+
+        feeder = Feeder(host, run.config, node, on_closed)
+        feeder.clock = self._first.clock
+        with suppress(OSError):  # without a port, it only relays for nobody
+            feeder.uplink.address = host.listen(f"{self._ip}:0", feeder.uplink, limit=FANOUT + SPARE_LINKS)
+        threading.Thread(target=leave_trace, name="headrace-trace", daemon=True).start()
+        self._outlets[name] = outlet = Outlet(run, host, feeder)
+        for shared in self._rings.values():
+            if not shared.first.hung_up:
+                self._tap(shared, outlet)
+        if not self._is_ticking:
+            self._is_ticking = True
+            self._host.after(TICK_S, self._tick)
+
+    def _tap(self, shared: SharedRing, outlet: Outlet) -> None:
+        if not outlet.feeder.has_signed_off:
+            shared.claims = shared.claims or Claims(shared.first.reader)
+            reader = shared.claims.join(outlet.run.config.run.id)
+            source = shared.sources[outlet.feeder] = outlet.feeder.attach(
+                reader, lambda: self._note_done(shared)
+            )
+            source.has_gone = lambda: shared.first.has_gone()
+
+    def _note_done(self, shared: SharedRing) -> None:
+        shared.is_done = True
+        if shared.claims:
+            shared.claims.catch_up()
+        is_needed = shared.claims and shared.claims.is_shared and shared.claims.held_bytes
+        if not is_needed and shared.first in self._rings:
+            del self._rings[shared.first]
+            shared.on_unused()
+
+    def _leave_rings(self, feeder: Feeder) -> None:
+        for shared in self._rings.values():
+            if shared.claims and (source := shared.sources.pop(feeder, None)):
+                shared.claims.leave(source.reader)
+
+    def _end(self, name: str) -> None:
+        outlet = self._outlets.pop(name)
+        log.info("No longer feeding %s", outlet.run.directory)
+        outlet.feeder.abandon()
+        self._leave_rings(outlet.feeder)
+        outlet.host.close()
+
+    def _tick(self) -> None:
+        now = self._host.now()
+        for name, outlet in list(self._outlets.items()):
+            feeder = outlet.feeder
+            is_due = now > self._stopped_at + (SEND_S if feeder.holds_samples else 0.0)
+            if is_due or outlet.withdrawn_at <= now:
+                feeder.leave(at_once=True)
+            if feeder.has_filed_all:
+                self._leave_rings(feeder)
+            if now > outlet.withdrawn_at + FILE_S or feeder.rings > len(self._rings) + MOST_LEFT_RINGS:
+                self._end(name)
+        self._share_out()
+        for shared in list(self._rings.values()):
+            for feeder, source in shared.sources.items():
+                source.reader.is_heard = feeder.is_heard
+            if shared.claims:
+                shared.claims.steer()
+            if shared.is_done:
+                self._note_done(shared)
+        self._is_ticking = bool(self._outlets)
+        if self._is_ticking:
+            self._host.after(TICK_S, self._tick)
+
+    def _share_out(self) -> None:
+        self._is_sharing_out, now = False, self._host.now()
+        for shared in self._rings.values():
+            if shared.claims:
+                share_out(shared.claims, shared.sources, now, shared.first.hung_up)
+
+
+def share_out(claims: Claims, sources: dict[Feeder, RingSource], now: float, has_gone: bool) -> None:
+    """Take their claims from the runs that lag on one ring."""
+    laggards = claims.laggards(now, has_gone)
+    for feeder, source in sources.items():
+        if (put_before := laggards.get(source.reader)) is not None:
+            feeder.give_way(source, put_before)
+            if claims.free_slots(source.reader, put_before):
+                source.note_unfiled()

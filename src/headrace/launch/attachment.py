@@ -1,0 +1,122 @@
+"""A launcher's side of a run that has no simulation of its own, and is attached to another run's.
+
+It tells that run's feeders where this one is (core/attachments.py), and ends the stream when that one does.
+The two launchers share nothing but the first run's directory.
+"""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from headrace.client.client import REPLY_S, stop
+from headrace.client.close_detector import phase_on_disk
+from headrace.client.exits import handed_on, is_being_reopened, is_stop_asked, last_launch
+from headrace.core import attachments
+from headrace.core.attachments import ATTACHED_DIRECTORY, FIRST_LINK
+from headrace.core.config import Config
+from headrace.core.errors import HeadraceError
+from headrace.core.messages import Ask
+from headrace.core.records import Phase
+from headrace.core.run import Run
+from headrace.launch.lifecycle_events import SimulationExit
+from headrace.launch.rundir import Settings
+from headrace.ring.layout import MOST_ATTACHED
+from headrace.transport.keepers import ask
+
+OWN_SETTINGS = ("id", "keepers", "carry_over_dir")
+
+
+def open_first(directory: str | os.PathLike[str], is_requeued: bool = False) -> Run:
+    """The run to attach to, if one can be. A requeued job has its own run to close in any case."""
+    if os.environ.get("HEADRACE_SECRET"):
+        raise HeadraceError("Unset HEADRACE_SECRET: each run on a stream has its own, in its file `secret`.")
+    first = Run.open(Path(directory).resolve())
+    if (owner := attachments.first_of(first.directory)) and first.config.run.id in _ids_fed_by(owner):
+        raise HeadraceError(f"{first.directory} has no simulation of its own: attach to {owner}.")
+    if stream_ending(first) and not is_requeued:
+        raise HeadraceError(f"The stream of {first.directory} has ended: launch that run again, then attach.")
+    return first
+
+
+def settings_like(first: Run, settings: Settings) -> Settings:
+    """For a new run: the first one's, with these in their place."""
+    defaults, like = msgspec.to_builtins(Config()), dict[str, dict[str, Any]]()
+    for section, values in msgspec.to_builtins(first.config).items():
+        changed = {key: value for key, value in values.items() if value != defaults[section][key]}
+        like[section] = {key: value for key, value in changed.items() if key not in OWN_SETTINGS}
+    return like | {section: {**like.get(section, {}), **values} for section, values in settings.items()}
+
+
+def stream_ending(first: Run) -> SimulationExit | None:
+    """None while its simulation runs, has yet to, or only pauses between two jobs."""
+    if phase_on_disk(first) in (None, Phase.RUNNING) or is_being_reopened(first):
+        return None
+    if handed_on(first).goes_on and not is_stop_asked(first.directory):
+        return None
+    exits = last_launch(first)
+    return SimulationExit(None, (exits and exits.simulation) or "")
+
+
+class Attachment:
+    def __init__(self, run: Run, first: Run) -> None:
+        """The caller has claimed the run's directory. It must `close` this."""
+        attachments.check_alike(first, run)
+        if len(_ids_fed_by(first.directory) - {run.config.run.id}) >= MOST_ATTACHED:
+            raise HeadraceError(
+                f"{first.directory} has {MOST_ATTACHED} runs attached already: `headrace detach` one."
+            )
+        self._run, self._first, self._offered = run, first, ""
+        self._links = first.directory / ATTACHED_DIRECTORY
+        try:
+            if earlier := attachments.first_of(run.directory):
+                attachments.withdraw(earlier, run)  # as a launcher that was killed has left it
+            self._links.mkdir(0o700, exist_ok=True)
+            _link(run.directory / FIRST_LINK, first.directory)
+            _link(self._links / str(run.config.run.id), run.directory)
+        except OSError as error:
+            raise HeadraceError(
+                f"Cannot write in {self._links} ({error.strerror}): put that right."
+            ) from None
+
+    def ask_for_samples(self, run: Run) -> None:
+        """Call it while the run is open. It acts again whenever the keepers have moved."""
+        if (prefix := attachments.name_prefix(run)) != self._offered:
+            with suppress(OSError):  # the file system may be away for a while
+                attachments.withdraw(self._first.directory, run)
+                _link(self._links / (prefix + os.urandom(4).hex()), run.directory)
+                self._offered = prefix
+
+    def ending(self) -> SimulationExit | None:
+        with suppress(HeadraceError):  # it may be in the middle of an edit
+            self._first = Run.open(self._first.directory)
+        return stream_ending(self._first)
+
+    def close(self) -> None:
+        with suppress(OSError):
+            attachments.withdraw(self._first.directory, self._run)
+
+
+def detach(run: Run) -> int | None:
+    """Returns the number of its close, if it was running. It is detached even if it cannot be stopped."""
+    if not (first := attachments.first_of(run.directory)):
+        raise HeadraceError(
+            f"{run.directory} is attached to no run: `headrace stop` ends a run's own stream."
+        )
+    try:
+        return stop(run.directory) if ask(run, Ask(), REPLY_S).alive else None
+    finally:
+        attachments.withdraw(first, run)
+
+
+def _ids_fed_by(first: Path) -> set[int]:
+    with suppress(OSError, ValueError):
+        return {int(name.partition(".")[0]) for name in attachments.wanting_samples(first)}
+    return set()
+
+
+def _link(path: Path, target: Path) -> None:
+    path.unlink(missing_ok=True)
+    path.symlink_to(target.resolve())

@@ -1,0 +1,236 @@
+"""Several runs on one ring: who still needs each entry, and who must let go.
+
+The rank sees one reader. Each run has a `RingReader` with marks of its own, and a chunk or a slot goes back
+to the rank once no run has a *claim* on it. The rank copies at the highest keep rate, and since priorities
+nest, each run takes a prefix of that.
+
+No run may hold up another. So once the ring is half full, a run loses its claim on the oldest entries that
+some other run has finished with. Samples that it had not sent are dropped as `lagged`. If only its rows are
+not durable, the slots go back all the same, and its marks say from which step: should the feeder die before
+those rows arrive, its heir gives that run an open range. journal/several-runs.md has the other designs.
+"""
+
+from dataclasses import dataclass, field
+from math import inf, nextafter
+
+from headrace.core.config import MB
+from headrace.core.errors import HeadraceError
+from headrace.core.records import Reason
+from headrace.core.samples import Permutation
+from headrace.ring import layout as ring
+from headrace.ring.layout import AttachedMarks, ChunkEntry, Entry, PutEntry, RelayedEntry, Ring, TallyEntry
+from headrace.ring.reader import Place, RingReader
+
+FIRST_STEP_S = 2.0  # until the time between steps is known
+LEFT_S = 5.0  # for which a run may keep the ring of a rank that has gone from the others
+
+Chunks = list[tuple[int, ChunkEntry]]
+
+
+@dataclass(slots=True)
+class ClaimedEntry:
+    place: Place
+    step: tuple[int, int] | None  # with its incarnation
+    put_at: float
+    waiting: set[RingReader]  # those that have not settled it
+    slots: int = 1
+    chunks: dict[int, tuple[int, set[RingReader]]] = field(default_factory=dict)  # bytes, and who needs them
+    staged: bool = False
+
+    def is_held_by(self, reader: RingReader) -> bool:
+        return any(reader in holders for _, holders in self.chunks.values())
+
+
+class Claims:
+    def __init__(self, first: RingReader) -> None:
+        """`first` is the reader of the simulation's own run, and has taken the ring over."""
+        self._first, self._ring = first, Ring(first.buffer, first.geometry)
+        self._marks = [AttachedMarks(first.buffer, first.geometry, n) for n in range(ring.MOST_ATTACHED)]
+        self._readers: dict[RingReader, AttachedMarks | None] = {first: None}
+        self._entries: dict[int, ClaimedEntry] = {}  # by serial, the oldest first
+        self._by_chunk: dict[int, ClaimedEntry] = {}
+        self.held_bytes = self._held_slots = 0
+        self._step: tuple[int, int] | None = None
+        self._step_bytes = self._most_step_bytes = 0
+        self._step_began_at, self._step_s, self._put_at = inf, FIRST_STEP_S, 0.0
+        self._was_full = False  # the rank has lately found no room
+        self._known = max(0, first.last_published)
+        for place in first.unsettled(self._known):
+            self._enter(place)
+        first.sharing = self
+
+    @property
+    def is_shared(self) -> bool:
+        return len(self._readers) > 1
+
+    def join(self, run_id: int) -> RingReader:
+        """A reader for an attached run. It begins with the next step, unless nothing has been read yet."""
+        self.catch_up()
+        first, free = self._first, [marks for marks in self._marks if marks not in self._readers.values()]
+        if not free:
+            raise HeadraceError(f"A ring has room for {ring.MOST_ATTACHED} attached runs: detach one.")
+        marks = min(free, key=lambda m: (m.header[ring.RUN_ID] != run_id, m.header[ring.RUN_ID] != 0))
+        header, reader = marks.header, RingReader(first.buffer)
+        was_here = header[ring.RUN_ID] == run_id
+        if first.has_read or not (was_here and header[ring.BESIDE] == first.predecessor != 0):
+            self._begin_anew(marks, run_id, was_here)
+        header[ring.BESIDE] = self._ring.header[ring.FEEDER]
+        reader.use_marks(marks)
+        reader.sharing, self._readers[reader] = self, marks
+        for entry in self._entries.values():
+            if entry.place.serial > reader.joined:
+                entry.waiting.add(reader)
+                for _, holders in entry.chunks.values():
+                    holders.add(reader)
+        return reader
+
+    def _begin_anew(self, marks: AttachedMarks, run_id: int, was_here: bool) -> None:
+        header, first = marks.header, self._first
+        unfiled = header[ring.UNFILED_INCARNATION], header[ring.UNFILED_STEP]
+        for word in range(ring.ATTACHED_HEADER_WORDS):
+            header[word] = 0
+        if was_here:  # the ring has gone on without it
+            unfiled = unfiled if unfiled[0] else (first.incarnation, 0)
+            header[ring.UNFILED_INCARNATION], header[ring.UNFILED_STEP] = unfiled
+        if first.has_read or first.predecessor:
+            header[ring.JOINED] = self._known
+            if (last := self._ring.published(self._known)) and (step := step_of(last)):
+                header[ring.LAST_INCARNATION_BEFORE], header[ring.LAST_STEP_BEFORE] = step
+        header[ring.RUN_ID] = run_id
+
+    def leave(self, reader: RingReader) -> None:
+        """An attached run gives up all its claims. Should it come back, its ledger hears of the gap."""
+        self.catch_up()
+        if not (marks := self._readers.pop(reader, None)):
+            return
+        marks.header[ring.BESIDE] = 0
+        for entry in [entry for entry in self._entries.values() if reader in entry.waiting]:
+            self._take_away(reader, entry)
+        if self._step:
+            reader.mark_unfiled(*self._step)
+        self.steer()
+
+    def catch_up(self) -> None:
+        while 0 < self._first.last_published - self._known <= self._ring.slots:
+            self._known += 1
+            self._enter(Place(self._ring.queue[self._known % self._ring.slots], self._known))
+
+    def _enter(self, place: Place) -> None:
+        entry = self._first.entry_at(place)
+        if isinstance(entry, PutEntry):
+            self._note_put(entry)
+        self._was_full |= isinstance(entry, TallyEntry)
+        step = step_of(entry) if entry else None
+        claimed = self._entries[place.serial] = ClaimedEntry(place, step, self._put_at, set(self._readers))
+        slot, seen = entry.first_chunk if isinstance(entry, PutEntry) else ring.NO_SLOT, set()
+        while slot not in seen and (chunk := self._first.chunk(slot, place.serial)):
+            seen.add(slot)
+            if not self._ring.get(slot, ring.FREED):
+                claimed.chunks[slot], self._by_chunk[slot] = (chunk.nbytes, set(self._readers)), claimed
+                self.held_bytes += chunk.nbytes
+            slot = chunk.next_chunk
+        claimed.slots += len(seen)
+        self._held_slots += claimed.slots
+
+    def _note_put(self, put: PutEntry) -> None:
+        if (put.incarnation, put.step) != self._step:
+            if put.put_at >= self._step_began_at:
+                self._step_s = put.put_at - self._step_began_at
+            self._step, self._step_began_at, self._step_bytes = (put.incarnation, put.step), put.put_at, 0
+        self._step_bytes, self._put_at = self._step_bytes + put.nbytes, put.put_at
+        self._most_step_bytes = max(self._most_step_bytes, self._step_bytes)
+        self._was_full |= put.kept < put.wanted and ring.CUT_REASONS[put.cut_reason] is Reason.RING_FULL
+
+    def steer(self) -> None:
+        """Only the simulation's own run can stop the stream. One whose keepers are away asks for nothing."""
+        asking = [reader for reader in self._readers if reader.is_heard and not reader.stopped]
+        self._ring.header_floats[ring.KEEP_RATE] = max(reader.keep_rate for reader in asking or [self._first])
+        self._ring.header[ring.STOPPED] = int(self._first.stopped)
+
+    def awaits(self, reader: RingReader, serial: int) -> bool:
+        return serial in self._entries and reader in self._entries[serial].waiting
+
+    def free(self, reader: RingReader, chunk_slot: int) -> None:
+        if entry := self._by_chunk.get(chunk_slot):
+            nbytes, holders = entry.chunks[chunk_slot]
+            holders.discard(reader)
+            if not holders:
+                del entry.chunks[chunk_slot], self._by_chunk[chunk_slot]
+                self.held_bytes -= nbytes
+                self._first.give_back_chunk(chunk_slot)
+
+    def settle(self, reader: RingReader, serial: int, staged: bool) -> None:
+        if not self.awaits(reader, serial):
+            return
+        entry = self._entries[serial]
+        for slot in list(entry.chunks):
+            self.free(reader, slot)
+        entry.waiting.remove(reader)
+        entry.staged |= staged
+        if not entry.waiting:
+            del self._entries[serial]
+            self._held_slots -= entry.slots
+            if 0 <= entry.place.slot < self._ring.slots:
+                self._first.give_back_entry(entry.place, entry.staged)
+
+    def laggards(self, now: float, has_gone: bool) -> dict[RingReader, float]:
+        """The runs that must let go of samples, each of those that were put before the time given."""
+        self.catch_up()
+        first, found = self._first, dict[RingReader, float]()
+        room = max(ring.LEAST_ROOM_MB * MB, first.reserved_bytes, ring.STEPS_OF_ROOM * self._most_step_bytes)
+        allowed = 0 if has_gone or self._was_full else min(room, first.capacity_bytes) // 2
+        self._was_full = False
+        nbytes, slots = self.held_bytes - allowed, self._held_slots - self._ring.slots // 2
+        due_at = now - (LEFT_S if has_gone else self._step_s / 2)
+        for entry in self._entries.values():
+            if (nbytes <= 0 and slots <= 0) or entry.put_at > due_at:
+                break
+            holders = {reader for _, holders in entry.chunks.values() for reader in holders}
+            if nbytes > 0 and holders and len(holders) < len(self._readers):
+                found |= dict.fromkeys(holders, nextafter(entry.put_at, inf))
+                nbytes -= sum(size for size, _ in entry.chunks.values())
+            if slots > 0 and len(entry.waiting) < len(self._readers):
+                found |= dict.fromkeys(entry.waiting, nextafter(entry.put_at, inf))
+                slots -= entry.slots
+        return found
+
+    def free_slots(self, reader: RingReader, put_before: float) -> bool:
+        """If slots are short, take a laggard's that only wait for its ledger. Returns whether any were."""
+        taken = False
+        for entry in list(self._entries.values()) if self._held_slots > self._ring.slots // 2 else ():
+            if entry.put_at >= put_before or not reader.has_passed(entry.place.serial):
+                break
+            is_behind = reader in entry.waiting and len(entry.waiting) < len(self._readers)
+            if is_behind and not entry.is_held_by(reader):
+                self._take_away(reader, entry)
+                taken = True
+        return taken
+
+    def _take_away(self, reader: RingReader, entry: ClaimedEntry) -> None:
+        reader.mark_unfiled(*(entry.step or (reader.incarnation, 0)))  # first, in case this feeder dies
+        self.settle(reader, entry.place.serial, staged=False)
+
+
+def step_of(entry: Entry) -> tuple[int, int] | None:
+    """The earliest that it tells of, with its incarnation."""
+    if isinstance(entry, TallyEntry):
+        return entry.incarnation, entry.first_step
+    return (entry.incarnation, max(0, entry.step)) if isinstance(entry, PutEntry | RelayedEntry) else None
+
+
+def own_part(
+    put: PutEntry, chunks: Chunks, share: float | None, draw: Permutation
+) -> tuple[PutEntry, Chunks]:
+    """The put as the rank would have published it for a run with that share, or for one that has stopped."""
+    if share is None:
+        return put._replace(
+            wanted=put.samples, kept=0, cut_reason=ring.CUT_REASONS.index(Reason.RUN_ENDED)
+        ), []
+    wanted = min(put.wanted, draw.kept(share))
+    kept = min(put.kept, wanted)
+    own = [
+        (slot, c if c.hi <= kept else c._replace(hi=kept, nbytes=c.nbytes * (kept - c.lo) // (c.hi - c.lo)))
+        for slot, c in chunks
+        if c.lo < kept
+    ]
+    return put._replace(wanted=wanted, kept=kept, keep_share=share), own

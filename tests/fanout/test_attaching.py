@@ -1,0 +1,68 @@
+"""What a launcher refuses to attach, and what it leaves in the directories."""
+
+import shutil
+
+import pytest
+
+from headrace import HeadraceError
+from headrace.core.attachments import on_one_stream, wanting_samples
+from headrace.core.run import Run
+from headrace.launch.attachment import Attachment, detach, open_first, settings_like
+from headrace.launch.rundir import create_run, free_keepers
+from headrace.ring.layout import MOST_ATTACHED
+
+SETTINGS = {"run": {"seed": 7}, "training": {"held_out_share": 0.1}, "staging": {"carry_over_dir": "mine"}}
+
+
+def new_run(directory, settings):
+    directory.mkdir()
+    create_run(directory, settings)
+    return Run.open(directory)
+
+
+@pytest.fixture
+def first(tmp_path):
+    return new_run(tmp_path / "first", SETTINGS)
+
+
+def test_a_new_run_has_the_first_ones_settings_and_keys_of_its_own(first, tmp_path):
+    other = new_run(tmp_path / "other", settings_like(first, {"training": {"replay_share": 0.2}}))
+    assert (other.config.run.seed, other.config.training.held_out_share) == (7, 0.1)
+    assert (other.config.training.replay_share, other.config.staging.carry_over_dir) == (0.2, "")
+    assert other.secret != first.secret and other.link_key != first.link_key
+    assert on_one_stream(first.directory) == []
+    Attachment(other, first)
+    assert (
+        on_one_stream(other.directory) == on_one_stream(first.directory) == [first.directory, other.directory]
+    )
+
+
+def test_other_draws_and_shared_secrets_are_refused(first, tmp_path, monkeypatch):
+    with pytest.raises(HeadraceError, match=r"run\.seed, training\.held_out_share"):
+        Attachment(new_run(tmp_path / "plain", {}), first)
+    other = new_run(tmp_path / "other", settings_like(first, {}))
+    shutil.copy(first.directory / "secret", other.directory)
+    for run in first, Run.open(other.directory):
+        with pytest.raises(HeadraceError, match="of its own"):
+            Attachment(run, first)
+    monkeypatch.setenv("HEADRACE_SECRET", "the same for every run")
+    with pytest.raises(HeadraceError, match="Unset HEADRACE_SECRET"):
+        open_first(first.directory)
+    assert on_one_stream(first.directory) == []
+
+
+def test_runs_are_limited_and_detach_clears_what_a_killed_launcher_left(first, tmp_path):
+    with free_keepers(1) as keepers:
+        settings = settings_like(first, {"run": {"keepers": keepers}})
+        *others, last = (new_run(tmp_path / f"other-{n}", settings) for n in range(MOST_ATTACHED + 1))
+        for other in others:
+            Attachment(other, first).ask_for_samples(other)
+        with pytest.raises(HeadraceError, match="headrace detach"):
+            Attachment(last, first)
+        with pytest.raises(HeadraceError, match=f"attach to {first.directory}"):
+            open_first(others[0].directory)
+        with pytest.raises(HeadraceError, match="attached to no run"):
+            detach(last)
+        assert detach(others[0]) is None
+    assert len(wanting_samples(first.directory)) == MOST_ATTACHED - 1
+    Attachment(last, first)

@@ -1,0 +1,270 @@
+"""Several runs on one ring, from a seed: a real rank and real feeders, whose network the test plays.
+
+The truth is the rank's receipts and the formula of its values. The ledger's part is played by sets of rows.
+"""
+
+from collections import Counter, defaultdict
+from random import Random
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from headrace.core.columns import Columns, parse_schema
+from headrace.core.config import MB, Config
+from headrace.core.messages import FeederAssignment
+from headrace.core.records import (
+    Doubted,
+    Dropped,
+    Held,
+    Missed,
+    Offered,
+    Phase,
+    Tapped,
+    Unrecorded,
+    unpack_rows,
+)
+from headrace.core.samples import Permutation
+from headrace.feeder.feeder import Feeder
+from headrace.feeder.outlets import share_out
+from headrace.producer.budget import Stopwatch
+from headrace.producer.rank import Rank
+from headrace.ring.claims import Claims
+from headrace.ring.declaration import declare
+from headrace.ring.layout import Geometry
+from headrace.ring.reader import RingReader
+
+SAMPLES, WORDS, KINDS = 24, 64, ("plain", "pairs")
+STEP_BYTES = len(KINDS) * SAMPLES * WORDS * 8
+
+
+def values(step, kind):
+    return np.arange(SAMPLES * WORDS).reshape(SAMPLES, WORDS) + (2 * step + KINDS.index(kind)) * 10**6
+
+
+class PlayedRun:
+    def __init__(self, number, keep_rate, from_step):
+        self.number, self.keep_rate, self.from_step = number, keep_rate, from_step
+        self.sends = self.files = True
+        self.phase, self.rows, self.counts, self.delivered = Phase.RUNNING, [], Counter(), defaultdict(set)
+        self.dead_feeders = set()
+
+    def hear(self, durable):
+        news = FeederAssignment(1, [], 0.25, self.phase, self.keep_rate, None, [], 4, [], durable)
+        self.source.reader.is_heard = True
+        self.feeder._hear(news)
+
+    def work(self):
+        feeder = self.feeder
+        feeder._read()
+        while self.sends and feeder._backlog.load:
+            if block := feeder._backlog.cut(0.5, 4):
+                self.receive(block)
+                block.put.answered(block, 99, taken=True)
+        if self.files:
+            feeder._event_buffer.resend(0)
+            for batch in feeder._report().event_batches:
+                self.rows += unpack_rows(batch.rows)
+                self.counts.update(batch.counts)
+                self.hear({feeder.id: batch.number})
+            self.hear({})
+
+    def receive(self, block):
+        put, span, schema = block.span.put, block.span, block.put.schema
+        indices = Permutation(0, put).indices(span.lo, span.hi)
+        parts = Columns(schema, len(span), np.concatenate(block.parts)).cut(0, len(span))
+        for field, part in zip(parse_schema(schema), parts, strict=True):
+            if later := {"x": [0], "target/x": [1]}.get(field.name):
+                assert part.tobytes() == values(put.step + later[0], put.kind)[indices].tobytes()
+        assert self.delivered[put].isdisjoint(range(span.lo, span.hi)), "it was sent twice"
+        self.delivered[put].update(range(span.lo, span.hi))
+
+    def check(self, receipts):
+        """Returns each step's fates, of which every sample has exactly one."""
+        offered = {(row.put.step, row.put.kind): row.put for row in self.rows if isinstance(row, Offered)}
+        missed_from = min((row.from_step for row in self.rows if isinstance(row, Missed)), default=np.inf)
+        counted = [range(r.first_step, r.last_step + 1) for r in self.rows if isinstance(r, Unrecorded)]
+        reasons, lost, fates = defaultdict(dict), defaultdict(set), defaultdict(Counter)
+        for row in self.rows:
+            for priority in (
+                range(row.span.lo, row.span.hi) if isinstance(row, Dropped | Held | Doubted) else ()
+            ):
+                if isinstance(row, Dropped):
+                    assert reasons[row.span.put].setdefault(priority, row.reason) == row.reason
+                elif row.process in self.dead_feeders:
+                    lost[row.span.put].add(priority)
+        for receipt in receipts:
+            put = offered.get((receipt.step, receipt.kind))
+            if receipt.step < self.from_step:
+                assert put is None
+            elif put is None:
+                assert receipt.step >= missed_from or any(receipt.step in steps for steps in counted)
+            else:
+                sent, dropped = self.delivered[put], reasons[put]
+                assert sent.isdisjoint(dropped) and sent <= set(range(receipt.kept))
+                assert sent | dropped.keys() | lost[put] == set(range(SAMPLES))
+                fates[put.step].update([*map(str, dropped.values()), *["sent"] * len(sent)])
+        assert {row.from_step for row in self.rows if isinstance(row, Tapped)} == {self.from_step} - {0}
+        assert self.counts["offered"] <= SAMPLES * len(receipts)
+        return fates
+
+
+class Node:
+    def __init__(self, seed, steps_of_room=8, slots=128):
+        self.now, self.random, geometry = 0.0, Random(seed), Geometry(slots, 4096)
+        self.buffer = bytearray(geometry.data_at + steps_of_room * STEP_BYTES)
+        self.rank = Rank(Config(), 0, self.buffer, geometry, Stopwatch(lambda: self.now), Random(seed))
+        self.rank.declare("pairs", declare(target_after=1, match="@row"))
+        self.host = SimpleNamespace(
+            random=self.random, now=lambda: self.now, after=lambda *_: None, sockets=lambda: 0
+        )
+        self.runs, self.receipts, self.step, self.claims = [], [], 0, None
+
+    def attach(self, keep_rate=1.0):
+        self.runs.append(run := PlayedRun(len(self.runs), keep_rate, self.step))
+        self._give_feeder(run)
+        run.hear({})
+        return run
+
+    def restart_feeder(self):
+        self.claims = None
+        for run in self.runs:
+            run.dead_feeders.add(run.feeder.id)
+            self._give_feeder(run)
+
+    def _give_feeder(self, run):
+        run.feeder = Feeder(self.host, Config(), "node", lambda: None)
+        if run.number:
+            self.claims = self.claims or Claims(self.runs[0].source.reader)
+        run.source = run.feeder.attach(
+            self.claims.join(run.number) if run.number else RingReader(self.buffer)
+        )
+
+    def advance(self, steps=1):
+        for _ in range(steps):
+            self.receipts += [
+                self.rank.put(self.step, kind, {"x": values(self.step, kind)}) for kind in KINDS
+            ]
+            self.step += 1
+            for _ in range(2):
+                self.now += 0.5
+                for run in self.random.sample(self.runs, len(self.runs)):
+                    run.work()
+                if self.claims:
+                    share_out(self.claims, {run.feeder: run.source for run in self.runs}, self.now, False)
+
+    def finish(self):
+        self.rank.close("finished")
+        for run in self.runs * 3:
+            run.sends = run.files = True
+            run.work()
+        self.rank.writer.reclaim()
+        assert self.rank.writer.extents.in_use == 0 and not self.rank.writer._live
+        return [run.check(self.receipts) for run in self.runs]
+
+
+def total(fates):
+    return sum(fates.values(), Counter())
+
+
+def test_the_rank_copies_at_the_highest_rate_and_each_run_takes_its_own_prefix():
+    node = Node(0)
+    for keep_rate in 0.25, 0.5, 0.125:
+        node.attach(keep_rate)
+    node.advance(20)
+    assert {receipt.kept for receipt in node.receipts} == {SAMPLES // 2}
+    for fates, kept in zip(node.finish(), (6, 12, 3), strict=True):
+        assert all(fates[step] == {"sent": 2 * kept, "keep_rate": 2 * (SAMPLES - kept)} for step in range(19))
+
+
+@pytest.mark.parametrize("laggard", [0, 1, 2])
+@pytest.mark.parametrize("fault", ["sends", "files", "both", "both, and no news for an heir"])
+def test_a_run_that_lags_costs_the_others_nothing_and_its_own_records_say_so(laggard, fault):
+    node = Node(1)
+    runs = [node.attach() for _ in range(3)]
+    node.advance(5)
+    runs[laggard].sends, runs[laggard].files = fault == "files", fault == "sends"
+    node.advance(60)
+    if "heir" in fault:
+        node.restart_feeder()
+    node.advance(60)
+    runs[laggard].sends = runs[laggard].files = True
+    node.advance(10)
+    assert not any(receipt.dropped for receipt in node.receipts)
+    for run, fates in zip(runs, node.finish(), strict=True):
+        assert fates[node.step - 3] == {"sent": 2 * SAMPLES}
+        if run is not runs[laggard] or fault == "files":
+            assert total(fates) == {"sent": (2 * node.step - 1) * SAMPLES, "no_target": SAMPLES}
+        elif "heir" not in fault:
+            assert total(fates)["lagged"] > 100 * SAMPLES and len(fates) == node.step
+        assert any(isinstance(row, Missed) for row in run.rows) == (run is runs[laggard] and "heir" in fault)
+        assert all(step in fates for step in range(65, node.step))  # the heir records all that it is left
+
+
+def test_a_run_that_is_attached_to_a_full_ring_gets_room_from_the_run_that_filled_it():
+    node = Node(2)
+    node.attach().sends = False
+    node.advance(20)
+    assert node.receipts[-1].dropped == {"ring_full": SAMPLES}
+    node.attach()
+    node.advance(20)
+    fates = node.finish()[1]
+    assert min(fates) == 20 and all(fates[step] == {"sent": 2 * SAMPLES} for step in range(23, 39))
+
+
+def test_a_run_that_is_attached_in_the_middle_of_a_step_begins_with_the_next():
+    node = Node(3)
+    node.attach()
+    node.advance(3)
+    node.receipts.append(node.rank.put(3, "plain", {"x": values(3, "plain")}))
+    node.step += 1
+    node.attach()
+    node.receipts.append(node.rank.put(3, "pairs", {"x": values(3, "pairs")}))
+    node.advance(3)
+    assert sorted(node.finish()[1]) == [4, 5, 6]
+
+
+def test_only_the_first_run_stops_the_stream_and_one_that_leaves_frees_the_ring():
+    node = Node(4)
+    first, other = node.attach(0.5), node.attach()
+    node.advance(3)
+    other.phase = Phase.DRAINING
+    node.advance(3)
+    assert node.receipts[-1].dropped == {"keep_rate": SAMPLES // 2}
+    assert other.check(node.receipts)[5] == {"run_ended": 2 * SAMPLES}
+    other.files = False
+    node.advance(3)
+    other.feeder.abandon()
+    node.claims.leave(node.runs.pop().source.reader)
+    first.phase = Phase.DRAINING
+    node.advance(2)
+    assert node.receipts[-1].dropped == {"run_ended": SAMPLES}
+    node.finish()
+
+
+def test_a_ring_with_no_run_attached_has_no_marks_for_any():
+    node, geometry = Node(5), Geometry(128, 4096)
+    node.attach(0.5)
+    node.advance(10)
+    node.finish()
+    assert not any(node.buffer[geometry.attached_at : geometry.data_at])
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_every_run_has_one_true_fate_for_every_sample_whatever_happens(seed, monkeypatch):
+    random = Random(seed)
+    monkeypatch.setattr("headrace.core.event_buffer.MAX_BYTES", random.choice([2000, 8 * MB]))
+    node = Node(seed, random.choice([2, 4, 8, 100]), random.choice([24, 64, 256]))
+    node.attach()
+    for _ in range(60):
+        node.advance(random.randint(1, 4))
+        run, chance = random.choice(node.runs), random.random()
+        if chance < 0.1 and len(node.runs) < 4 and not node.rank.writer.tallied[1] and node.runs[0].files:
+            node.attach(random.random())
+        elif chance < 0.2:
+            node.restart_feeder()
+        elif chance < 0.5:
+            run.keep_rate = random.choice([1.0, random.random()])
+        else:
+            run.sends, run.files = random.random() < 0.6, random.random() < 0.6
+    assert all(total(fates)["sent"] for fates in node.finish()[:1])

@@ -1,0 +1,32 @@
+"""A job that trains another run on the simulation of a job that is running."""
+
+import shlex
+
+import headrace
+from headrace.launch.rundir import free_keepers
+from tests.fanout.test_running import check, new_rig, see_new_samples_used
+from tests.slurm.test_jobs import User
+from tests.system.rig import HEADRACE, until
+
+
+def test_a_job_is_attached_by_one_command_follows_its_requeue_and_ends_with_the_stream(site, tmp_path):
+    user, other = User(site, tmp_path, nodes=2), new_rig(tmp_path, "other")
+    user.edit("run.toml", "# ranks = 0", "ranks = 1")
+    programs = ("--simulation", shlex.join(user.command("simulation")))
+    first = user.submit(1, *programs, "--training", shlex.join(user.command("training")))
+    see_new_samples_used(user, user)
+    training = shlex.join(other.command("training"))
+    second = user.submit(1, "--attach-as", other.directory, "--training", training, "--drain-s=0")
+    see_new_samples_used(user, user, other)
+    user.warn(second)
+    until(lambda: "After 1 requeue" in user.output(second))
+    see_new_samples_used(user, user, other)
+    user.notes.flag("finish")
+    for job in first, second:
+        state, said = user.await_end(job)
+        assert state == "COMPLETED", said
+
+    assert not user.bring_home(keepers=1).open_ranges()
+    with free_keepers(1) as (address,):
+        site.run(*HEADRACE, "move", other.directory, "--keepers", address)
+        check(other, user, headrace.Ledger.open(other.directory, at_hand=True), is_cut=True)
