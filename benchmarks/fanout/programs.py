@@ -34,15 +34,15 @@ def train(notes: Path, compute_s: float) -> None:
     trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters(), 1e-9))
     with (notes / f"used-{name}").open("a", buffering=1) as file:
         for batch in trainer.batches(BATCH):
-            began, x = time.monotonic(), batch["x"]
-            if x[:, [0, -1]].tolist() != [[sample.index, sample.step] for sample in batch.ids]:
+            began, x, samples = time.monotonic(), batch["x"], batch.kinds["default"]
+            if x[:, [0, -1]].tolist() != [[sample.index, sample.step] for sample in samples.ids]:
                 (notes / "wrong").touch()
             loss = model(x[:, :64]).square().mean()
             loss.backward()
             slowed = 10 if (notes / f"slow-{name}").exists() else 1
             time.sleep(max(0.0, began + slowed * compute_s - time.monotonic()))
             if trainer.step(loss).version is not None:
-                file.write(f"{time.monotonic()} {int(sum(batch.fresh))}\n")
+                file.write(f"{time.monotonic()} {int(sum(samples.fresh))}\n")
 
 
 if __name__ == "__main__":
