@@ -19,6 +19,7 @@ nav:
           - Held-out error: guides/evaluation.md
           - GPUs: guides/gpus.md
           - One model on several GPUs: guides/teams.md
+          - Several models on one stream: guides/several-models.md
       - Running:
           - Sizing a run: guides/sizing.md
           - Slurm: guides/slurm.md

@@ -18,6 +18,8 @@ def simulate(notes: Path, step_mb: float) -> None:
     samples[:] = np.arange(len(samples))[:, None]
     with headrace.Producer() as out, (notes / f"puts-{out.rank}").open("w", buffering=1) as file:
         out.reserve(3 * samples.nbytes)
+        while not (notes / "used-first").exists():  # or a backlog would flatter the run that is alone
+            time.sleep(0.1)
         began = time.monotonic()
         for step in itertools.count():
             time.sleep(max(0.0, began + step * STEP_S - time.monotonic()))

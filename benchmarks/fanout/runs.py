@@ -120,6 +120,7 @@ def measure(directory: Path, seconds: float, step_mb: float) -> dict[str, Any]:
             kept[case], block_ms[case] = round(min(shares), 3), site.block_ms(window)
 
         site.settle()
+        time.sleep(2 * SETTLE_S)  # they use up what came while their trainers started
         note("four", site.watch(seconds))
         for victim in "first", "second":
             for fault in FAULTS:

@@ -166,7 +166,7 @@ class RingSource:
         return False
 
     def stop_awaiting_news(self) -> None:
-        """For a ring that other runs need. I19: the run may have closed, so what was read is never sent."""
+        """For a ring that other runs need. The run may have closed, so what was read is never sent (I19)."""
         if self._awaits_news:
             self._awaits_news = False
             self.reader.write_off_inherited()
