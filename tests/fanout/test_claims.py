@@ -29,7 +29,7 @@ from headrace.feeder.feeder import Feeder
 from headrace.feeder.outlets import share_out
 from headrace.producer.budget import Stopwatch
 from headrace.producer.rank import Rank
-from headrace.ring.claims import Claims
+from headrace.ring.claims import RingClaims
 from headrace.ring.declaration import declare
 from headrace.ring.layout import Geometry
 from headrace.ring.reader import RingReader
@@ -135,7 +135,7 @@ class Node:
     def _give_feeder(self, run):
         run.feeder = Feeder(self.host, Config(), "node", lambda: None)
         if run.number:
-            self.claims = self.claims or Claims(self.runs[0].source.reader)
+            self.claims = self.claims or RingClaims(self.runs[0].source.reader)
         run.source = run.feeder.attach(
             self.claims.join(run.number) if run.number else RingReader(self.buffer)
         )

@@ -22,7 +22,7 @@ from headrace.feeder.feeder import Feeder
 from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT, SPARE_LINKS
 from headrace.ledger.traces import swap_trace
-from headrace.ring.claims import Claims
+from headrace.ring.claims import RingClaims
 from headrace.ring.layout import MOST_ATTACHED
 from headrace.ring.notes import notes_of_node
 from headrace.ring.reader import RingReader
@@ -38,7 +38,7 @@ MOST_LEFT_RINGS = 256  # of ranks that have gone, whose records wait for one run
 
 
 @dataclass
-class Outlet:
+class RunOutlet:
     run: Run
     host: RealHost
     feeder: Feeder
@@ -49,7 +49,7 @@ class Outlet:
 class SharedRing:
     first: RingSource
     on_unused: Callable[[], None]
-    claims: Claims | None = None  # from when a run was first attached
+    claims: RingClaims | None = None  # from when a run was first attached
     sources: dict[Feeder, RingSource] = field(default_factory=dict)
     is_done: bool = False  # for some run
 
@@ -57,7 +57,7 @@ class SharedRing:
 class Outlets:
     def __init__(self, host: RealHost, run: Run, node: str | None, ip: str, first: Feeder) -> None:
         self._host, self._run, self._node, self._ip, self._first = host, run, node, ip, first
-        self._outlets: dict[str, Outlet] = {}  # by the name of its link
+        self._outlets: dict[str, RunOutlet] = {}  # by the name of its link
         self._ended: set[str] = set()  # links that are not opened again
         self._rings: dict[RingSource, SharedRing] = {}
         self._stopped_at = inf  # the stream
@@ -170,7 +170,7 @@ class Outlets:
         with suppress(OSError):  # without a port, it only relays for nobody
             feeder.uplink.address = host.listen(f"{self._ip}:0", feeder.uplink, limit=FANOUT + SPARE_LINKS)
         threading.Thread(target=leave_trace, name="headrace-trace", daemon=True).start()
-        self._outlets[name] = outlet = Outlet(run, host, feeder)
+        self._outlets[name] = outlet = RunOutlet(run, host, feeder)
         for shared in self._rings.values():
             if not shared.first.hung_up:
                 self._tap(shared, outlet)
@@ -178,9 +178,9 @@ class Outlets:
             self._is_ticking = True
             self._host.after(TICK_S, self._tick)
 
-    def _tap(self, shared: SharedRing, outlet: Outlet) -> None:
+    def _tap(self, shared: SharedRing, outlet: RunOutlet) -> None:
         if not outlet.feeder.has_signed_off:
-            shared.claims = shared.claims or Claims(shared.first.reader)
+            shared.claims = shared.claims or RingClaims(shared.first.reader)
             reader = shared.claims.join(outlet.run.config.run.id)
             source = shared.sources[outlet.feeder] = outlet.feeder.attach(
                 reader, lambda: self._note_done(shared)
@@ -238,7 +238,7 @@ class Outlets:
                 share_out(shared.claims, shared.sources, now, shared.first.hung_up)
 
 
-def share_out(claims: Claims, sources: dict[Feeder, RingSource], now: float, has_gone: bool) -> None:
+def share_out(claims: RingClaims, sources: dict[Feeder, RingSource], now: float, has_gone: bool) -> None:
     """Take their claims from the runs that lag on one ring."""
     laggards = claims.laggards(now, has_gone)
     for feeder, source in sources.items():

@@ -41,7 +41,7 @@ class ClaimedEntry:
         return any(reader in holders for _, holders in self.chunks.values())
 
 
-class Claims:
+class RingClaims:
     def __init__(self, first: RingReader) -> None:
         """`first` is the reader of the simulation's own run, and has taken the ring over."""
         self._first, self._ring = first, Ring(first.buffer, first.geometry)
