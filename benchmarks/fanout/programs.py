@@ -10,7 +10,7 @@ import numpy as np
 
 import headrace
 
-STEP_S, SAMPLE_WORDS, BATCH = 0.25, 16384, 64
+STEP_S, SAMPLE_WORDS, BATCH = 0.25, 16384, 256
 
 
 def simulate(notes: Path, step_mb: float) -> None:

@@ -37,8 +37,10 @@ class ClaimedEntry:
     chunks: dict[int, tuple[int, set[RingReader]]] = field(default_factory=dict)  # bytes, and who needs them
     staged: bool = False
 
-    def is_held_by(self, reader: RingReader) -> bool:
-        return any(reader in holders for _, holders in self.chunks.values())
+    @property
+    def holders(self) -> set[RingReader]:
+        """Those that need some of its data."""
+        return {reader for _, holders in self.chunks.values() for reader in holders}
 
 
 class RingClaims:
@@ -48,6 +50,7 @@ class RingClaims:
         self._marks = [AttachedMarks(first.buffer, first.geometry, n) for n in range(ring.MOST_ATTACHED)]
         self._readers: dict[RingReader, AttachedMarks | None] = {first: None}
         self._entries: dict[int, ClaimedEntry] = {}  # by serial, the oldest first
+        self._with_data: dict[int, ClaimedEntry] = {}  # those of them whose chunks are not all back
         self._by_chunk: dict[int, ClaimedEntry] = {}
         self.held_bytes = self._held_slots = 0
         self._step: tuple[int, int] | None = None
@@ -123,11 +126,16 @@ class RingClaims:
         step = step_of(entry) if entry else None
         claimed = self._entries[place.serial] = ClaimedEntry(place, step, self._put_at, set(self._readers))
         slot, seen = entry.first_chunk if isinstance(entry, PutEntry) else ring.NO_SLOT, set()
-        while slot not in seen and (chunk := self._first.chunk(slot, place.serial)):
+        while (
+            slot not in seen
+            and slot not in self._by_chunk
+            and (chunk := self._first.chunk(slot, place.serial))
+        ):
             seen.add(slot)
             if not self._ring.get(slot, ring.FREED):
                 claimed.chunks[slot], self._by_chunk[slot] = (chunk.nbytes, set(self._readers)), claimed
                 self.held_bytes += chunk.nbytes
+                self._with_data[place.serial] = claimed
             slot = chunk.next_chunk
         claimed.slots += len(seen)
         self._held_slots += claimed.slots
@@ -158,6 +166,8 @@ class RingClaims:
                 del entry.chunks[chunk_slot], self._by_chunk[chunk_slot]
                 self.held_bytes -= nbytes
                 self._first.give_back_chunk(chunk_slot)
+                if not entry.chunks:
+                    del self._with_data[entry.place.serial]
 
     def settle(self, reader: RingReader, serial: int, staged: bool) -> None:
         if not self.awaits(reader, serial):
@@ -182,16 +192,19 @@ class RingClaims:
         self._was_full = False
         nbytes, slots = self.held_bytes - allowed, self._held_slots - self._ring.slots // 2
         due_at = now - (LEFT_S if has_gone else self._step_s / 2)
-        for entry in self._entries.values():
-            if (nbytes <= 0 and slots <= 0) or entry.put_at > due_at:
+        for entry in self._with_data.values():
+            if nbytes <= 0 or entry.put_at > due_at:
                 break
-            holders = {reader for _, holders in entry.chunks.values() for reader in holders}
-            if nbytes > 0 and holders and len(holders) < len(self._readers):
+            if len(holders := entry.holders) < len(self._readers):
                 found |= dict.fromkeys(holders, nextafter(entry.put_at, inf))
                 nbytes -= sum(size for size, _ in entry.chunks.values())
-            if slots > 0 and len(entry.waiting) < len(self._readers):
-                found |= dict.fromkeys(entry.waiting, nextafter(entry.put_at, inf))
+        for entry in self._entries.values():
+            if slots <= 0 or entry.put_at > due_at:
+                break
+            if len(entry.waiting) < len(self._readers):
                 slots -= entry.slots
+                for reader in entry.waiting:
+                    found[reader] = max(found.get(reader, 0.0), nextafter(entry.put_at, inf))
         return found
 
     def free_slots(self, reader: RingReader, put_before: float) -> bool:
@@ -201,7 +214,7 @@ class RingClaims:
             if entry.put_at >= put_before or not reader.has_passed(entry.place.serial):
                 break
             is_behind = reader in entry.waiting and len(entry.waiting) < len(self._readers)
-            if is_behind and not entry.is_held_by(reader):
+            if is_behind and reader not in entry.holders:
                 self._take_away(reader, entry)
                 taken = True
         return taken
