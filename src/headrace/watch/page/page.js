@@ -207,7 +207,7 @@ function draw() {
   drawVerdict(seen.verdict);
   $("main").hidden = !seen.as_of;
   // Charts take the room that the other panels leave.
-  if (seen.as_of) [drawLedger, drawTrainers, drawPlumbing, drawMembers, drawBlocks, drawLoss, drawRuns, drawMap, drawClock, drawPhases].forEach((panel) => panel(seen));
+  if (seen.as_of) [drawRuns, drawLedger, drawTrainers, drawPlumbing, drawMembers, drawBlocks, drawLoss, drawMap, drawClock, drawPhases].forEach((panel) => panel(seen));
   drawFreshness();
 }
 
