@@ -1,0 +1,50 @@
+# Several runs on one ring
+
+**The problem.** Users train a few models at once, since a stream passes only once. The only way was a `Producer` for each run in every rank. That changes the simulation,
+and the copies and deadlines add up: an outside study saw 25 ms a step with two runs, against 7 ms with one.
+
+**The choice.** Each model is a whole run. The feeder has one ordinary `Feeder` for each, with that run's keys, so no keeper, stager, trainer or message changed.
+Each reads the same ring through its own marks, and `ring/claims.py` merges them into the one set that the rank sees. The rank's side gained only a gap in its layout.
+
+## Options
+
+Only the last was built. The others were rejected on paper, so they have no figures.
+
+| Option | Why not |
+|---|---|
+| One grid with several sequences of versions | About 48 files assume one, and the models would share every outage. |
+| The feeder copies each put into a second ring for each run | It needs no marks, but a copy and a ring's memory for each run. The first run could still fill the rank's ring, so claims must be revocable anyway. |
+| A feeder process for each run | The rank would have to merge the marks and revoke claims, in Python and in C, inside its deadline. Under Slurm one job would start processes on another's nodes. |
+| A quota for each run, with nothing revoked | A paused run keeps what it has. A ring holds three steps, so three pauses at different times starve the fourth run. A crowded step pins every slot at once. |
+| Attached runs' marks in the feeder's memory | An heir could not tell what had been sent, nor where a run had joined. It would have to write off every backlog. |
+| **Marks for each run in the ring, and claims that can be lost** | 7 MB of address space in each ring, untouched while a run is alone. |
+
+## The rules, and why each is there
+
+- **Half the ring.** A ring has room for three steps, or 64 MB. Above half of that, the oldest entries are taken from whoever still holds them, but only if another run has finished with them.
+  So runs that are all behind keep the whole ring, as one does alone. Nothing is taken within half a step of its put, or in a tight ring the first run to finish would cut the others short.
+  The feeder does not know the limit that a rank has set itself, so a put that was cut as `ring_full` also counts as pressure.
+- **Slots are taken too.** Data comes back when it is dropped, but a slot only when its rows are durable, which never happens under paused keepers. After 4,096 slots the others would starve.
+  So those go back early, and two words in the ring say from which step. Only if the feeder then dies does that become an open range.
+- **A run's share is stored with the put.** An heir has another keep rate. With that it would drop as `keep_rate` what its predecessor had sent.
+- **Only silent links are cut.** A block on a link pins its chunk. Closing every such link would put a healthy but slow run's blocks in doubt.
+- **The first run owns the stream.** Its launcher ends the ranks and the feeders, so its close waits up to 7 s for the other runs' outlets to sign off.
+- **Attaching is a link in a directory,** not a message. No secret commands another run, nothing runs on the simulation's nodes, and it survives the loss of every keeper.
+  It costs a run that is alone one look at a directory twice a second on each node, and at most 100 a second in all.
+
+## Figures
+
+[Performance](../docs/performance.md) has the current ones. With the first form of the benchmark, `block_ratio` was 0.85, 0.90 and 0.96.
+
+## Wrong guesses
+
+- I first had a run pass over every entry while it waited for its keepers after a feeder's death, as it may not read until it knows that the run has not closed. The first test on real
+  processes killed both, and got an open range where every record could have been had. Now it writes off what its predecessor had read, which is safe either way, and reads on.
+- A put that a run had passed over kept its slot for another run's sake, while its data went back to the rank. An heir would have sent those bytes. I found that by reading; the put is now marked.
+- The first benchmark had batches of 64, and its "fast" runs used only 1,512 to 1,660 of the stream's 2,048 samples a second. It measured the time of a version on shared cores and one disk:
+  0.925 to 0.939 with four runs and no fault at all, and a `goodput_kept` of 0.899, 0.934 and 0.950. With batches of 256, those runs use the whole stream, so a lost sample shows.
+
+## Not done
+
+The simulator and the outside check run only one run. `tests/fanout/test_claims.py` plays several from a seed on real ranks and feeders, without their networks.
+The feeder is one thread, so its runs share what it can send. `headrace plan` does not know of attached runs.
