@@ -6,8 +6,8 @@ plugin accepts 4,096 blocks of each variable, and any number of variables.
 A rank of a block-structured code with detailed chemistry writes 3,900 blocks of 8 x 8 x 8 cells for each of 400
 variables. The plugin takes over 500 ms of processor time in a step, beyond what ADIOS2's null engine takes.
 
-Cause: every drop is reported, so a block that there is no time to copy is still described and kept (`Engine::put`,
-`Blocks::add` in clients/adios2), at about a microsecond each. No deadline bounds that.
+Cause: every drop is reported, so a block that there is no time to copy is still compared and counted
+(`Engine::pass_over` in clients/adios2). No deadline bounds that.
 """
 
 import _common as common
