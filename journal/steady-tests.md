@@ -74,3 +74,7 @@ A third such failure was [a bug in the plugin](bugs/bug-842-plugin-loses-its-fir
 `test_a_launcher_that_ends_never_takes_a_joining_bridge_from_its_writer` failed once under load, and then in 1 of 60 tries on three busy cores: the writer said "Failed during startup", and died of SIGSEGV.
 This one was ours. The bridge put its end off until `Open` had returned, but the writer's main thread may not yet have woken to take the reader on. Having it first wait for a step, for up to 3 s, left 1 crash in 200 tries, with no message.
 Now it also closes the stream before it ends: none in 400.
+
+## A test of turns timed the machine
+
+In `test_crowds.py` a Python rank makes 12,000 puts a step. On busy cores the deadline left three parts of 24 with nothing. Its clock now runs at a tenth; `test_late.py` has turns under the deadline, by a counted clock.

@@ -1,11 +1,13 @@
 """Steps with more puts than the ring has records for."""
 
+import time
 from itertools import count
 
 import numpy as np
 import pytest
 
 from headrace.core.records import Offered, RankClosed, Unrecorded
+from headrace.producer.budget import Stopwatch
 from tests.producer.rig import each_client
 from tests.producer.test_late import BOX, costed_rank
 from tests.producer.test_unruly import at_each_call
@@ -35,7 +37,11 @@ def test_a_rank_has_at_most_256_kinds(world):
 
 
 @each_client
-def test_every_part_of_a_crowded_mesh_has_its_turn_and_every_sample_is_counted(make_world):
+def test_every_part_of_a_crowded_mesh_has_its_turn_and_every_sample_is_counted(make_world, monkeypatch):
+    # Python needs most of a step's 400 ms for these puts, so on a busy machine the deadline would decide.
+    began = time.monotonic()
+    slow = Stopwatch(lambda: began + (time.monotonic() - began) / 10)
+    monkeypatch.setattr("headrace.producer.producer.Stopwatch", lambda *_: slow)
     world = make_world("", groups=1, members=1, every_s=0.002)
     world.feeder()
     out, x, kept = world.producer(), np.zeros(1), np.zeros((2, 6000))
