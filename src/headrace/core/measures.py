@@ -28,6 +28,8 @@ Maxima = Annotated[
 Ranges = Annotated[tuple[tuple[Natural, MetricValue, MetricValue], ...], Meta(max_length=MOST_RANGES)]
 # Named numbers: each with its mean, and how many samples that is over.
 Means = Annotated[tuple[tuple[MetricName, MetricValue, Weight], ...], Meta(max_length=MOST_METRICS)]
+# The root mean square of the weights, from a few of them, and 0 in most versions. See core/divergence.py.
+WeightSize = Annotated[float, Meta(ge=0, le=LARGEST_METRIC)]
 T = TypeVar("T")
 
 
@@ -35,6 +37,7 @@ class Measures(Struct, frozen=True, array_like=True):
     metrics: Means = ()  # the user's
     maxima: Maxima = ()
     ranges: Ranges = ()  # the stager adds these
+    weight_size: WeightSize = 0.0
 
 
 def pool(parts: Iterable[Measures | None]) -> Measures | None:
@@ -42,7 +45,9 @@ def pool(parts: Iterable[Measures | None]) -> Measures | None:
     given: dict[str, list[tuple[float, int]]] = {}
     maxima: dict[int, float] = {}
     ranges: dict[int, tuple[int, float, float]] = {}
+    size = 0.0
     for part in filter(None, parts):
+        size = max(size, part.weight_size)
         for name, mean, samples in part.metrics:
             given.setdefault(name, []).append((mean, samples))
         for place, value in part.maxima:
@@ -51,8 +56,8 @@ def pool(parts: Iterable[Measures | None]) -> Measures | None:
             _, least, most = ranges.get(field, (field, low, high))
             ranges[field] = field, min(low, least), max(high, most)
     metrics = tuple((name, *_weighted_mean(given[name])) for name in sorted(given)[:MOST_METRICS])
-    pooled = Measures(metrics, tuple(sorted(maxima.items())), tuple(ranges.values())[:MOST_RANGES])
-    return pooled if metrics or maxima or ranges else None
+    pooled = Measures(metrics, tuple(sorted(maxima.items())), tuple(ranges.values())[:MOST_RANGES], size)
+    return pooled if metrics or maxima or ranges or size else None
 
 
 def pool_means(*parts: Means) -> Means:

@@ -12,7 +12,7 @@ const REASONS = {
   buffer_full: ["shed", "evicted unseen"], too_old: ["shed", "over max_age_s"],
   deadline: ["waste", "no time to copy"], ring_full: ["waste", "no room to copy"],
   no_target: ["shed", "no later step"], target_dropped: ["waste", "later step not copied"],
-  held_out_overlap: ["shed", "window partly held out"],
+  held_out_overlap: ["shed", "window partly held out"], lagged: ["waste", "behind another run"],
   skipped: ["waste", "batch skipped"], non_finite: ["critical", "gradient refused"],
   fatal: ["critical", "killed its trainers"],
   corrupt: ["critical", "damaged in the ring"], lost: ["critical", "its node died"],
@@ -74,14 +74,15 @@ function drawBlocks({ blocks: { points, limit_ms, unexcused_ms, steps_each }, ma
   plot.add("text", { x: plot.right, y: y - 5, "text-anchor": "end", style: "fill: var(--critical); font-weight: 650" }, `${limit_ms} ms limit`);
 }
 
-function drawLedger({ samples, rates, exact, phase, at_least, lost_processes }) {
+function drawLedger({ samples, rates, exact, phase, at_least, lost_processes, losses_age_s }) {
+  const age = (reason) => (/^(link_)?lost$/.test(reason) && losses_age_s >= 1 ? `, as of ${whole(losses_age_s)} s ago` : "");
   const drops = Object.entries(samples.dropped).filter(([, n]) => n !== 0).sort((a, b) => b[1] - a[1]);
   const rows = [
     ["used", "used", "", samples.used],
     samples.held_out && ["held", "held out", "never trained on", samples.held_out],
     ["flight", "in flight", "", samples.in_flight],
     ...drops.map(([reason, n]) => [REASONS[reason]?.[0] ?? "waste", `dropped: ${reason}`,
-      n === null ? `${whole(lost_processes)} process(es) lost, see --exact` : REASONS[reason]?.[1], n]),
+      n === null ? `${whole(lost_processes)} process(es) lost, see --exact` : (REASONS[reason]?.[1] ?? "") + age(reason), n]),
     samples.open && ["waste", "open", "records never left their node", samples.open],
     [samples.unaccounted ? "critical" : "rule", "unaccounted", "", samples.unaccounted],
   ].filter(Boolean);
@@ -124,6 +125,15 @@ function drawLoss({ curves, loss, held_out_loss, held_out_steps = [], scores = {
     plot.add("polyline", { points: path.join(" "), fill: "none", stroke: colour, "stroke-width": width, "stroke-linejoin": "round" });
     if (path.length) plot.add("circle", { cx: path.at(-1)[0], cy: path.at(-1)[1], r: 3, fill: colour });
   }
+}
+
+function drawRuns({ runs = [] }) {
+  $("#runs").hidden = !runs.length;
+  put("#runs .figures", runs.map(({ run, phase, version, held_out_loss, held_out_steps }) => {
+    const covered = (held_out_steps ?? []).map(([first, last]) => `${first}–${last}`).join(", ");
+    const label = [run.split("/").pop(), phase, version > 0 && `version ${version}`, covered && `steps ${covered}`];
+    return figure(digits(held_out_loss), label.filter(Boolean).join(", "), "color: var(--held)");
+  }));
 }
 
 function drawTrainers({ grid, trainer_states }) {
@@ -199,7 +209,7 @@ function draw() {
   drawVerdict(seen.verdict);
   $("main").hidden = !seen.as_of;
   // Charts take the room that the other panels leave.
-  if (seen.as_of) [drawLedger, drawTrainers, drawPlumbing, drawMembers, drawBlocks, drawLoss, drawMap, drawClock, drawPhases].forEach((panel) => panel(seen));
+  if (seen.as_of) [drawRuns, drawLedger, drawTrainers, drawPlumbing, drawMembers, drawBlocks, drawLoss, drawMap, drawClock, drawPhases].forEach((panel) => panel(seen));
   drawFreshness();
 }
 
