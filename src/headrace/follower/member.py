@@ -53,7 +53,7 @@ class TreeMember(Receiver):
             self._ask(root.address)
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
-        """A parent begins a file only once this has told it that the last is whole. Any thread may call it."""
+        """A parent begins a file only once it has heard that the last is whole. Any thread may call it."""
         if isinstance(message, FileChunk) and (parent := self._parent) and link is parent[0]:
             file, offset = message.file, message.offset
             if self._arriving is None and offset == 0 < file.nbytes <= MAX_FILE_BYTES:
