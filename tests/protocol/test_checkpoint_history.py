@@ -8,7 +8,7 @@ import pytest
 
 from headrace.core.checkpoints import best_first
 from headrace.core.config import MB, TrainingSettings
-from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, FileRef, Score
+from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, FileRef, MeanScore
 from headrace.protocol.log.checkpoint_history import MOST_KEPT, CheckpointHistory
 from tests.protocol.script import KEEPERS, story
 
@@ -112,10 +112,10 @@ def test_a_named_score_keeps_its_best_checkpoint_whether_it_comes_before_the_com
     for version in range(50, 3000, 50):
         values = [random.random() for _ in range(3)]
         skills[version] = (values[0] + 3 * values[1]) / 4
-        scores = [Score(version + 2, values[0], 1), Score(version + 2, values[1], 3)]
+        scores = [MeanScore(version + 2, values[0], 1), MeanScore(version + 2, values[1], 3)]
         scores += [
-            Score(version - 1, -5.0, 1),
-            Score(version + 3, values[2], 1),
+            MeanScore(version - 1, -5.0, 1),
+            MeanScore(version + 3, values[2], 1),
         ]  # too early, and not the first
         events = [partial(history.note_named_score, "skill", score) for score in scores]
         events.append(partial(history.add, commit_of(version), 0))

@@ -496,16 +496,16 @@ class Scored(Record):
     scores: Means
 
 
-class Score(Struct, frozen=True, array_like=True):
+class MeanScore(Struct, frozen=True, array_like=True):
     """One name's, as the mean of all that were given for a version."""
 
     version: int
     value: float
     weight: int
 
-    def pooled(self, other: "Score") -> "Score":
+    def pooled(self, other: "MeanScore") -> "MeanScore":
         ((_, value, weight),) = pool_means(*((("", each.value, each.weight),) for each in (self, other)))
-        return Score(self.version, value, weight)
+        return MeanScore(self.version, value, weight)
 
 
 class KeptCheckpoint(Struct, frozen=True, array_like=True):
@@ -516,7 +516,7 @@ class KeptCheckpoint(Struct, frozen=True, array_like=True):
     used: int = 0  # the samples that it was trained on
     loss: float | None = None  # the mean of its last few versions' training losses
     score: Evaluated | None = None  # the first evaluation at or after its version
-    scores: dict[str, Score] = {}  # the same, for each name
+    scores: dict[str, MeanScore] = {}  # the same, for each name
     best_by: str = ""  # the setting, so that whoever reads the pointer ranks checkpoints as the leader does
 
     @property
@@ -539,10 +539,10 @@ class SavedMetrics(Record):
 Entry = EventBatch | Joined | Lost | Receipts | Version | Commit | PhaseChange | SavedMetrics | Scored
 
 
-def scores_in(entry: Entry) -> list[tuple[str, Score]]:
+def scores_in(entry: Entry) -> list[tuple[str, MeanScore]]:
     """The named scores that it brings, from trainers or from a follower."""
     given = entry.scores if isinstance(entry, EventBatch) else (entry,) if isinstance(entry, Scored) else ()
-    return [(name, Score(each.version, value, n)) for each in given for name, value, n in each.scores]
+    return [(name, MeanScore(each.version, value, n)) for each in given for name, value, n in each.scores]
 
 
 class Segment(Struct, array_like=True):

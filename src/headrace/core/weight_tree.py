@@ -53,7 +53,7 @@ class Pulse:
 
 
 @dataclass(slots=True)
-class _Child:
+class _Offshoot:
     address: str
     pulse: Pulse
     has: int  # the latest version that it holds, or is being sent
@@ -71,7 +71,7 @@ class Branch(Receiver):
         self.standing: Standing | None = None
         self.newest: WeightsFile | None = None
         self.transfers_s: deque[float] = deque(maxlen=3)  # what the last few took
-        self._children: dict[Link, _Child] = {}
+        self._children: dict[Link, _Offshoot] = {}
         self._beat_at = 0.0
 
     @property
@@ -123,7 +123,7 @@ class Branch(Receiver):
         reachable = [child for child in self._children.values() if child.address not in follow.avoid]
         if self.standing and len(self._children) < self._places + SPARE_PLACES * (not reachable):
             link.receiver = self
-            self._children[link] = child = _Child(follow.address, Pulse(link, self._clock), follow.has)
+            self._children[link] = child = _Offshoot(follow.address, Pulse(link, self._clock), follow.has)
             link.send(self.standing)
             return self._feed(link, child)
         if smallest := min(reachable, key=lambda each: each.followers, default=None):
@@ -131,7 +131,7 @@ class Branch(Receiver):
         link.send(Redirect(smallest.address) if smallest else Unavailable())
         link.finish()
 
-    def _feed(self, link: Link, child: _Child) -> None:
+    def _feed(self, link: Link, child: _Offshoot) -> None:
         newest, restored_at = self.newest, self.standing.restore[0] if self.standing else 0
         # What came before a restore or a retrain may be undone, and even of another model.
         if child.sending is None and newest and newest.version > max(child.has, restored_at - 1):

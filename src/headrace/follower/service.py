@@ -35,7 +35,7 @@ CHECKPOINT_AFTER_S = 3.0  # with no stager. Sooner, a crowd would compete with t
 WARN_AFTER_S = 10.0
 
 
-class Finding(NamedTuple):
+class KeepersWord(NamedTuple):
     """What the keepers, or their disks, had to say."""
 
     donor: Member | None = None
@@ -85,7 +85,7 @@ class FollowerService:
             self._is_looking = True
             self.host.in_thread(partial(self._find, failed), self._on_found)
 
-    def _find(self, failed: int) -> Finding:
+    def _find(self, failed: int) -> KeepersWord:
         """On a thread."""
         with suppress(HeadraceError):  # each Slurm job moves the keepers, and the file may be half written
             self._run = Run.open(self._run.directory)
@@ -95,20 +95,20 @@ class FollowerService:
         donor = answer.donor if answer and answer.pointer.phase is not Phase.CLOSED else None
         try:
             if donor and not (self._only_checkpoints or (failed and is_due)):
-                return Finding(donor, own_host=own_address(self._run, None))
+                return KeepersWord(donor, own_host=own_address(self._run, None))
             return self._read_records(Source(self._run, replies), is_due)
         except HeadraceError as error:
-            return Finding(trouble=str(error))
+            return KeepersWord(trouble=str(error))
 
-    def _read_records(self, source: Source, is_due: bool) -> Finding:
+    def _read_records(self, source: Source, is_due: bool) -> KeepersWord:
         pointer = source.pointer
         if pointer is None or not (source.is_leaders or source.crashed):
-            return Finding(trouble="no keeper is in charge")
+            return KeepersWord(trouble="no keeper is in charge")
         if doubts := source.doubts():
-            return Finding(trouble=doubts[0])
+            return KeepersWord(trouble=doubts[0])
         is_over = pointer.phase is Phase.CLOSED and not is_being_reopened(self._run)
         trouble = "no stager that has a trainer can be reached" if source.is_leaders else "no keeper is up"
-        found = Finding(
+        found = KeepersWord(
             is_over=is_over, trouble="" if self._only_checkpoints and source.is_leaders else trouble
         )
         if pointer.commit is None or pointer.decision is None:
@@ -123,7 +123,7 @@ class FollowerService:
         data[:] = np.frombuffer(contents, np.uint8)
         return found._replace(checkpoint=(version, data))
 
-    def _on_found(self, found: Finding) -> None:
+    def _on_found(self, found: KeepersWord) -> None:
         member, self._is_looking = self._member, False
         if found.donor:
             member.address = member.address or self.host.listen(

@@ -171,7 +171,7 @@ class History:
         ]
 
     def named_scores(self) -> list[NamedScore]:
-        pooled: dict[tuple[int, str], records.Score] = {}
+        pooled: dict[tuple[int, str], records.MeanScore] = {}
         evaluations = (records.Scored(each.version, each.scores) for each in self.scores.values())
         for entry in (*evaluations, *self._reports):
             for name, score in records.scores_in(entry):

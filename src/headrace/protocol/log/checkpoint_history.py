@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from headrace.core.checkpoints import best_first
 from headrace.core.config import TrainingSettings
 from headrace.core.measures import keep_latest
-from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, KeptCheckpoint, Score
+from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, KeptCheckpoint, MeanScore
 
 MOST_KEPT = 16  # every swap and every keeper's heartbeat carries the list
 LATEST_FEW, BEST_FEW = 3, 2  # the runner-up too, since the best may be scored by only some trainers so far
@@ -34,7 +34,9 @@ class CheckpointHistory:
         self.wanted: int | None = None  # a version that the next commit must leave
         self._losses: OrderedDict[int, float] = OrderedDict()  # of this term's latest updates
         self._scores = {each.version: each for each in [*(k.score for k in self._kept if k.score), *scores]}
-        self._named: deque[tuple[str, Score]] = deque(maxlen=MOST_LOSSES)  # for a commit that is on its way
+        self._named: deque[tuple[str, MeanScore]] = deque(
+            maxlen=MOST_LOSSES
+        )  # for a commit that is on its way
 
     def note_version(self, decision: Decision) -> None:
         if decision.restores is not None:
@@ -50,12 +52,12 @@ class CheckpointHistory:
         if len(self._scores) > MOST_SCORES:
             del self._scores[min(self._scores)]
 
-    def note_named_score(self, name: str, score: Score) -> None:
+    def note_named_score(self, name: str, score: MeanScore) -> None:
         self._named.append((name, score))
         for place in range(len(self._kept)):
             self._attach(place, name, score)
 
-    def _attach(self, place: int, name: str, score: Score) -> None:
+    def _attach(self, place: int, name: str, score: MeanScore) -> None:
         kept = self._kept[place]
         known = kept.scores.get(name)
         if kept.version <= score.version < self._end_of(place, known.version if known else None):

@@ -29,10 +29,10 @@ from headrace.core.records import (
     EventBatch,
     Joined,
     Lost,
+    MeanScore,
     Phase,
     PhaseChange,
     Reason,
-    Score,
     TrainOn,
     Version,
     held_out_figures,
@@ -192,7 +192,7 @@ class LogState(Struct):
     stop_drains: bool = True  # no stop has asked to do without
     used_when_cut: int | None = None  # samples in surviving versions, when training on was last cut
     doubted_period_s: float = 0.0  # that of `doubted_load`, which a new leader cannot measure in a drain
-    named_scores: dict[str, Score] = field(default_factory=dict)  # each name's, for its latest version
+    named_scores: dict[str, MeanScore] = field(default_factory=dict)  # each name's, for its latest version
 
     @property
     def closed(self) -> bool:
@@ -440,7 +440,7 @@ class LogState(Struct):
         is_replaced = version < restored_at == checkpoint  # by first weights
         return is_replaced or checkpoint < version < restored_at
 
-    def _enter_named_score(self, name: str, score: Score) -> None:
+    def _enter_named_score(self, name: str, score: MeanScore) -> None:
         known = self.named_scores.get(name)
         if not self._is_undone(score.version) and (known is None or known.version <= score.version):
             is_same = known is not None and known.version == score.version
