@@ -209,6 +209,14 @@ def _await(what: str, condition: Any, run: Run, patience_s: float = PATIENCE_S) 
     return status
 
 
+def _last_filed(run: Run) -> int:
+    """The latest version that the segments or the archive hold."""
+    source = Source.with_records(run)
+    last = archive.manifest.parts[-1].last_version if (archive := source.archive()) else 0
+    entries = (entry for _, segment in source.stream() for entry in segment.entries)
+    return max([last, *(entry.decision.version for entry in entries if isinstance(entry, records.Version))])
+
+
 def _peak_gb(pid: int) -> float:
     return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * 1024 / 1e9
 
@@ -266,7 +274,7 @@ def play(run: Run, traffic: Traffic) -> dict[str, Any]:
         try:
             writers = [results.get(timeout=PATIENCE_S) for _ in range(WRITERS)]
             _await("the last version", lambda status: status["version"] == traffic.rounds, run)
-            time.sleep(2.5)  # for the segment that archives it
+            _await("the last version's segment", lambda _: _last_filed(run) == traffic.rounds, run)
         except (TimeoutError, queue.Empty):
             print(f"The keepers fell behind: {decided} of {traffic.rounds} rounds in time.")
             return {"headrooms": {"decisions": round(decided / traffic.rounds, 2)}}
