@@ -85,6 +85,8 @@ Two runs of `bad_link` as frozen, at af117537, kept 0.612 and 0.643 of the ceili
 
 ## What is left
 
+This was the state then. [strikes](strikes.md) has the traces that followed. A keeper's heartbeats now also say what a sync takes, so one whose disk alone is slow is accused like any other.
+
 - **`always_paused_briefly` misses 0.9,** though the simulator reaches it. Real rounds take 80 ms for 50 of compute, against 58 there. That likely slows answers, second attempts and
   catching up alike, but it was not traced. The longest gap is still two rounds.
 - **`fleet` misses 0.9, and so does its calm.** The weather costs about 0.1 more, which was not split among its parts.
