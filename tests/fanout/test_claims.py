@@ -201,6 +201,21 @@ def test_a_run_that_lags_costs_the_others_nothing_and_its_own_records_say_so(lag
         assert all(step in fates for step in range(65, node.step))  # the heir records all that it is left
 
 
+def test_an_heir_never_sends_a_put_that_its_run_passed_over():
+    node = Node(6, slots=512)
+    unfiled, full = node.attach(), node.attach()
+    node.advance(3)
+    unfiled.files = full.files = False  # so the slots stay, while their data is used again
+    full.feeder._event_buffer._waiting_bytes = 1 << 30
+    node.advance(20)
+    node.restart_feeder()
+    unfiled.files = full.files = True
+    node.advance(3)
+    fates = node.finish()[1]
+    assert 10 not in fates and fates[node.step - 2] == {"sent": 2 * SAMPLES}
+    assert not any(receipt.dropped for receipt in node.receipts)
+
+
 def test_a_run_that_is_attached_to_a_full_ring_gets_room_from_the_run_that_filled_it():
     node = Node(2)
     node.attach().sends = False
