@@ -51,7 +51,6 @@ class PlayedRun:
 
     def hear(self, durable):
         news = FeederAssignment(1, [], 0.25, self.phase, self.keep_rate, None, [], 4, [], durable)
-        self.source.reader.is_heard = True
         self.feeder._hear(news)
 
     def work(self):

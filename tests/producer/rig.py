@@ -100,9 +100,8 @@ class World:
         """Ranks use the C `library` if one is given."""
         self.directory, self.library = directory, library
         create_secret(directory)
-        (directory / "run.toml").write_text(
-            settings if "ranks_per_member" in settings else ""
-        )  # the link key has it
+        is_keyed = "ranks_per_member" in settings or settings.startswith("id =")  # the link key has these
+        (directory / "run.toml").write_text(f"[run]\n{settings}" if is_keyed else "")
         self.host = RealHost(Run.open(directory))
         self.keeper = Keeper(self.host, every_s)
         (directory / "run.toml").write_text(f'[run]\nkeepers = ["{self.keeper.address}"]\n{settings}')

@@ -336,7 +336,7 @@ class RingReader:
         return self._read if self._ring.published(self._read) == last_tally else self._read + 1
 
     def steer(self, keep_rate: float, stopped: bool) -> None:
-        self.keep_rate, self.stopped = keep_rate, stopped
+        self.keep_rate, self.stopped, self.is_heard = keep_rate, stopped, True
         if self.sharing:
             return self.sharing.steer()
         self._ring.header_floats[ring.KEEP_RATE] = keep_rate
