@@ -163,6 +163,7 @@ class Broadcaster(Receiver):
                     cutoff=rounds.cutoff,
                     closes_in_s=rounds.round.closes_in_s(now),
                     batch_s=rounds.batch_s,
+                    like_s=rounds.like_s,
                     used=[
                         partial
                         for member in members

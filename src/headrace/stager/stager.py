@@ -304,6 +304,7 @@ class Stager(Receiver):
                 ),
                 owed_s=min(filter(None, (s.owed_s(view.facts, view.clock()) for s in active)), default=0.0),
                 extension_s=trainers.extension_s(active),
+                choices_s=trainers.server.batcher.shortlist.choices_s if active else (),
             ),
             sums=SumStatus(
                 attempt=attempt,

@@ -34,6 +34,7 @@ class RoundOrders(Struct, array_like=True):
     used: list[int] = []  # each member's partial sums in the last version that had any of them
     # For each orphan asked about: its gradient, and that one's version, 0 or FORGOTTEN.
     verdicts: dict[int, tuple[int, int]] = {}
+    like_s: Seconds = 0.0  # how long the batches should take that are now picked from shortlists; 0 for any
 
 
 class VoteTerms(Struct, frozen=True, array_like=True):

@@ -67,6 +67,7 @@ class Announcement(Struct, array_like=True):
     due_in_s: Seconds | None  # until the last is likely to, if their speed is known
     progress: Amount  # the share of the vector that has left the node
     misses: Natural  # the most gradients in a row that any of them has had left out
+    nbytes: Natural = 0  # of the largest of their batches
 
 
 class GradientStatus(Struct, array_like=True):
@@ -84,6 +85,8 @@ class GradientStatus(Struct, array_like=True):
     # The expected compute time of a trainer that must not miss again, and has yet to submit. Otherwise 0.
     owed_s: Amount = 0.0
     extension_s: float = 0.0  # how long a trainer that keeps missing rounds needs for this one
+    # What each batch would take that it could serve next, in rising order, if it keeps a shortlist.
+    choices_s: tuple[Seconds, ...] = ()
 
 
 class SumStatus(Struct, array_like=True):

@@ -24,6 +24,7 @@ from headrace.core.messages import HUNGRY_FILL, PARTNERS, Status, demand_weight
 PAIRED_FOR_S = 2.0  # after which a pair is chosen afresh, in case its two stagers cannot reach each other
 LAGGARD_TIMES, LAGGARD_S = 4, 0.1  # for a batch: this many times the median, and at least this long
 ROOM_FOR_A_STEP = 0.5  # of a consumer's free space; the rest allows for stale reports and uneven shuffling
+SHORTLISTED = 3  # batches that each counts for, in the stock of a stager that needs a choice of samples
 LEAST_INTAKE = 0.02  # of the mean, so that no wait is endless
 LEAST_LEVEL_S, LEAST_LEVEL_BATCHES = 0.5, 2  # a shorter wait is not worth a handover
 LOW, LOW_FOR_S = 1 / 3, 0.3  # of the level; and for this long, since a step does not reach all at once
@@ -42,7 +43,8 @@ class Stocks:
             for status in consumers.values()
             if status.samples.intake
         ]
-        self.batch_s = median_low([status.gradients.batch_s for status in consumers.values()] or [0.0])
+        gradients = [status.gradients for status in consumers.values()]
+        self.batch_s = median_low([g.batch_s * (SHORTLISTED if g.choices_s else 1) for g in gradients] or [0.0])
         self.intakes: dict[int, float] = {}
         self.waits_s: dict[int, float] = {}
         self.mean_wait_s = self.level_s = 0.0

@@ -264,7 +264,7 @@ class TrainerSession:
             case Written():
                 return self._on_written(message)
             case WantBatch(size) if size > 0 and len(self.supply.batches) <= MOST_OUTSTANDING:
-                return self.supply.on_want(message, self.speed, self.is_computing, now)
+                return self._on_want(message, run, now)
             case Begin():
                 effects = self._on_begin(message, run, now)
             case Gradient(batch) if batch in self.supply.batches:
@@ -300,6 +300,11 @@ class TrainerSession:
         return in_step and not self.speed.misses and self.supply.is_complete
 
     # Batches.
+
+    def _on_want(self, want: WantBatch, run: RunFacts, now: float) -> Effects:
+        least_s = min(self.usual_s, self.speed.compute_s, self.speed.turnaround_s)
+        like_s = run.assignment.round.like_s if run.assignment else 0.0
+        return self.supply.on_want(want, least_s if self.is_computing else 0.0, like_s, now)
 
     def _on_served(self, served: ev.BatchServed, run: RunFacts) -> Effects:
         ref = self.supply.on_served(served)

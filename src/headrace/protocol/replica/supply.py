@@ -10,7 +10,6 @@ from headrace.core.messages import (
 from headrace.core.records import Reason
 from headrace.protocol.replica import session_events as ev
 from headrace.protocol.replica.session_events import Effects, ServedBatch
-from headrace.protocol.replica.speed import Speed
 
 LONG_COMPUTE_S = 0.1
 
@@ -20,6 +19,7 @@ class Supply:
         self._random = random
         self.size = self.max_bytes = 0  # its limits, as it last asked; 0 bytes for no limit
         self.wants, self.wanted_at = False, 0.0
+        self.like_s = 0.0  # see RoundOrders; as it was when it last asked
         self.batches: dict[int, ServedBatch] = {}
         self._untaken: int | None = None  # the last, until it asks for another, as it does on taking one
         self.mark = mark  # see BatchRef
@@ -30,13 +30,19 @@ class Supply:
         """It has every batch that it asked for. A loop that fetches ahead holds some while it waits."""
         return bool(self.batches) and not self.wants
 
-    def on_want(self, want: WantBatch, speed: Speed, is_computing: bool, now: float) -> Effects:
+    @property
+    def next_bytes(self) -> int:
+        """Of the batch that it is most likely to compute on next."""
+        return next((batch.nbytes for batch in self.batches.values()), 0)
+
+    def on_want(self, want: WantBatch, computes_s: float, like_s: float, now: float) -> Effects:
+        """`computes_s` is the least that the gradient should take that it has begun, or 0."""
         self.size, self.max_bytes, self.wants, self.wanted_at = want.size, want.max_bytes, True, now
-        self._untaken = None
-        if not is_computing or speed.compute_s <= LONG_COMPUTE_S:
+        self._untaken, self.like_s = None, like_s
+        if computes_s <= LONG_COMPUTE_S:
             return [ev.ServeBatches()]
         # It will not look before it has submitted, and the stager is busiest at a round's two ends.
-        delay_s = min(speed.compute_s, speed.turnaround_s) * self._random.uniform(0.25, 0.5)
+        delay_s = computes_s * self._random.uniform(0.25, 0.5)
         self.wanted_at += delay_s
         return [ev.ServeBatches(delay_s)]
 

@@ -27,6 +27,7 @@ from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, 
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import RecordDigest
 from headrace.protocol.round.annotation import annotate
+from headrace.protocol.round.heavy import choose_like_s
 from headrace.protocol.round.pacing import choose_batch_s
 from headrace.protocol.round.round import (
     Event,
@@ -165,7 +166,7 @@ class Coordinator:
         self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
         self.decided_at = now
-        self.batch_s = 0.0  # see Assignment
+        self.batch_s = self.like_s = 0.0  # see Assignment
         self._cycles_s: deque[float] = deque(maxlen=9)
         self._overheads_s: deque[float] = deque(maxlen=9)  # what recent rounds took beyond that
         self._quarantine = Quarantine(random)
@@ -490,6 +491,7 @@ class Coordinator:
         self._cycles_s.append(now - self.decided_at)
         self._overheads_s.append(max(0.0, now - self.decided_at - (self.batch_s or max(full_s, default=0.0))))
         self.batch_s = min(choose_batch_s(full_s, median_low(self._overheads_s)), LONGEST_BATCH_S)
+        self.like_s = choose_like_s([status.gradients for status in self.statuses()])
         self.decided_at = now
         self._open()
         effects: list[CoordinatorEffect] = [TraceMark("swapped", base=self.version - 1)]

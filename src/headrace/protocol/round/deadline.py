@@ -7,6 +7,7 @@ from itertools import chain
 from typing import NamedTuple
 
 from headrace.core.messages import Announcement, Status
+from headrace.protocol.round.heavy import HeavyBatches
 from headrace.protocol.round.pacing import Extensions, LastChances, Lateness, Straggler
 from headrace.protocol.round.survey import Candidates, Planned, Surveyed
 
@@ -42,6 +43,7 @@ class RoundDeadline:
         self.compute_s = 0.0  # a gradient's usual time
         self.submitted = 0  # gradients
         self._due_at: dict[int, float] = {}  # by partial sum
+        self._heavy = HeavyBatches()
         self._owed: set[int] = set()  # partial sums with a trainer whose last gradient missed
         self._missing_rounds: list[Status] = []  # of the stagers with such a trainer
         self._usual_due_at: float | None = None
@@ -74,7 +76,8 @@ class RoundDeadline:
         return list(self._extended_s) if is_held else []
 
     def is_stale(self, planned: Planned, now: float) -> bool:
-        return now - planned.at > 2 * (self.compute_s + self._grace_s)
+        is_heavy = any(now < until for until in self._heavy.awaited_until.values())
+        return now - planned.at > 2 * (self.compute_s + self._grace_s) and not is_heavy
 
     def end(self, survey: Surveyed, planned: Planned, now: float) -> None:
         history = self._history
@@ -97,7 +100,9 @@ class RoundDeadline:
             if (due_in_s := candidates.open[partial].due_in_s) is not None:
                 self._due_at[partial] = now + due_in_s
         due_at = [at for at in map(self._due_at.get, candidates.stagers) if at is not None]
-        self._usual_due_at = statistics.median_high(due_at) if due_at else None
+        self._heavy.hear(candidates.open, self._grace_s, now)
+        heavy_at = [self._due_at[p] for p in self._heavy.awaited_until if p in candidates.stagers]
+        self._usual_due_at = max([statistics.median_high(due_at), *heavy_at]) if due_at else None
         if candidates.submitted > self.submitted:
             self._first_at, self._latest_at = self._first_at if self.submitted else now, now
         self.submitted = candidates.submitted
@@ -161,6 +166,8 @@ class RoundDeadline:
             return until
         if not awaited and not unannounced:
             return float("-inf")
+        if now < (until := max((self._heavy.awaited_until.get(a.id, now) for a in awaited), default=now)):
+            return until
         least_s = max(self._least_grace_s, survey.answer_s)
         if any(announced.misses for announced in awaited):  # I11: it is not left out again for a small gain
             least_s = self._grace_s

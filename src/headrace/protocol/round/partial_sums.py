@@ -28,6 +28,7 @@ class DraftOpened:
     usual_s: float  # how long this trainer takes for a gradient, or 0 if that is not known
     misses: int  # its gradients that have missed in a row
     others_expected: bool  # another trainer of this node is about to open one
+    nbytes: int = 0  # of its batch
 
 
 @dataclass(slots=True)
@@ -142,6 +143,7 @@ class PartialSums:
                 due_in_s=_due_in_s(partial.members, now),
                 progress=min(1.0, partial.streamed / elements),
                 misses=max(draft.opened.misses for draft in partial.members),
+                nbytes=max(draft.opened.nbytes for draft in partial.members),
             )
             for partial in self._partials
         ]

@@ -132,9 +132,9 @@ class Submissions:
             return []
         if begun.usual_s:
             self._due_at[trainer] = now + begun.usual_s
-        misses = session.speed.misses
+        misses, nbytes = session.speed.misses, session.supply.next_bytes
         opened = sums.DraftOpened(
-            trainer, lent.begin.state, lent.slot, begun.usual_s, misses, lent.others_expected
+            trainer, lent.begin.state, lent.slot, begun.usual_s, misses, lent.others_expected, nbytes
         )
         return self._step_sums(opened, run, now)
 

@@ -17,6 +17,7 @@ from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, fits, lay_out
 from headrace.stager.samples.ranges import FieldRanges
 from headrace.stager.samples.replay_buffer import MOST_OPEN, ReplayBuffer
+from headrace.stager.samples.shortlist import Shortlist
 from headrace.stager.view import View
 
 log = logging.getLogger(__name__)
@@ -52,6 +53,8 @@ class BatchServer:
             self._empty_at = now
         if view.assignment is None or view.closing or view.event_buffer.full:
             return
+        sessions = list(sessions)
+        self.batcher.shortlist.trainers = max(1, len(sessions))
         hungry = [session for session in sessions if session.is_hungry(view.facts, now)]
         if hungry:  # a block may have arrived too old, or have aged in a pause, since the last tick
             buffer.expire(view.host.now())
@@ -138,6 +141,7 @@ class Batcher:
         self._carried: list[Draw] = []  # fresh ones are back in the buffer, and may be evicted meanwhile
         self._sample_bytes = 0.0  # on average, of those drawn lately
         self._has_warned = False
+        self.shortlist = Shortlist()
 
     def full_s(self, session: TrainerSession) -> float:
         """What this trainer would need for a usual batch that is not cut for time; 0 if that is not known."""
@@ -162,7 +166,7 @@ class Batcher:
         )
         if (missing := wanted - _count(draws)) > 0:
             draws += self._draw_more(missing, fill, self._view.host.random)
-        draws = self._keep_apart(draws)
+        draws = self._keep_apart(self._pick_like_the_others(draws, session))
 
         least_bytes = MIN_SCALE * self._full_samples(session) * self._sample_bytes
 
@@ -191,9 +195,22 @@ class Batcher:
         batch, rest, nbytes = _first_fit(draws, allowed)
         if batch and self._is_too_long(session, session.speed.cost.predict_s(_count(batch), nbytes)):
             batch, rest, nbytes = _first_fit(draws, in_time)
-        self._carried = rest
-        buffer.give_back(rest)
+        self._carried = [*map(buffer.spare, rest)] if self.shortlist.choices_s else rest
+        buffer.give_back(self._carried)
         return batch, nbytes
+
+    def _pick_like_the_others(self, draws: list[Draw], session: TrainerSession) -> list[Draw]:
+        """If batches are too small to be cut, draws more, and puts those first that take the right time."""
+        shortlist, size, cost = self.shortlist, session.supply.size, session.speed.cost
+        grace_s = self._view.config.training.grace_ms / 1000
+        if size > FEWEST_SAMPLES or not shortlist.is_worthwhile(size, cost, grace_s):
+            shortlist.choices_s = ()
+            return draws
+        while _count(draws) < shortlist.length + size and self._buffer.ready:
+            if not (more := self._draw_more(2, False, self._view.host.random)):
+                break
+            draws += more
+        return shortlist.order(draws, size, cost, session.supply.like_s)
 
     def _keep_apart(self, draws: list[Draw]) -> list[Draw]:
         """Leaves one of the samples that two trainers have died with, and draws others for the rest."""
@@ -214,6 +231,7 @@ class Batcher:
         """In random order, so that what is left over is as often fresh as the rest."""
         draws = self._buffer.draw(size, fill)
         random.shuffle(draws)
+        self.shortlist.note_drawn(draws)
         if draws:
             mean = sum(draw.nbytes for draw in draws) / _count(draws)
             self._sample_bytes = (1 - SMOOTHING) * (self._mean_bytes() or mean) + SMOOTHING * mean

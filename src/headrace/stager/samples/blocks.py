@@ -64,6 +64,7 @@ class Draw:
     is_redone: bool = (
         False  # fresh to the trainer and the ledger, but not from the unseen buffer: see undone.py
     )
+    passed_over: int = 0  # batches, on the shortlist
 
     @property
     def chance(self) -> float:

@@ -32,6 +32,7 @@ from headrace.stager.samples.undone import UndoneSamples
 MIX = 16  # blocks that each half of a batch is drawn from
 MOST_OPEN = 4 * MIX  # blocks that are open, which means being drawn from, if many of them are small
 HURRIED = 4  # an open block that is overdue gives this many times its share
+SPARED = 1e9  # a weight in the drop policy
 OPEN_GRACE = 1.5  # times the wait after which other blocks join the backlog
 
 
@@ -287,6 +288,18 @@ class ReplayBuffer:
             block.unseen.append((draw.lo, draw.hi))
             self._count_ready(block, draw.hi - draw.lo)
             self._add_unseen(block)
+
+    def spare(self, draw: Draw) -> Draw:
+        """For a draw that is to be given back and taken again: no thinning takes it, if it is a whole block.
+
+        Large samples wait longest on a shortlist, and would otherwise be dropped more often than small ones.
+        """
+        block = draw.block
+        if not draw.fresh or len(block.span) > 1 or block.weight == SPARED:
+            return draw
+        spared = replace(block, chance=draw.chance, weight=SPARED, luck=self._random.random(), unseen=[])
+        spared.priority, spared.thinnings = spared.luck * draw.chance / SPARED, self._thresholds.count
+        return replace(draw, block=spared)
 
     def take_again(self, draw: Draw) -> bool:
         """Draw exactly what was given back a moment ago. False if those samples are no longer to be had."""
