@@ -44,7 +44,9 @@ class Stocks:
             if status.samples.intake
         ]
         gradients = [status.gradients for status in consumers.values()]
-        self.batch_s = median_low([g.batch_s * (SHORTLISTED if g.choices_s else 1) for g in gradients] or [0.0])
+        self.batch_s = median_low(
+            [g.batch_s * (SHORTLISTED if g.choices_s else 1) for g in gradients] or [0.0]
+        )
         self.intakes: dict[int, float] = {}
         self.waits_s: dict[int, float] = {}
         self.mean_wait_s = self.level_s = 0.0

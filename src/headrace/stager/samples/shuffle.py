@@ -43,6 +43,7 @@ RANK_BALANCES = 64  # further ranks share them. So many mix well by chance.
 REDIAL_S = 0.2
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
 BACKLOG_LEFT = 0.5  # of a thinned reserve
+BY_CHANCE = 4  # blocks, by which a stock may exceed its limit
 GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock one that is empty
 
 
@@ -384,7 +385,8 @@ class Shuffler:
             stagers = sorted(self._view.members)
             left_bytes = self._bytes_for(BACKLOG_LEFT * stocking.reserve_s)
             self.buffer.thin_backlog_to(left_bytes, bisect_left(stagers, self._view.me), len(stagers))
-        if self.buffer.ready_bytes > limit_bytes:
+        # Where a few blocks make the stock, each large one would set off the thinning that drops it.
+        if self.buffer.ready_bytes > limit_bytes + BY_CHANCE * self.buffer.grain * self.buffer.capacity:
             next_step_in_s = max(0.0, self._stocked_at + stocking.step_s - self._view.clock())
             self.buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
 
