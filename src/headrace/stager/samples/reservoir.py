@@ -18,7 +18,7 @@ from random import Random
 import numpy as np
 
 from headrace.core.eras import Era, Steps, Use, place_of, spanning, stretches
-from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits, must_go
+from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
 
 MOST_WEIGHED = 8192  # blocks that compete for one batch, which bounds the work
 MORE_SPARES = 64  # places that are tried if most have samples of another shape than the batch's
@@ -171,17 +171,13 @@ class Reservoir:
 
     def shrink(self) -> None:
         """Lets blocks go, from the era that has kept the largest share, until the rest fit or one is left."""
-        largest = max(stratum.largest for stratum in self.strata)
-        while self.nbytes and self.nbytes + largest > self.capacity:
+        while self.nbytes > self.capacity:
             held = [at for at, stratum in enumerate(self.strata) if stratum.blocks]
             stratum = self.strata[max(held, key=self._kept_share)]
             if len(held) == len(stratum.blocks) == 1:
                 return
             is_open = stratum is self.strata[-1]
-            worst = stratum.worst() if is_open else self._random.choice(stratum.blocks)
-            if not must_go(worst, self.nbytes, self.capacity, largest if is_open else 0):
-                return
-            self.remove(worst)
+            self.remove(stratum.worst() if is_open else self._random.choice(stratum.blocks))
 
     def _kept_share(self, at: int) -> float:
         stratum = self.strata[at]
