@@ -24,7 +24,7 @@ from headrace.core.messages import HUNGRY_FILL, PARTNERS, Status, demand_weight
 PAIRED_FOR_S = 2.0  # after which a pair is chosen afresh, in case its two stagers cannot reach each other
 LAGGARD_TIMES, LAGGARD_S = 4, 0.1  # for a batch: this many times the median, and at least this long
 ROOM_FOR_A_STEP = 0.5  # of a consumer's free space; the rest allows for stale reports and uneven shuffling
-SHORTLISTED = 3  # batches that each counts for, in the stock of a stager that needs a choice of samples
+SHORTLISTED = 2.5  # batches that each counts for, in the stock of a stager that needs a choice of samples
 LEAST_INTAKE = 0.02  # of the mean, so that no wait is endless
 LEAST_LEVEL_S, LEAST_LEVEL_BATCHES = 0.5, 2  # a shorter wait is not worth a handover
 LOW, LOW_FOR_S = 1 / 3, 0.3  # of the level; and for this long, since a step does not reach all at once

@@ -19,6 +19,7 @@ from headrace.core.messages.status import GradientStatus
 HEAVIER = 1.25  # times the bytes of the round's lightest batch
 SLOW = 1.5  # times the typical trainer's time for as many bytes
 OVERRUN = 1.25  # times its expected time, for which a heavy batch is waited for
+MOST_MISJUDGED = 4  # a trainer that has had only small samples may expect so many times too little
 LIKE = 1.05  # a batch may take this many times what was named, since a prediction moves a little
 MOST_WEIGHED = 64  # stagers; if there are more, these stand for them all
 MOST_TIMES = 16  # that are tried
@@ -50,7 +51,7 @@ class HeavyBatches:
         shortest_s, lightest = min(each.seconds for each in batches), min(each.nbytes for each in batches)
         byte_s = median_low(each.seconds / each.nbytes for each in batches)
         self.awaited_until = {
-            partial: began_at + OVERRUN * seconds
+            partial: began_at + OVERRUN * min(max(seconds, byte_s * nbytes), MOST_MISJUDGED * seconds)
             for partial, (began_at, seconds, nbytes) in self._expected.items()
             if nbytes > HEAVIER * lightest and shortest_s + grace_s < seconds <= SLOW * byte_s * nbytes
         }

@@ -158,7 +158,7 @@ class Batcher:
         """A batch and its bytes. With `fill`, replays take the place of fresh samples that are lacking."""
         buffer, target_s = self._buffer, self._view.assignment.round.batch_s if self._view.assignment else 0.0
         usual = self.usual_size(session)
-        draws = [draw for draw in self._carried if buffer.take_again(draw)]
+        draws = self._take_carried()
         wanted = (
             session.supply.size
             if usual >= session.supply.size
@@ -199,6 +199,15 @@ class Batcher:
         buffer.give_back(self._carried)
         return batch, nbytes
 
+    def _take_carried(self) -> list[Draw]:
+        draws = []
+        for draw in self._carried:
+            if self._buffer.take_again(draw):
+                draws.append(draw)
+            elif not draw.fresh and draw.passed_over:  # a small reservoir lets many go while they wait
+                self._buffer.owe_replays(draw.hi - draw.lo)
+        return draws
+
     def _pick_like_the_others(self, draws: list[Draw], session: TrainerSession) -> list[Draw]:
         """If batches are too small to be cut, draws more, and puts those first that take the right time."""
         shortlist, size, cost = self.shortlist, session.supply.size, session.speed.cost
@@ -206,7 +215,8 @@ class Batcher:
         if size > FEWEST_SAMPLES or not shortlist.is_worthwhile(size, cost, grace_s):
             shortlist.choices_s = ()
             return draws
-        while _count(draws) < shortlist.length + size and self._buffer.ready:
+        length = min(shortlist.length, self._buffer.used)  # at first there is too little to replay
+        while _count(draws) < length + size and self._buffer.ready:
             if not (more := self._draw_more(2, False, self._view.host.random)):
                 break
             draws += more

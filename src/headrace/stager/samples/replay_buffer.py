@@ -289,6 +289,10 @@ class ReplayBuffer:
             self._count_ready(block, draw.hi - draw.lo)
             self._add_unseen(block)
 
+    def owe_replays(self, samples: int) -> None:
+        """So many that were drawn will not be served."""
+        self._replays_owed += samples * (1 - self._config.training.replay_share)
+
     def spare(self, draw: Draw) -> Draw:
         """For a draw that is to be given back and taken again: no thinning takes it, if it is a whole block.
 

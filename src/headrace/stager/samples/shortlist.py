@@ -58,7 +58,7 @@ class Shortlist:
     def _choices(
         self, samples: list[Draw], size: int, cost: Cost, trainers: int
     ) -> tuple[list[list[Draw]], list[float]]:
-        """Batches of neighbours in size, and their rising times. Each leaves as short a one for the others."""
+        """Batches of neighbours in size, and their rising times. Each leaves shorter ones for the rest."""
         ordered = sorted(samples, key=lambda each: each.nbytes)  # those of one size stay in order of age
         stops = range(min(size * trainers, len(ordered)), len(ordered) + 1) if ordered else ()
         batches = [ordered[max(0, stop - size) : stop] for stop in stops]

@@ -1,0 +1,113 @@
+"""Whole snapshots of three sizes, one or two to a batch, on stagers that have room for only a few."""
+
+from collections import Counter
+from random import Random
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from headrace.core.columns import Columns, encode_schema
+from headrace.core.config import Config
+from headrace.core.messages import Assignment
+from headrace.core.messages.status import GradientStatus
+from headrace.core.samples import PutId, Span
+from headrace.protocol.replica.speed import Speed
+from headrace.protocol.replica.supply import Supply
+from headrace.protocol.round.heavy import choose_like_s
+from headrace.stager.samples.batching import Batcher
+from headrace.stager.samples.replay_buffer import ReplayBuffer
+from headrace.stager.samples.shortlist import MOST_PASSED_OVER
+from tests.protocol.rig import filled
+
+SIZES, SHARES, BYTE_S = (100_000, 340_000, 960_000), (0.625, 0.25, 0.125), 2e-6
+DATA = np.zeros(max(SIZES), np.uint8)
+
+
+class Node:
+    def __init__(self, seed: int, size: int, room: int = 400 * 10_000) -> None:
+        self.random, self.steps = Random(seed), 0
+        self.fates: dict[int, list[str]] = {}  # by step
+        self.sizes: dict[int, int] = {}
+        self.buffer = ReplayBuffer(Config(), self.random, lambda draw, _: self.note(draw, "dropped"))
+        self.buffer.resize(room, 1e9)
+        host = SimpleNamespace(random=self.random)
+        view = SimpleNamespace(assignment=filled(Assignment), host=host, config=Config(), clock=lambda: 0.0)
+        self.batcher = Batcher(view, self.buffer)
+        self.session = SimpleNamespace(supply=Supply(self.random, None), speed=Speed())
+        self.session.supply.size = size
+        self.replayed = 0
+
+    def note(self, draw, fate: str) -> None:
+        self.fates.setdefault(draw.span.put.step, []).append(fate)
+
+    def offer(self, nbytes: int = 0) -> None:
+        self.steps += 1
+        self.sizes[self.steps] = nbytes = nbytes or self.random.choices(SIZES, SHARES)[0]
+        columns = Columns(encode_schema([("x", np.dtype("u1"), (nbytes,), False)]), 1, DATA[:nbytes])
+        self.buffer.add(Span(PutId(0, 1, self.steps, f"of {nbytes}", 1), 0, 1), columns, 1, 0.0)
+
+    def train(self, like_s: float) -> float:
+        self.session.supply.like_s = like_s
+        draws, nbytes = self.batcher.draw(self.session, fill=not self.buffer.ready)
+        self.session.speed.cost.observe(sum(len(draw.span) for draw in draws), nbytes, nbytes * BYTE_S)
+        self.buffer.mark_used(draws, 1)
+        for draw in draws:
+            self.replayed += not draw.fresh
+            if draw.fresh:
+                self.note(draw, "used")
+        return nbytes * BYTE_S
+
+
+def train(nodes: list[Node], rounds: int, offers: int, is_matched: bool = True) -> float:
+    """Returns the share of the time for which the trainers compute."""
+    busy_s = total_s = 0.0
+    for _ in range(rounds):
+        for node in nodes * offers:
+            node.offer()
+        statuses = [GradientStatus(batch_s=1, choices_s=node.batcher.shortlist.choices_s) for node in nodes]
+        times_s = [node.train(choose_like_s(statuses) * is_matched) for node in nodes]
+        busy_s, total_s = busy_s + np.mean(times_s), total_s + max(times_s)
+    return busy_s / total_s
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_trainers_finish_together_and_every_size_keeps_its_share_under_overload(size):
+    nodes = [Node(seed, size, room=8_000_000) for seed in range(6)]
+    assert train([Node(seed, size) for seed in range(6)], 100, size, is_matched=False) < 0.55
+    assert train(nodes, 600, size) > 0.75
+    used = Counter(
+        node.sizes[step] for node in nodes for step, fates in node.fates.items() if "used" in fates
+    )
+    assert [used[nbytes] / used.total() for nbytes in SIZES] == pytest.approx(SHARES, abs=0.03)
+    assert sum(node.replayed for node in nodes) == pytest.approx(used.total(), rel=0.05)
+    for node in nodes:
+        assert all(len(fates) == 1 for fates in node.fates.values())
+        assert (len(node.fates) + node.buffer.ready, node.buffer.served) == (node.steps, 0)
+
+
+def test_a_sample_that_no_other_stager_can_match_is_served_all_the_same():
+    node = Node(0, 1, room=10**9)
+    for _ in range(20):
+        node.offer()
+        node.train(0.0)
+    while node.buffer.ready:
+        node.train(0.0)
+    node.offer(max(SIZES))
+    large = node.steps
+    for _ in range(2 * MOST_PASSED_OVER):
+        if node.buffer.ready < 2:
+            node.offer(min(SIZES))
+        node.train(min(SIZES) * BYTE_S)
+    assert node.fates[large] == ["used"]
+
+
+def test_a_full_buffer_drops_large_blocks_no_more_often_than_small_ones():
+    kept = Counter[int]()
+    for seed in range(400):
+        node = Node(seed, 1, room=2_500_000)
+        for _ in range(30):
+            node.offer()
+        kept.update(nbytes for step, nbytes in node.sizes.items() if step not in node.fates)
+        assert node.buffer.fill <= 1
+    assert [kept[nbytes] / kept.total() for nbytes in SIZES] == pytest.approx(SHARES, abs=0.02)
