@@ -38,6 +38,14 @@ class Learner:
             loss += gradient @ gradient / 2
         return loss
 
+    def forward(self) -> torch.Tensor:
+        """The same loss, for autograd."""
+        distances = (
+            p.view(-1) - self._targets[self._random.randrange(TARGETS) :][: p.numel()]
+            for p in self._parameters
+        )
+        return sum(distance @ distance / 2 for distance in distances)
+
     @property
     def updates(self) -> int:
         """How many steps of the optimizer lie behind these weights."""

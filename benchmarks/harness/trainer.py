@@ -5,6 +5,8 @@ hide in the sleep.
 """
 
 import inspect
+import itertools
+import math
 import sys
 import time
 from pathlib import Path
@@ -20,6 +22,7 @@ from benchmarks.harness.workload import Workload
 from headrace import Trainer
 
 GENEROUS = 16  # times `training.batch`: so many samples that bytes are what limits a batch
+SPARE = 1.5  # times the parts that an accumulating loop usually has time for
 
 
 class Part(NamedTuple):
@@ -48,6 +51,8 @@ def unpack(batch: Any, workload: Workload) -> list[Part]:
 
 def batch_limits(workload: Workload) -> dict[str, int]:
     """The arguments of `Trainer.batches`. Code from before `max_bytes` can only count samples."""
+    if accumulate := workload.training.accumulate:
+        return {"size": math.ceil(SPARE * accumulate) * workload.training.batch}
     by_bytes = workload.training.by_bytes and not workload.training.by_count
     if by_bytes and "max_bytes" in inspect.signature(Trainer.batches).parameters:
         return {"size": GENEROUS * workload.training.batch, "max_bytes": workload.batch_bytes}
@@ -73,10 +78,22 @@ def train(desk: Desk, name: str, held_back: bool = False) -> None:
     notebook.write(Ready(trainer.id))
     if held_back:
         sleep_until(desk.await_announcement())
+    numbers = itertools.count(1)
+
+    def loss_of(part: Any) -> torch.Tensor:
+        """Each part takes the time of a batch of its own. Its backward pass comes on top of that."""
+        began, loss = time.monotonic(), learner.forward()
+        sleep_until(began + workload.compute_s(index, next(numbers), len(part), 0))
+        return loss
+
     asked = time.monotonic()
     for number, batch in enumerate(trainer.batches(**batch_limits(workload)), start=1):
+        began = time.monotonic()
+        if training.accumulate:  # it shortens the batch, which is therefore checked afterwards
+            seconds = training.accumulate * training.compute_ms / 1000
+            loss = trainer.accumulate(batch, loss_of, training.batch, seconds)
         parts = unpack(batch, workload)
-        served, cpu_before_s = time.monotonic(), time.thread_time()
+        served, cpu_before_s = began if training.accumulate else time.monotonic(), time.thread_time()
         notebook.write(
             Delivery(
                 number,
@@ -90,10 +107,12 @@ def train(desk: Desk, name: str, held_back: bool = False) -> None:
             for text in verifier.problems(part.kind, part.keys, part.fields):
                 notebook.write(Problem(text))
         note_weights()
-        loss = learner.backward()
+        if not training.accumulate:
+            loss = learner.backward()
         nbytes = sum(int(contents.nbytes(part.keys).sum()) for part in parts) if training.by_bytes else 0
         cpu_s = time.thread_time() - cpu_before_s
-        sleep_until(served + workload.compute_s(index, number, len(batch), nbytes))
+        if not training.accumulate:
+            sleep_until(served + workload.compute_s(index, number, len(batch), nbytes))
         offered = time.monotonic()
         outcome = trainer.step(loss)
         ended = time.monotonic()

@@ -103,6 +103,7 @@ class Training(Section, frozen=True):
     slow_every: Count | None = None  # one trainer in this many is slow
     slow_factor: Positive = 1.0  # how many times as long a slow trainer computes
     noise: NotNegative = 0.0  # the sigma of a log-normal factor, with mean 1, on each batch's compute
+    accumulate: Count | None = None  # Headrace's loop accumulates for the usual time of so many batches
 
     def __post_init__(self) -> None:
         if self.trainer_options and not self.layers:

@@ -23,6 +23,7 @@ CASES: dict[str, tuple[str, dict[str, Any]]] = {
     "single": (_LARGE, _SINGLE),
     "single_peer": (_LARGE, _SINGLE),
     "jitter": (_JITTER, {}),
+    "accumulate": (_JITTER, {"training": {"accumulate": 8}}),
     "jitter_peer": (_JITTER, {}),
     "burst": (
         _JITTER,

@@ -11,7 +11,8 @@ The workloads, workloads/uneven*.toml, and this way of measuring them are frozen
 
   large, single   snapshots of 10 to 96 MB in batches of two, and of one. The worse of the two gives
                   large_share, large_discarded_share, large_size_bias and large_peer_ratio.
-  jitter          compute times with a log-normal spread of 0.3: jitter_share, jitter_peer_ratio
+  jitter          compute times with a log-normal spread of 0.3: jitter_plain_share, jitter_peer_ratio
+  accumulate      the same, with a loop that accumulates for the time of eight batches: jitter_share
   large_peer, single_peer, jitter_peer   the same three through SST into DDP
   burst           five times the overload for 6 s: burst_share
   late_start      a first batch that takes 60 s: late_start_dropped
@@ -128,7 +129,8 @@ def summarize(results: dict[str, dict[str, Any]]) -> dict[str, Any]:
         "large_discarded_share": of_large(max, lambda case: of(case, "discarded_share")),
         "large_size_bias": of_large(max, lambda case: of(case, "size_bias")),
         "large_peer_ratio": of_large(min, lambda case: peer_ratio(case, f"{case}_peer")),
-        "jitter_share": of("jitter", "goodput_share"),
+        "jitter_share": of("accumulate", "goodput_share"),
+        "jitter_plain_share": of("jitter", "goodput_share"),
         "jitter_peer_ratio": peer_ratio("jitter", "jitter_peer"),
         "burst_share": of("burst", "burst_share"),
         "late_start_dropped": of("late_start", "late_start_dropped"),

@@ -12,7 +12,7 @@ from headrace.core.messages import (
     WantBatch,
 )
 from headrace.keeper.flow.balance import Handovers, Stocks
-from headrace.stager.samples.batching import DRAIN_VERSIONS
+from headrace.stager.samples.serving import DRAIN_VERSIONS
 from tests.protocol.rig import status
 from tests.protocol.script import story
 from tests.simulator.world import Process

@@ -10,7 +10,7 @@ from msgspec import structs
 from headrace.core.config import SimulationSettings
 from headrace.core.messages import Stop
 from headrace.core.records import Phase, TrainOn
-from headrace.stager.samples.batching import ReplayAllowance
+from headrace.stager.samples.serving import ReplayAllowance
 from tests.simulator import site as site_module
 from tests.simulator import story
 from tests.simulator.checks import Checks

@@ -11,8 +11,9 @@ from headrace.core.config import Config
 from headrace.core.messages import Assignment
 from headrace.core.samples import PutId, Span
 from headrace.protocol.replica.speed import Cost, Speed
-from headrace.stager.samples.batching import Batcher, ReplayAllowance
+from headrace.stager.samples.batching import Batcher
 from headrace.stager.samples.replay_buffer import Draw, ReplayBuffer
+from headrace.stager.samples.serving import ReplayAllowance
 from tests.protocol.rig import filled
 
 SCHEMA = encode_schema([("x", np.dtype("u1"), (), True)])
@@ -27,7 +28,9 @@ class Node:
         assignment, host = filled(Assignment, batch_s=batch_s), SimpleNamespace(random=Random(1))
         view = SimpleNamespace(assignment=assignment, host=host, config=Config(), clock=lambda: 0.0)
         self.batcher = Batcher(view, self.buffer)
-        self.session = SimpleNamespace(supply=SimpleNamespace(size=size, max_bytes=max_bytes), speed=Speed())
+        self.session = SimpleNamespace(
+            supply=SimpleNamespace(size=size, max_bytes=max_bytes, exact=False), speed=Speed()
+        )
         self.offered = np.random.default_rng(0).lognormal(np.log(MEAN_BYTES) - 0.5, 1, 40_000).astype(LENGTH)
         for step, lengths in enumerate(self.offered.reshape(-1, BLOCK)):
             data = np.concatenate([lengths.view(np.uint8), np.empty(lengths.sum(), np.uint8)])
@@ -119,3 +122,32 @@ def test_asking_whether_a_batch_can_be_filled_changes_nothing():
     assert allowance.can_fill(node.session) and vars(allowance) == before
     allowance.note_shortage(node.session)
     assert vars(allowance) != before
+
+
+def test_a_joiner_whose_first_batches_are_halves_gets_whole_ones_if_they_take_as_long():
+    node = Node(64, batch_s=TARGET_S)
+    for _ in range(3):
+        node.session.speed.cost.observe(32, 32 * MEAN_BYTES, TARGET_S)
+    batches = node.train(20, lambda samples, nbytes: TARGET_S)
+    assert [len(node.sizes(draws)) for draws, _, _ in batches[5:]] == [64] * 15
+
+
+def test_noise_alone_hardly_moves_a_prediction_and_a_real_change_does_at_once():
+    cost, random, predicted_s = Cost(), Random(0), []
+    for _ in range(300):
+        cost.observe(64, 64_000, random.lognormvariate(0, 0.1))
+        predicted_s.append(cost.predict_s(64, 64_000))
+    assert np.std(predicted_s[30:]) < 0.04  # the median of five has 0.055
+    for _ in range(3):
+        cost.observe(64, 64_000, 2.0)
+    assert cost.predict_s(64, 64_000) == pytest.approx(2.0)
+
+
+def test_an_exact_batch_is_not_cut_for_a_slow_trainer_and_is_padded_only_when_nothing_else_is_left():
+    node = Node(64, batch_s=TARGET_S)
+    node.session.supply.exact = True
+    batches = node.train(20, lambda samples, nbytes: samples * TARGET_S)
+    assert {len(node.sizes(draws)) for draws, _, _ in batches} == {64}
+    assert node.batcher.padding(node.session, batches[0][0]) == []
+    padding = node.batcher.padding(node.session, few := batches[0][0][:2])
+    assert len(node.sizes(few + padding)) == 64 and not any(draw.fresh for draw in padding)

@@ -23,7 +23,9 @@ def replayed_shares(size, share, max_bytes=0, kinds=1, shapes=1, trainers=1):
     buffer = ReplayBuffer(config, Random(0), lambda *_: pytest.fail("nothing is dropped"))
     view = SimpleNamespace(assignment=None, host=SimpleNamespace(random=Random(1)), config=config)
     batcher = Batcher(view, buffer)
-    session = SimpleNamespace(supply=SimpleNamespace(size=size, max_bytes=max_bytes), speed=Speed())
+    session = SimpleNamespace(
+        supply=SimpleNamespace(size=size, max_bytes=max_bytes, exact=False), speed=Speed()
+    )
     counts, step = [Counter() for _ in range(trainers)], 0
     while counts[-1].total() < SERVED:
         for count in counts:

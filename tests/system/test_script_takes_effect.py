@@ -186,8 +186,8 @@ def test_a_loader_goes_on_after_a_look_at_one_batch(site, monkeypatch, prefetch)
     # A transform that is never done in time, so that the loader always fetches ahead.
     take = BatchSupply.take
 
-    def patient_take(supply, size, max_bytes, until=None):
-        return take(supply, size, max_bytes, until and (lambda: trainer.version > 5 and until()))
+    def patient_take(supply, limits, until=None):
+        return take(supply, limits, until and (lambda: trainer.version > 5 and until()))
 
     monkeypatch.setattr(BatchSupply, "take", patient_take)
     trainer = site.trainer(model := nn.Linear(2, 1))

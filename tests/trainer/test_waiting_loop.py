@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from headrace.core.chunks import WHOLE
-from headrace.core.messages import BatchRef, Dismiss, Keep, Save, Saved, StartBy
+from headrace.core.messages import BatchRef, Dismiss, Keep, Save, Saved, StartBy, WantBatch
 from headrace.trainer.loop.access import Access
 from headrace.trainer.loop.driver import ReplicaDriver
 from headrace.trainer.loop.link import StagerLink
@@ -69,5 +69,5 @@ def test_a_save_is_answered_while_the_loop_waits(waits_for, holds_a_batch):
     if waits_for == "an update" and holds_a_batch:
         supply.resume()
     else:
-        assert supply._next_batch(1, 0) is None
+        assert supply._next_batch(WantBatch(1)) is None
     assert stager.answered and stager.silences >= POLLS_TO_SAVE

@@ -134,7 +134,7 @@ class TrainingSettings(Section, frozen=True):
     evaluate_every: Annotated[int, Meta(ge=1, lt=1 << 31)] = 20  # versions
     leave_timeout_s: Positive = 300.0  # that `Trainer.close` waits for a commit, beyond the save's own time
     max_replays: Annotated[float, Meta(ge=0, le=1e9)] = (
-        32.0  # for each fresh sample; stager/samples/batching.py
+        32.0  # for each fresh sample; stager/samples/serving.py
     )
     # These two finish a schedule after the stream. With the sampler alone, 299 more versions took a loss from
     # 65.1 to 52.6; the gain in a real run was not measured. They are off because the job then outlasts its

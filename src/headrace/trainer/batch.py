@@ -1,5 +1,6 @@
 """The batch that the training loop sees: its samples, copied out of the stager's memory column by column."""
 
+import copy
 import weakref
 from collections import deque
 from contextlib import suppress
@@ -8,6 +9,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from headrace.core.columns import LENGTH, POSITION, Bytes, Ragged, gather_runs, parse_attributes, parse_schema
@@ -93,7 +95,7 @@ class Samples:
         fields = parse_schema(schema)
         ragged = [field.name for field in fields if field.ragged]
         columns = (_gather(memory, parts, column, place) for column in range(len(ragged) + len(fields)))
-        offsets = {}
+        self._offsets = offsets = dict[str, NDArray[np.int64]]()
         for name in ragged:
             offsets[name] = np.zeros(self._count + 1, np.int64)
             np.cumsum(next(columns).view(LENGTH), dtype=np.int64, out=offsets[name][1:])
@@ -203,6 +205,23 @@ class Samples:
             for rank, incarnation, step, index in zip(*(column.tolist() for column in columns), strict=True)
         ]
 
+    def _part(self, lo: int, hi: int) -> "Samples":
+        """Its samples lo..hi-1, in the same memory."""
+        part = object.__new__(Samples)
+        own = {name: value for name, value in vars(self).items() if not hasattr(Samples, name)}  # none cached
+        vars(part).update(own, _parts=_between(self._parts, lo, hi), _count=hi - lo, _fields={}, _offsets={})
+        part._counts = [len(each.span) for each in part._parts]
+        part._was_target_read = part._was_mask_read = False
+        self._place.wait()
+        for name, field in self._fields.items():
+            if (offsets := self._offsets.get(name)) is None:
+                part._fields[name] = field[lo:hi]
+                continue
+            first, stop = int(offsets[lo]), int(offsets[hi])
+            part._offsets[name] = offsets[lo : hi + 1] - first
+            part._fields[name] = Ragged(field.values[first:stop], field.offsets[lo : hi + 1] - first)
+        return part
+
     @outside_modes
     def _each(self, by_part: list[Any], dtype: type) -> NDArray[Any]:
         return np.repeat(np.array(by_part, dtype), np.array(self._counts, np.int64))
@@ -227,6 +246,7 @@ class Batch:
         self.kinds = {
             kind: Samples(kind, ref.schemas[kind], parts[kind], memory, config, place) for kind in parts
         }
+        self._parts, self._is_shortened = ref.parts, False
 
     def __len__(self) -> int:
         return sum(map(len, self.kinds.values()))
@@ -250,6 +270,23 @@ class Batch:
         """False for each sample that is replayed. Several kinds follow each other as in `kinds`."""
         return np.concatenate([np.empty(0, np.bool_), *(samples.fresh for samples in self.kinds.values())])
 
+    @outside_modes
+    def _part(self, lo: int, hi: int) -> "Batch":
+        """Its samples lo..hi-1 in the order in which they were served, which mixes the kinds."""
+        part, before = copy.copy(self), _between(self._parts, 0, lo)
+        vars(part).pop("fresh", None)
+        part._parts, part.kinds = _between(self._parts, lo, hi), {}
+        for kind, samples in self.kinds.items():
+            first, count = (
+                sum(len(each.span) for each in some if each.span.put.kind == kind)
+                for some in (before, part._parts)
+            )
+            part.kinds[kind] = samples._part(first, first + count)
+        return part
+
+    def _shorten(self, samples: int) -> None:
+        self.__dict__ = vars(self._part(0, samples)) | {"_is_shortened": True}
+
     def _require_mask(self) -> None:
         """Raises if a loss may have taken the zeros of a row that has no target for data."""
         for kind, samples in self.kinds.items():
@@ -261,6 +298,17 @@ class Batch:
 
     def __repr__(self) -> str:
         return f"Batch({', '.join(map(repr, self.kinds.values()))})"
+
+
+def _between(parts: list[Part], lo: int, hi: int) -> list[Part]:
+    """The samples lo..hi-1 of them all. Their extents are not cut, as they have been copied."""
+    found = []
+    for part in parts:
+        span = part.span
+        if (first := max(lo, 0)) < (stop := min(hi, len(span))):
+            found.append(replace(part, span=replace(span, lo=span.lo + first, hi=span.lo + stop)))
+        lo, hi = lo - len(span), hi - len(span)
+    return found
 
 
 def _gather(memory: Bytes, parts: list[Part], column: int, place: Placement) -> Bytes:

@@ -43,6 +43,7 @@ class Attach(Message):
 class WantBatch(Message):
     size: Natural
     max_bytes: Natural = 0  # 0 for no limit
+    exact: bool = False  # it has `size` samples, unless memory forbids that
 
 
 class Part(Struct, array_like=True, gc=False):
@@ -122,6 +123,7 @@ class Gradient(Message):
     loads: tuple[tuple[int, int], ...] = ()  # (version, state) of each since its last applied gradient
     draft: int = 0
     measures: Measures | None = None
+    samples: Natural = 0  # if not 0, it is of only so many of the batch's first, and the rest go back
 
 
 class Abandon(Message):

@@ -14,8 +14,8 @@ MAX_FILLERS_IN_A_ROW = 8  # a loop that has taken so many is keeping a batch tha
 
 class Batches:
     def __init__(self) -> None:
-        self.size = self.max_bytes = 0
-        self._asked = False
+        self.limits = WantBatch(0)
+        self._asked: WantBatch | None = None
         self.exhausted = False  # the stager has said that no batch is left but those held here
         self._next: BatchRef | None = None
         self._retries: list[BatchRef] = []  # their gradients overflowed, so they go before the next
@@ -35,39 +35,41 @@ class Batches:
     def has_next(self) -> bool:
         return bool(self._retries or self._next)
 
-    def set_limits(self, size: int, max_bytes: int) -> list[BatchRef]:
+    def set_limits(self, limits: WantBatch) -> list[BatchRef]:
         """Returns the batches to give back, as they were served under other limits."""
-        if (size, max_bytes) == (self.size, self.max_bytes):
+        if limits == self.limits:
             return []
         unused = ([self._next] if self._next else []) + self._retries
-        self.size, self.max_bytes, self._next, self._retries = size, max_bytes, None, []
+        self.limits, self._next, self._retries = limits, None, []
         return unused
 
     def ask(self) -> Effects:
-        if not self.size or self._asked or self._next:
+        if not self.limits.size or self._asked or self._next:
             return []
-        self._asked = True
-        return [WantBatch(self.size, self.max_bytes)]
+        self._asked = self.limits
+        return [self.limits]
 
     def ask_new_stager(self) -> Effects:
-        self._asked = False
+        self._asked = None
         return self.ask()
 
     def receive(self, ref: BatchRef) -> bool:
         """False if it is to be given back."""
-        self._asked = self.exhausted = False
         if is_wanted := self._is_within_limits(ref):
             self._next = ref
+        self._asked, self.exhausted = None, False
         return is_wanted
 
     def note_exhausted(self) -> None:
-        self._asked, self.exhausted = False, True
+        self._asked, self.exhausted = None, True
 
     def _is_within_limits(self, ref: BatchRef) -> bool:
         """It may have been asked for by an earlier loop, with other limits."""
         samples, extents = samples_in(ref), (extent for part in ref.parts for extent in part.extents)
-        too_large = samples > 1 and self.max_bytes and sum(hi - lo for lo, hi in extents) > self.max_bytes
-        return samples <= self.size and not too_large
+        limits = self.limits
+        too_large = samples > 1 and 0 < limits.max_bytes < sum(hi - lo for lo, hi in extents)
+        too_small = limits.exact and samples < limits.size and self._asked != limits
+        return samples <= limits.size and not (too_large or too_small)
 
     def take_next(self) -> tuple[int, Effects]:
         """Hands one to the loop. A retry is copied afresh, as the loop may have changed the first copy."""

@@ -23,7 +23,7 @@ class Evaluations:
 
     @property
     def are_wanted(self) -> bool:
-        return self._every > 0 and self._batches.size > 0
+        return self._every > 0 and self._batches.limits.size > 0
 
     def ask(self, version: int, computed_on: BatchRef) -> Effects:
         every = self._every
@@ -32,7 +32,10 @@ class Evaluations:
         self._asked_at = version
         # With a limit in bytes, `size` may be far more samples than the model has room for.
         return [
-            WantEvalBatch(version, samples_in(computed_on) if self._batches.max_bytes else self._batches.size)
+            WantEvalBatch(
+                version,
+                samples_in(computed_on) if self._batches.limits.max_bytes else self._batches.limits.size,
+            )
         ]
 
     def warn_of_loss(self, ran: ev.EvaluationRan) -> Effects:

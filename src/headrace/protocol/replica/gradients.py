@@ -17,6 +17,7 @@ from headrace.core.messages import (
     Slot,
     StartBy,
     Verdict,
+    WantBatch,
 )
 from headrace.core.messages.trainers import WhyAbandoned
 from headrace.protocol.replica import Outcome
@@ -33,6 +34,7 @@ ON_TIME_SHARE, ON_TIME_S = 0.25, 0.005
 @dataclass(slots=True)
 class Submitting:
     ref: BatchRef
+    samples: int  # the first so many of it were computed
     loss: float
     measures: Measures | None
 
@@ -110,8 +112,8 @@ class OwnGradients:
 
     # Batches that go back to the stager, which ends any draft.
 
-    def want(self, size: int, max_bytes: int) -> Effects:
-        unused = self._batches.set_limits(size, max_bytes)
+    def want(self, limits: WantBatch) -> Effects:
+        unused = self._batches.set_limits(limits)
         return [effect for ref in unused for effect in self._give_back(ref, "unused")] + self._batches.ask()
 
     def on_batch(self, ref: BatchRef) -> Effects:
@@ -119,7 +121,7 @@ class OwnGradients:
             return [ev.CopyBatch(ref)]
         effects = self._give_back(ref, "unused") + self._batches.ask()
         if isinstance(self.phase, Submitting):  # an Abandon ends any draft
-            effects += self._open_draft(self.phase.ref, self._compute_s)
+            effects += self._open_draft(self.phase.samples, self._compute_s)
         return effects
 
     def on_returned(self, batch: int | None, why: WhyAbandoned) -> Effects:
@@ -144,7 +146,7 @@ class OwnGradients:
         oldest = next(iter(self._batches.in_loop.values()))
         if self._draft is None:
             self._began_at = now - self._spent_s
-            effects += self._open_draft(oldest, elapsed_s=self._spent_s)
+            effects += self._open_draft(samples_in(oldest), elapsed_s=self._spent_s)
         effects += self._batches.ask()  # it is served while we compute, and copied while the sum is under way
         effects += self._evaluations.ask(self._held.version, oldest)
         self._held.distrust()
@@ -204,12 +206,16 @@ class OwnGradients:
         self._batches.exhausted = False
         return self._stop_computing()
 
-    def _open_draft(self, ref: BatchRef, elapsed_s: float) -> Effects:
+    def _open_draft(self, samples: int, elapsed_s: float) -> Effects:
         closing = self._close_draft()
         self._drafts += 1
-        self._draft = _OpenDraft(self._drafts, samples_in(ref))
+        self._draft = _OpenDraft(self._drafts, samples)
         begin = Begin(self._held.version, self._drafts, self._held.state, elapsed_s)
         return [*closing, ev.OpenSink(self._drafts, self._draft.samples), begin]
+
+    def reweight(self, samples: int) -> None:
+        if self._draft:
+            self._draft.samples = samples
 
     def _close_draft(self) -> Effects:
         """This goes before any message that gives the slot back, since the stager may lend it again."""
@@ -231,9 +237,10 @@ class OwnGradients:
             return [ev.DiscardGradient()]
         if not could_count or not self._held.has_version:
             return self._forfeit(ref, "missed", "unused")
-        self.phase = Submitting(ref, stepped.loss, stepped.measures)
-        if self._draft is None or self._draft.samples != samples_in(ref):
-            return self._open_draft(ref, self._compute_s)
+        samples = stepped.samples or samples_in(ref)
+        self.phase = Submitting(ref, samples, stepped.loss, stepped.measures)
+        if self._draft is None or self._draft.samples != samples:
+            return self._open_draft(samples, self._compute_s)
         return self._write_if_ready()
 
     def on_overflowed(self, batch: int | None) -> Effects:
@@ -257,7 +264,7 @@ class OwnGradients:
 
     def write_again(self) -> Effects:
         assert isinstance(self.phase, Submitting)
-        return self._open_draft(self.phase.ref, self._compute_s)
+        return self._open_draft(self.phase.samples, self._compute_s)
 
     def submit(self, finite: bool) -> Effects:
         if not isinstance(self.phase, Submitting) or self._draft is None:
@@ -276,6 +283,7 @@ class OwnGradients:
             loads=self._held.loads,
             draft=self._draft.number,
             measures=submitting.measures,
+            samples=submitting.samples if submitting.samples < samples_in(ref) else 0,
         )
         return [*self._close_draft(), gradient, ev.FreeBatch(ref.batch), ev.DiscardGradient()]
 

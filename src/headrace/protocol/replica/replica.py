@@ -37,6 +37,7 @@ from headrace.core.messages import (
     StartBy,
     Update,
     Verdict,
+    WantBatch,
 )
 from headrace.core.records import Decision
 from headrace.protocol.replica import Outcome
@@ -171,8 +172,10 @@ class ReplicaMachine:
                 return self._on_message(event, now)
             case ev.LoopReady(takes_next):
                 return self._gradients.on_ready(takes_next, now)
-            case ev.BatchesWanted(size, max_bytes):
-                return self._gradients.want(size, max_bytes)
+            case ev.BatchesWanted(size, max_bytes, exact):
+                return self._gradients.want(WantBatch(size, max_bytes, exact))
+            case ev.Reweighted(samples):
+                self._gradients.reweight(samples)
             case ev.Stepped():
                 return self._gradients.on_stepped(event, now)
             case ev.GradientWritten() if self._gradients.is_submitting:
@@ -304,7 +307,11 @@ class ReplicaMachine:
         return [attach, *self.departure.request(), *self._batches.ask_new_stager()]
 
     def _leave(self) -> Effects:
-        return [*self._gradients.withdraw("missed"), *self._gradients.want(0, 0), *self.departure.begin()]
+        return [
+            *self._gradients.withdraw("missed"),
+            *self._gradients.want(WantBatch(0)),
+            *self.departure.begin(),
+        ]
 
     def _detach(self) -> Effects:
         """What the stager lent is forgotten. Any job may have been cut short, so the replica is suspect."""

@@ -49,6 +49,7 @@ class BatchesWanted:
 
     size: int
     max_bytes: int
+    exact: bool = False
 
 
 @dataclass(slots=True)
@@ -77,6 +78,14 @@ class Stepped:
     batch: int | None
     loss: float
     measures: Measures | None = None
+    samples: int = 0  # see Gradient
+
+
+@dataclass(slots=True)
+class Reweighted:
+    """The open draft, of which nothing has been announced, will be that of so many samples."""
+
+    samples: int
 
 
 @dataclass(slots=True)
@@ -326,7 +335,17 @@ class RaiseError:
 
 ReplicaEvent = (
     Message
-    | (Attached | Detached | BatchesWanted | LoopReady | LoopSuspended | Stepped | Overflowed | BatchReturned)
+    | (
+        Attached
+        | Detached
+        | BatchesWanted
+        | LoopReady
+        | LoopSuspended
+        | Stepped
+        | Reweighted
+        | Overflowed
+        | BatchReturned
+    )
     | (UserCodeRan | Leaving | GradientWritten | EvaluationRan | ReplicaChecked | DigestRead | UpdateApplied)
     | (SaveEnded | OnVersionReturned | FillerWanted | UpdateRepeated | CopyPutBack)
 )

@@ -373,7 +373,8 @@ class TrainerSession:
         batch, took_s = self.supply.batches.pop(gradient.batch), gradient.compute_s
         if gradient.base == run.version:
             took_s = max(took_s, now - max(run.opened_at, batch.served_at))
-        self.speed.note_gradient(batch.samples, batch.nbytes, gradient.compute_s, took_s)
+        # A loop that stops by the clock takes as long whatever it is served, and should be seen to.
+        self.speed.note_gradient(batch.samples + batch.unused, batch.nbytes, gradient.compute_s, took_s)
         draft, self.phase, self.submitted_on = self._open_draft, Between(), gradient.base
         self._is_unjudged = True
         return [ev.GradientIn(gradient, batch, draft)]

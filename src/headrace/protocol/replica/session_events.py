@@ -43,6 +43,7 @@ class ServedBatch:
     served_at: float
     revoked: bool = False  # its samples went back to the buffer, so its gradient must not count
     measures: Measures | None = None  # of its samples, to go with its gradient's
+    unused: int = 0  # more samples, which the loop had no time for
 
 
 # Events.

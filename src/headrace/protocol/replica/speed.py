@@ -16,6 +16,8 @@ from itertools import pairwise
 from statistics import median_low
 
 RECENT = 5  # batches whose median sets the level, so that a pause or a warm-up does not
+STEADY = 32  # batches whose median sets it, while the recent ones differ from that only by chance
+BY_CHANCE = 2.2  # median deviations of one batch's time, which the median of the recent ones seldom exceeds
 MEMORY = 0.99  # the weight that the fit of the exponents keeps from one batch to the next
 PRIOR = 1.0, 0.5  # the exponents until batches have differed
 PRIOR_WEIGHTS = 0.05, 0.02  # in squared logarithms of a change in size
@@ -31,8 +33,9 @@ class Cost:
     def __init__(self) -> None:
         self.elasticity, self._per_sample = PRIOR
         self._level = 0.0  # its logarithm
-        self._recent: deque[tuple[float, float, float]] = deque(maxlen=RECENT)  # logs of two sizes and a time
+        self._recent: deque[tuple[float, float, float]] = deque(maxlen=STEADY)  # logs of two sizes and a time
         self._sums = [0.0] * 5  # of the least-squares fit: xx, xz, zz, xy and zy
+        self._largest = 0, 0  # the bytes and the samples of the largest batch that has been timed
 
     @property
     def is_known(self) -> bool:
@@ -43,6 +46,15 @@ class Cost:
         """Whether a smaller batch can be expected to take less time. A first batch says nothing."""
         return len(self._recent) > 1 and self.elasticity >= LEAST_ELASTICITY
 
+    @property
+    def most_bytes(self) -> int:
+        return self._largest[0]
+
+    @property
+    def largest_s(self) -> float:
+        """What the largest batch that it has had would take now."""
+        return self.predict_s(self._largest[1], self._largest[0])
+
     def predict_s(self, samples: float, nbytes: float) -> float:
         """0 before any batch has been timed."""
         return math.exp(self._level + self._shape(*_logs(samples, nbytes))) if self._recent else 0.0
@@ -52,7 +64,11 @@ class Cost:
         if len(self._recent) > 1:  # the first batch's time includes warming up
             self._fit(*(new - old for new, old in zip(now, self._recent[-1], strict=True)))
         self._recent.append(now)
-        self._level = median_low(y - self._shape(x, z) for x, z, y in self._recent)
+        self._largest = max(self._largest, (nbytes, samples))
+        levels = [y - self._shape(x, z) for x, z, y in self._recent]
+        recent, steady = median_low(levels[-RECENT:]), median_low(levels)
+        chance = BY_CHANCE * median_low(abs(level - steady) for level in levels)
+        self._level = steady if abs(recent - steady) <= chance else recent
 
     def _shape(self, x: float, z: float) -> float:
         return self.elasticity * x + self._per_sample * z

@@ -17,6 +17,7 @@ from headrace.core.messages import (
     Attach,
     Begin,
     EvalLoss,
+    Gradient,
     Message,
     Snapshot,
     Trace,
@@ -39,7 +40,7 @@ from headrace.protocol.round.submissions import (
     Submissions,
     ToSession,
 )
-from headrace.stager.samples.batching import BatchServer
+from headrace.stager.samples.serving import BatchServer
 from headrace.stager.samples.shuffle import Shuffler
 from headrace.stager.training.marks import CopyMarks
 from headrace.stager.training.reducer import Result
@@ -145,6 +146,8 @@ class Trainers(Receiver):
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if (session := self.sessions.get(link)) is None:
             return self._attach(link, message) if isinstance(message, Attach) else link.close()
+        if isinstance(message, Gradient) and (batch := session.supply.batches.get(message.batch)):
+            self.server.shorten(batch, message.samples)
         self.step(session, message)
         if isinstance(message, WantEvalBatch | EvalLoss):
             if answer := self._eval_buffer.answer(session, message, self._buffer.schemas):

@@ -44,6 +44,7 @@ class Draft:
         """`poll` handles whatever the stager has said about gradients, without waiting."""
         self.number, self.samples, self._send, self._poll = number, samples, send, poll
         self.vector: NDArray[Any] | None = None  # the slot, once the stager has lent one
+        self.has_announced = False
 
     def slot(self) -> tuple[NDArray[Any], int] | None:
         self._poll()
@@ -51,6 +52,7 @@ class Draft:
 
     def written(self, ranges: list[tuple[int, int]]) -> None:
         if self.vector is not None:
+            self.has_announced = True
             self._send(Written(self.number, self.samples, ranges))
 
 
@@ -150,8 +152,8 @@ class ReplicaDriver(Generic[BatchT]):
         if self._draft and self._draft.number == slot.draft:
             self._draft.vector = self._vector(slot.offset)
 
-    def want(self, size: int, max_bytes: int = 0) -> None:
-        self._step(ev.BatchesWanted(size, max_bytes))
+    def want(self, size: int, max_bytes: int = 0, exact: bool = False) -> None:
+        self._step(ev.BatchesWanted(size, max_bytes, exact))
 
     def begin(self) -> BatchT | None:
         """The next batch, if it is time to start on one."""
@@ -170,8 +172,20 @@ class ReplicaDriver(Generic[BatchT]):
     def suspend(self, mid_gradient: bool) -> None:
         self._step(ev.LoopSuspended(mid_gradient))
 
-    def submit(self, batch: BatchT, loss: float, measures: Measures | None = None) -> None:
-        self._step(ev.Stepped(self.number_of(batch), loss, measures))
+    def hold_gradient(self) -> None:
+        """Hooks send nothing until `release_gradient`. What they have sent already is checked at the step."""
+        if self._draft and not self._draft.has_announced:
+            self._replica.begin_gradient(None)
+
+    def release_gradient(self, samples: int) -> None:
+        """The next backward pass completes a mean over so many samples."""
+        if (draft := self._draft) and not draft.has_announced:
+            self._step(ev.Reweighted(samples))
+            draft.samples = samples
+            self._replica.begin_gradient(draft)
+
+    def submit(self, batch: BatchT, loss: float, measures: Measures | None = None, samples: int = 0) -> None:
+        self._step(ev.Stepped(self.number_of(batch), loss, measures, samples))
 
     def forgo(self, batch: BatchT) -> None:
         self._step(ev.Overflowed(self.number_of(batch)))

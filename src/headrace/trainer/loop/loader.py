@@ -29,6 +29,7 @@ class Loader:
         transform: Gets a whole `Batch`, and may return anything. It must not use the model.
         prefetch: How many later batches (0, 1 or 2) are transformed on threads while this one is computed.
         max_bytes: As for `Trainer.batches`.
+        exact: As for `Trainer.batches`.
         trainer: Whose batches these are. Leave it out under Lightning or Accelerate.
     """
 
@@ -39,6 +40,7 @@ class Loader:
         *,
         prefetch: int = 1,
         max_bytes: int | None = None,
+        exact: bool = False,
         trainer: Trainer | None = None,
     ) -> None:
         if transform is not None and not callable(transform):
@@ -46,7 +48,7 @@ class Loader:
         if prefetch not in range(MOST_PREFETCHED + 1):
             raise ValueError(f"Give a Loader a prefetch of 0 to {MOST_PREFETCHED}, not {prefetch!r}.")
         self._limits, self._transform, self._prefetch = (
-            batch_limits(size, max_bytes),
+            batch_limits(size, max_bytes, exact),
             transform,
             int(prefetch),
         )
@@ -67,7 +69,7 @@ class Loader:
         if self._transform and self._prefetch:
             yield from self._prefetching(trainer, self._transform)
             return
-        while (batch := trainer._supply.take(*self._limits)) is not None:
+        while (batch := trainer._supply.take(self._limits)) is not None:
             yield batch, self._transform(batch) if self._transform else batch
 
     def _prefetching(
@@ -78,7 +80,7 @@ class Loader:
         with ThreadPoolExecutor(self._prefetch, "headrace-transform") as threads:
 
             def take(until: Callable[[], bool] | None = None) -> bool:
-                if (batch := trainer._supply.take(*self._limits, until)) is None:
+                if (batch := trainer._supply.take(self._limits, until)) is None:
                     return False
                 prefetched[batch] = future = threads.submit(transform, batch)
                 queue.append((batch, future))  # `close` may have emptied that table already

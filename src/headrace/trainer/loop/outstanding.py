@@ -57,7 +57,7 @@ class Outstanding:
         if scaling and could_count and not scaling.unscale(loss, driver.number_of(batch)):
             driver.forgo(batch)
         else:
-            driver.submit(batch, loss, measures)
+            driver.submit(batch, loss, measures, len(batch) if batch._is_shortened else 0)
         self._prepare_scale()
 
     def put_down(self, batch: Batch, why: Literal["skipped", "unused"]) -> None:

@@ -9,7 +9,7 @@ from contextlib import nullcontext
 from numbers import Integral, Real
 
 from headrace.core.errors import HeadraceError
-from headrace.core.messages.trainers import MOST_OUTSTANDING
+from headrace.core.messages.trainers import MOST_OUTSTANDING, WantBatch
 from headrace.trainer.batch import Batch
 from headrace.trainer.loop.leaving import Closer
 from headrace.trainer.loop.link import LOOK_UP_S, StagerLink
@@ -44,7 +44,7 @@ class BatchSupply:
                     break
             self._driver.user_code_ran()
 
-    def take(self, size: int, max_bytes: int, until: Callable[[], bool] | None = None) -> Batch | None:
+    def take(self, limits: WantBatch, until: Callable[[], bool] | None = None) -> Batch | None:
         """The next batch. None at the end of the stream, or if `until` comes true first."""
         leaving, outstanding = self._leaving, self._outstanding
         self._access.check_process()
@@ -54,15 +54,24 @@ class BatchSupply:
                 "trainer.skip(batch) for each batch, and fetch fewer ahead."
             )
         in_all = until and (lambda: not self._parts.team.any(not until()))
-        with leaving.loop_call(f"a batch of {size}"):
-            limits = (limit * self._parts.team.data_size for limit in (size, max_bytes))
-            size, max_bytes = map(min, limits, (LARGEST_BATCH, MOST_BYTES))
-            if (batch := self._next_batch(size, max_bytes, in_all)) is not None:
+        with leaving.loop_call(f"a batch of {limits.size}"):
+            shares = self._parts.team.data_size
+            size, max_bytes = (
+                min(limits.size * shares, LARGEST_BATCH),
+                min(limits.max_bytes * shares, MOST_BYTES),
+            )
+            if (batch := self._next_batch(WantBatch(size, max_bytes, limits.exact), in_all)) is not None:
                 outstanding.batches.append(batch)
             elif self._driver.dismissed and not (self._access.is_closed or leaving.has_final_version):
                 leaving.take_final_version()
         if leaving.failure:  # the thread that closed it may not be one whose error fails the process
             raise leaving.failure
+        if batch is not None and limits.exact and self._parts.team.any(len(batch) < limits.size):
+            self.put_back([batch])
+            raise HeadraceError(
+                f"Batches of exactly {limits.size} samples do not fit in the node's memory: raise "
+                "staging.memory_mb, or ask for fewer."
+            )
         if outstanding.batches:
             self._parts.tracer.recorder.enter("forward")
         return batch
@@ -112,7 +121,7 @@ class BatchSupply:
             outstanding.put_down(outstanding.batches[0], "unused")
 
     @outside_modes
-    def _next_batch(self, size: int, max_bytes: int, until: Callable[[], bool] | None = None) -> Batch | None:
+    def _next_batch(self, limits: WantBatch, until: Callable[[], bool] | None = None) -> Batch | None:
         driver = self._driver
         if self._access.is_closed or driver.dismissed:
             return None
@@ -120,16 +129,16 @@ class BatchSupply:
         if self._parts.version >= 0 and not is_mid_gradient:
             self._replica.refuse_unshared_change()
         self._parts.tracer.recorder.enter("waiting for a batch")
-        driver.want(size, max_bytes)
+        driver.want(limits.size, limits.max_bytes, limits.exact)
         if self._outstanding.batches:
             # An update would spoil a gradient that is under way, so read nothing unless we have to.
             if (batch := driver.begin()) is not None or (until and until()):
                 return batch
             driver.suspend(is_mid_gradient)
         with self._replica.sparing_graphs() if driver.machine.is_suspended else nullcontext():
-            return self._await_batch(size, max_bytes, until)
+            return self._await_batch(limits, until)
 
-    def _await_batch(self, size: int, max_bytes: int, until: Callable[[], bool] | None) -> Batch | None:
+    def _await_batch(self, limits: WantBatch, until: Callable[[], bool] | None) -> Batch | None:
         driver = self._driver
         for _ in self._link.whenever_read_up(LOOK_UP_EAGERLY_S if until else LOOK_UP_S):
             if (batch := driver.begin()) is not None:
@@ -138,14 +147,16 @@ class BatchSupply:
                 batch = None if until else driver.filler()
                 self.resume()
                 return batch
-            driver.want(size, max_bytes)
+            driver.want(limits.size, limits.max_bytes, limits.exact)
         return None
 
 
-def batch_limits(size: int, max_bytes: int | None) -> tuple[int, int]:
+def batch_limits(size: int, max_bytes: int | None, exact: bool) -> WantBatch:
     """As a stager takes them."""
     if not isinstance(size, Integral) or size < 1:
         raise ValueError(f"Give a batch's size as a whole number of samples, 1 or more, not {size!r}.")
     if max_bytes is not None and not (isinstance(max_bytes, Real) and max_bytes >= 1):
         raise ValueError(f"Give a max_bytes of 1 or more, or None, not {max_bytes!r}.")
-    return min(int(size), LARGEST_BATCH), int(min(max_bytes or 0, MOST_BYTES))
+    if exact and max_bytes is not None:
+        raise ValueError("An exact batch cannot also be limited in bytes: give exact=True or max_bytes.")
+    return WantBatch(min(int(size), LARGEST_BATCH), int(min(max_bytes or 0, MOST_BYTES)), bool(exact))

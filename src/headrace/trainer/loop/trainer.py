@@ -17,6 +17,7 @@ from headrace.client.exits import tell_launcher_of_name
 from headrace.core.errors import HeadraceError
 from headrace.core.host import new_id
 from headrace.core.memory_budget import Models, divide_trainer_node
+from headrace.core.messages import WantBatch
 from headrace.core.records import Decision
 from headrace.core.run import Run, check_settled, node_name
 from headrace.protocol.replica import Outcome
@@ -24,6 +25,7 @@ from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.gradients.scaling import Scaling
 from headrace.trainer.loop import ending, signals
 from headrace.trainer.loop.access import OTHER_PROCESS
+from headrace.trainer.loop.accumulation import Accumulator
 from headrace.trainer.loop.driver import Evaluator, ReplicaDriver
 from headrace.trainer.loop.evaluation import Evaluate, evaluator_for
 from headrace.trainer.loop.leaving import Closer
@@ -174,6 +176,7 @@ class Trainer:
         self._link = StagerLink(parts)
         self._leaving = Closer(parts, self._link, optimizer)
         self._supply = BatchSupply(parts, self._link, self._leaving)
+        self._accumulator = None if mesh is not None else Accumulator(parts, optimizer, scaler)
 
     @property
     def version(self) -> int:
@@ -210,7 +213,7 @@ class Trainer:
         """A copy of the model's `state_dict`, with the moving average of each trained weight in its place."""
         return self._replica.state.averaged()
 
-    def batches(self, size: int, max_bytes: int | None = None) -> Iterator[Batch]:
+    def batches(self, size: int, max_bytes: int | None = None, *, exact: bool = False) -> Iterator[Batch]:
         """Batches of at most `size` samples and `max_bytes` bytes, until the stream has been used up.
 
         The model then holds the run's final version, or else this raises `HeadraceError`. It also ends once
@@ -221,11 +224,14 @@ class Trainer:
         a tenth later than the others, or if it would not fit in `staging.memory_mb`. What does not fit goes
         first in the next batch, so large samples are used as often as small ones.
 
+        With `exact`, every batch has `size` samples, so a compiled model is compiled once. None is then cut
+        for a slow trainer. A batch that cannot be filled otherwise repeats some of its samples, as replays.
+
         In a team, the limits are for each trainer along the mesh's `"data"`, and each gets its own rows.
         """
-        limits = batch_limits(size, max_bytes)
+        limits = batch_limits(size, max_bytes, exact)
         self._access.check_open()
-        return self._batches(*limits)
+        return self._batches(limits)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def backward(self, loss: Any, batch: Batch | None = None, **options: Any) -> None:
@@ -237,6 +243,23 @@ class Trainer:
         """
         with self._team.weighted(loss, self._outstanding.resolve(batch, "backward(loss, batch)")) as weighted:
             weighted.backward(**options)
+
+    def accumulate(
+        self, batch: Batch, loss_of: Callable[[Batch], Any], size: int, seconds: float | None = None
+    ) -> float:
+        """In place of `backward`: go through a batch in parts. Returns the mean loss, to pass to `step`.
+
+        The gradient is the mean over the parts that were computed. `batch` is shortened to those, and its
+        other samples go back to the buffer.
+
+        Args:
+            loss_of: Returns the mean loss of a part, which is a `Batch`. A GradScaler is applied for you.
+            size: The samples in every part, unless the batch has fewer.
+            seconds: Stop after about this long, so that trainers finish together however their speeds vary.
+        """
+        if self._accumulator is None:
+            raise HeadraceError("A team cannot use accumulate: call trainer.backward on each part's loss.")
+        return self._accumulator.run(self._outstanding.resolve(batch, "accumulate"), loss_of, size, seconds)
 
     @outside_modes
     @signals.held()
@@ -303,9 +326,9 @@ class Trainer:
         """
         self._leaving.close()
 
-    def _batches(self, size: int, max_bytes: int) -> Iterator[Batch]:
+    def _batches(self, limits: WantBatch) -> Iterator[Batch]:
         self._supply.enter_loop()
-        while (batch := self._supply.take(size, max_bytes)) is not None:
+        while (batch := self._supply.take(limits)) is not None:
             with self._team.computing():
                 yield batch
 

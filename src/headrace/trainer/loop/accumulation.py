@@ -1,0 +1,85 @@
+"""`Trainer.accumulate`: one batch's gradient, computed in parts, and for only as long as the loop has said.
+
+Where compute times vary at random, a round waits for its unluckiest trainer. If all go through parts for the
+same time instead, a lucky one does more of them, and they finish within about one part of each other.
+
+The batch is still one gradient from one version. It is shortened to the parts that were computed, and is
+weighted by their samples (P5). The stager takes the rest back. The last part is known before it begins, so
+its backward pass completes the mean, which leaves as that pass goes.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from math import inf
+from numbers import Integral, Real
+from statistics import median_low
+from time import monotonic
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from headrace.core.errors import HeadraceError
+from headrace.trainer.batch import Batch
+from headrace.trainer.loop.parts import Parts
+from headrace.trainer.optimizer.optimizing import parameters_of
+from headrace.trainer.team.tensors import number_in
+
+REMEMBERED = 31  # parts, whose median time the next is expected to take
+LAST_IF_LEFT = 1.5  # parts' time. The end is then as often early as late.
+
+
+class Accumulator:
+    def __init__(self, parts: Parts, optimizer: Any, scaler: Any) -> None:
+        self._driver, self._access, self._optimizer = parts.driver, parts.access, optimizer
+        self._scale: Callable[[Tensor], Any] = (lambda loss: loss) if scaler is None else scaler.scale
+        self._times_s: deque[float] = deque(maxlen=REMEMBERED)
+
+    def run(
+        self, batch: Batch, loss_of: Callable[[Batch], Tensor], size: int, seconds: float | None
+    ) -> float:
+        """Returns the mean loss."""
+        self._check(size, seconds)
+        whole, size = len(batch), min(int(size), len(batch))
+        until, total = monotonic() + (inf if seconds is None else seconds), 0.0
+        self._driver.hold_gradient()
+        for done in range(size, whole + 1, size):
+            began_at = monotonic()
+            is_last = (
+                done + size > whole or began_at + LAST_IF_LEFT * median_low(self._times_s or [0]) > until
+            )
+            part = batch._part(done - size, done)
+            loss = loss_of(part)
+            part._require_mask()
+            total += number_in(loss)  # this waits for a GPU, so that the clock follows it
+            if is_last:
+                self._end_with(batch, done)
+            self._scale(loss * (size / len(batch))).backward()
+            self._times_s.append(monotonic() - began_at)
+            if is_last:
+                break
+        return total * size / len(batch)
+
+    def _end_with(self, batch: Batch, samples: int) -> None:
+        """The parts so far were weighted as if the whole batch would be computed."""
+        if samples < len(batch):
+            with torch.no_grad():
+                for gradient in self._gradients():
+                    gradient.mul_(len(batch) / samples)
+            batch._shorten(samples)
+        self._driver.release_gradient(samples)
+
+    def _gradients(self) -> list[Tensor]:
+        return [each.grad for each in dict.fromkeys(parameters_of(self._optimizer)) if each.grad is not None]
+
+    def _check(self, size: int, seconds: float | None) -> None:
+        self._access.check_process()
+        if not isinstance(size, Integral) or size < 1:
+            raise ValueError(f"Give a part's size as a whole number of samples, 1 or more, not {size!r}.")
+        if seconds is not None and not (isinstance(seconds, Real) and seconds > 0):
+            raise ValueError(f"Give `seconds` as a time above 0, or None, not {seconds!r}.")
+        if self._gradients():
+            raise HeadraceError(
+                "The model has a gradient already: call trainer.accumulate once for each batch, and have its "
+                "function return the whole loss without calling backward."
+            )
