@@ -246,7 +246,7 @@ class Batch:
         self.kinds = {
             kind: Samples(kind, ref.schemas[kind], parts[kind], memory, config, place) for kind in parts
         }
-        self._parts, self._is_shortened = ref.parts, False
+        self._parts, self._shortened_to = ref.parts, 0
 
     def __len__(self) -> int:
         return sum(map(len, self.kinds.values()))
@@ -285,7 +285,7 @@ class Batch:
         return part
 
     def _shorten(self, samples: int) -> None:
-        self.__dict__ = vars(self._part(0, samples)) | {"_is_shortened": True}
+        self.__dict__ = vars(self._part(0, samples)) | {"_shortened_to": samples}
 
     def _require_mask(self) -> None:
         """Raises if a loss may have taken the zeros of a row that has no target for data."""

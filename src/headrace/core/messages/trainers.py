@@ -131,6 +131,7 @@ class Abandon(Message):
 
     batch: int
     why: WhyAbandoned
+    samples: Natural = 0  # as in Gradient
 
 
 class WantEvalBatch(Message):

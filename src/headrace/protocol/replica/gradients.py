@@ -124,17 +124,17 @@ class OwnGradients:
             effects += self._open_draft(self.phase.samples, self._compute_s)
         return effects
 
-    def on_returned(self, batch: int | None, why: WhyAbandoned) -> Effects:
+    def on_returned(self, batch: int | None, why: WhyAbandoned, samples: int) -> Effects:
         ref = self._release(batch)
-        return [*(self._give_back(ref, why) if ref else ()), ev.DiscardGradient()]
+        return [*(self._give_back(ref, why, samples) if ref else ()), ev.DiscardGradient()]
 
     def _release(self, batch: int | None) -> BatchRef | None:
         """The loop has done with this batch and its gradient. None if the stager that served it has gone."""
         self._suspension, self._spent_s = Suspension.NONE, 0.0
         return self._batches.release(batch)
 
-    def _give_back(self, ref: BatchRef, why: WhyAbandoned) -> Effects:
-        return [*self._close_draft(), Abandon(ref.batch, why), ev.FreeBatch(ref.batch)]
+    def _give_back(self, ref: BatchRef, why: WhyAbandoned, samples: int = 0) -> Effects:
+        return [*self._close_draft(), Abandon(ref.batch, why, samples), ev.FreeBatch(ref.batch)]
 
     # Computing a gradient.
 
@@ -283,7 +283,7 @@ class OwnGradients:
             loads=self._held.loads,
             draft=self._draft.number,
             measures=submitting.measures,
-            samples=submitting.samples if submitting.samples < samples_in(ref) else 0,
+            samples=submitting.samples,
         )
         return [*self._close_draft(), gradient, ev.FreeBatch(ref.batch), ev.DiscardGradient()]
 
@@ -294,8 +294,9 @@ class OwnGradients:
     def _forfeit(
         self, ref: BatchRef, status: Literal["missed", "refused"], why: Literal["non_finite", "unused"]
     ) -> Effects:
+        samples = self.phase.samples if isinstance(self.phase, Submitting) else 0
         self.settle(status)
-        return [*self._give_back(ref, why), ev.DiscardGradient()]
+        return [*self._give_back(ref, why, samples), ev.DiscardGradient()]
 
     def on_verdict(self, verdict: Verdict) -> None:
         self._held.hear_of(verdict.newest)  # I11: a gradient on an older one would miss too

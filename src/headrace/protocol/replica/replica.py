@@ -201,8 +201,8 @@ class ReplicaMachine:
                 return self._batches.give_filler()
             case ev.Overflowed(batch):
                 return self._gradients.on_overflowed(batch)
-            case ev.BatchReturned(batch, why):
-                return self._gradients.on_returned(batch, why)
+            case ev.BatchReturned(batch, why, samples):
+                return self._gradients.on_returned(batch, why, samples)
             case ev.EvaluationRan():
                 return [
                     *self._evaluations.warn_of_loss(event),

@@ -99,6 +99,7 @@ class Overflowed:
 class BatchReturned:
     batch: int | None
     why: Literal["skipped", "unused", "crashed"]
+    samples: int = 0  # see Gradient
 
 
 @dataclass(slots=True)

@@ -76,7 +76,7 @@ class BatchServer:
         return [session for session in waiting if not self._allowance.can_fill(session)]
 
     def shorten(self, batch: ServedBatch, samples: int) -> None:
-        """Its gradient is of only so many of its first samples, so the rest go back."""
+        """The loop has computed only so many of its first samples, so the rest go back."""
         if not 0 < samples < batch.samples:
             return
         batch.draws, rest = split(batch.draws, samples)

@@ -14,6 +14,7 @@ from headrace.core.layout import ModelSpec
 from headrace.core.memory_budget import Models
 from headrace.core.messages import (
     Absent,
+    Abandon,
     Attach,
     Begin,
     EvalLoss,
@@ -146,7 +147,7 @@ class Trainers(Receiver):
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if (session := self.sessions.get(link)) is None:
             return self._attach(link, message) if isinstance(message, Attach) else link.close()
-        if isinstance(message, Gradient) and (batch := session.supply.batches.get(message.batch)):
+        if isinstance(message, Gradient | Abandon) and (batch := session.supply.batches.get(message.batch)):
             self.server.shorten(batch, message.samples)
         self.step(session, message)
         if isinstance(message, WantEvalBatch | EvalLoss):

@@ -190,8 +190,8 @@ class ReplicaDriver(Generic[BatchT]):
     def forgo(self, batch: BatchT) -> None:
         self._step(ev.Overflowed(self.number_of(batch)))
 
-    def abandon(self, batch: BatchT, why: Literal["skipped", "unused", "crashed"]) -> None:
-        self._step(ev.BatchReturned(self.number_of(batch), why))
+    def abandon(self, batch: BatchT, why: Literal["skipped", "unused", "crashed"], samples: int = 0) -> None:
+        self._step(ev.BatchReturned(self.number_of(batch), why, samples))
 
     def user_code_ran(self) -> None:
         self._step(ev.UserCodeRan())

@@ -57,12 +57,12 @@ class Outstanding:
         if scaling and could_count and not scaling.unscale(loss, driver.number_of(batch)):
             driver.forgo(batch)
         else:
-            driver.submit(batch, loss, measures, len(batch) if batch._is_shortened else 0)
+            driver.submit(batch, loss, measures, batch._shortened_to)
         self._prepare_scale()
 
     def put_down(self, batch: Batch, why: Literal["skipped", "unused"]) -> None:
         self.batches.remove(batch)
-        self._driver.abandon(batch, why)
+        self._driver.abandon(batch, why, batch._shortened_to)
         if self._scaling:
             self._scaling.forget()
         self._prepare_scale()
