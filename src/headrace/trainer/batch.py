@@ -9,7 +9,6 @@ from typing import Any
 
 import numpy as np
 import torch
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from headrace.core.columns import LENGTH, POSITION, Bytes, Ragged, gather_runs, parse_attributes, parse_schema
@@ -17,6 +16,7 @@ from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import BatchRef, Part
 from headrace.core.samples import Permutation, SampleId
+from headrace.protocol.replica.batches import between
 from headrace.ring.declaration import MATCHED, TARGET
 from headrace.trainer.loop.attributes import guarded
 from headrace.trainer.loop.modes import outside_modes
@@ -163,7 +163,8 @@ class Samples:
         """The probability with which it was kept. A mean weighted by its inverse is that of all that was put.
 
         It is 1 under a light load, and less wherever the keep rate, the policy's weights, a rank's deadline
-        or a stager's buffer thinned the stream. A replayed sample has that of its first use.
+        or a stager's buffer thinned the stream. A replayed sample has that of its first use, times its
+        weight in replay, and at most 1.
         """
         return self._each([part.chance for part in self._parts], np.float64)
 
@@ -209,7 +210,7 @@ class Samples:
         """Its samples lo..hi-1, in the same memory."""
         part = object.__new__(Samples)
         own = {name: value for name, value in vars(self).items() if not hasattr(Samples, name)}  # none cached
-        vars(part).update(own, _parts=_between(self._parts, lo, hi), _count=hi - lo, _fields={}, _offsets={})
+        vars(part).update(own, _parts=between(self._parts, lo, hi), _count=hi - lo, _fields={}, _offsets={})
         part._counts = [len(each.span) for each in part._parts]
         part._was_target_read = part._was_mask_read = False
         self._place.wait()
@@ -273,9 +274,9 @@ class Batch:
     @outside_modes
     def _part(self, lo: int, hi: int) -> "Batch":
         """Its samples lo..hi-1 in the order in which they were served, which mixes the kinds."""
-        part, before = copy.copy(self), _between(self._parts, 0, lo)
+        part, before = copy.copy(self), between(self._parts, 0, lo)
         vars(part).pop("fresh", None)
-        part._parts, part.kinds = _between(self._parts, lo, hi), {}
+        part._parts, part.kinds = between(self._parts, lo, hi), {}
         for kind, samples in self.kinds.items():
             first, count = (
                 sum(len(each.span) for each in some if each.span.put.kind == kind)
@@ -298,17 +299,6 @@ class Batch:
 
     def __repr__(self) -> str:
         return f"Batch({', '.join(map(repr, self.kinds.values()))})"
-
-
-def _between(parts: list[Part], lo: int, hi: int) -> list[Part]:
-    """The samples lo..hi-1 of them all. Their extents are not cut, as they have been copied."""
-    found = []
-    for part in parts:
-        span = part.span
-        if (first := max(lo, 0)) < (stop := min(hi, len(span))):
-            found.append(replace(part, span=replace(span, lo=span.lo + first, hi=span.lo + stop)))
-        lo, hi = lo - len(span), hi - len(span)
-    return found
 
 
 def _gather(memory: Bytes, parts: list[Part], column: int, place: Placement) -> Bytes:

@@ -123,7 +123,7 @@ class Gradient(Message):
     loads: tuple[tuple[int, int], ...] = ()  # (version, state) of each since its last applied gradient
     draft: int = 0
     measures: Measures | None = None
-    samples: Natural = 0  # if not 0, it is of only so many of the batch's first, and the rest go back
+    samples: Natural = 0  # it is of so many of the batch's first, and any others go back
 
 
 class Abandon(Message):
@@ -131,7 +131,7 @@ class Abandon(Message):
 
     batch: int
     why: WhyAbandoned
-    samples: Natural = 0  # as in Gradient
+    samples: Natural = 0  # as in Gradient; 0 for all
 
 
 class WantEvalBatch(Message):

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from headrace.core.messages import (
     BatchRef,
+    Part,
     WantBatch,
 )
 from headrace.protocol.replica import replica_events as ev
@@ -110,3 +111,14 @@ class Batches:
 
 def samples_in(ref: BatchRef) -> int:
     return sum(len(part.span) for part in ref.parts)
+
+
+def between(parts: list[Part], lo: int, hi: int) -> list[Part]:
+    """The samples lo..hi-1 of them all. Their extents are not cut."""
+    found = []
+    for part in parts:
+        span = part.span
+        if (first := max(lo, 0)) < (stop := min(hi, len(span))):
+            found.append(replace(part, span=replace(span, lo=span.lo + first, hi=span.lo + stop)))
+        lo, hi = lo - len(span), hi - len(span)
+    return found

@@ -46,6 +46,7 @@ from headrace.core.records import Phase, TrainerEvent, TrainerNews
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica import session_events as ev
 from headrace.protocol.replica.first_weights import REPLACED, WRONG_MODEL, Choice, Newcomer
+from headrace.protocol.replica.gradients import ON_TIME_S, ON_TIME_SHARE
 from headrace.protocol.replica.node import wanting_snapshot
 from headrace.protocol.replica.remote_replica import RemoteReplica
 from headrace.protocol.replica.session_events import Effects, RunFacts
@@ -174,13 +175,19 @@ class TrainerSession:
             return 0.0
         return self.speed.joining.extension_s(run.version, run.budget.backlog_updates, now)
 
-    def owed_s(self, run: RunFacts, now: float) -> float:
+    def owed_s(self, run: RunFacts, node_time: float, now: float) -> float:
         """What its gradient should take, if one more miss would be too many and it has yet to submit."""
         is_stalled = self.obliged and now - self.heard_at > 2 * self.speed.turnaround_s
         is_coming = self.replica.version >= 0 and self.submitted_on < run.version and self.replica.leaving < 0
         is_fed = self.is_computing or self.supply.is_complete or self.replica.sent < run.version
         is_owed = self.speed.misses == MOST_MISSES_IN_A_ROW and is_coming and is_fed and not is_stalled
-        return self.usual_s if is_owed else 0.0
+        return self.usual_s if is_owed and not self._sits_out(run.version, node_time, now) else 0.0
+
+    def _sits_out(self, version: int, node_time: float, now: float) -> bool:
+        """It was told that it is too late for this round, and has not begun though it could have."""
+        is_ready = self.replica.version == version and self.supply.is_complete and not self.is_computing
+        is_quiet = now - self.heard_at > ON_TIME_SHARE * self.usual_s + ON_TIME_S
+        return is_ready and is_quiet and self._deadline.has_passed(version, node_time)
 
     def is_hungry(self, run: RunFacts, now: float) -> bool:
         """Whether to serve it a batch now. A gradient on an older version than the run's would be wasted."""

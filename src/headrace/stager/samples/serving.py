@@ -11,7 +11,8 @@ from headrace.protocol.replica.session_events import BatchServed, ServedBatch
 from headrace.stager.samples.batching import Batcher, count_of, split
 from headrace.stager.samples.blocks import Draw, lay_out
 from headrace.stager.samples.ranges import FieldRanges
-from headrace.stager.samples.replay_buffer import MOST_OPEN, ReplayBuffer
+from headrace.stager.samples.replay_buffer import ReplayBuffer
+from headrace.stager.samples.unseen_queue import MOST_OPEN
 from headrace.stager.view import View
 
 SHORT_BATCH_AFTER_S = 1.0

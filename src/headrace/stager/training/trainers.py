@@ -13,8 +13,8 @@ from headrace.core.host import Link, Receiver, new_id
 from headrace.core.layout import ModelSpec
 from headrace.core.memory_budget import Models
 from headrace.core.messages import (
-    Absent,
     Abandon,
+    Absent,
     Attach,
     Begin,
     EvalLoss,
@@ -132,6 +132,10 @@ class Trainers(Receiver):
         run, now, node_time = self._view.facts, self._view.clock(), self._view.host.now()
         needs_s = [session.extension_s(run, node_time) for session in active]
         return max([0.0, *needs_s, *(session.joining_s(run, now) for session in self.sessions.values())])
+
+    def owed_s(self, active: list[TrainerSession]) -> float:
+        run, now, node_time = self._view.facts, self._view.clock(), self._view.host.now()
+        return min(filter(None, (session.owed_s(run, node_time, now) for session in active)), default=0.0)
 
     def lacks(self) -> int:
         run = self._view.facts
