@@ -45,7 +45,7 @@ REDIAL_S = 0.2
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
 REWEIGH_S, REWEIGHED_PER_S = 0.5, 20_000  # blocks
 BACKLOG_LEFT = 0.5  # of a thinned reserve
-BY_CHANCE = 4  # samples, by which a stock may exceed its limit
+FEW = 8  # samples, which are never too large a stock
 GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock one that is empty
 
 
@@ -424,7 +424,7 @@ class Shuffler:
         # Where a few samples make the stock, each large one would set off the thinning that drops it.
         buffer = self.buffer
         sample_bytes = buffer.grain * buffer.capacity * buffer.blocks / max(1, buffer.ready)
-        if buffer.ready_bytes - buffer.arrears_bytes > limit_bytes + BY_CHANCE * sample_bytes:
+        if buffer.ready_bytes - buffer.arrears_bytes > max(limit_bytes, FEW * sample_bytes):
             next_step_in_s = max(0.0, self._stocked_at + stocking.step_s - self._view.clock())
             self.buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
 
