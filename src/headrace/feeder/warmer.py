@@ -61,7 +61,7 @@ class Warmer:
                 _read_bytes("/proc/meminfo", "MemAvailable:"), self._node_bytes - sum(n for _, n in own)
             )
             share = share_bytes(
-                self._config, self._node_bytes, len(own), self._rings[0].reader.geometry.data_at
+                self._config, self._node_bytes, len(own), self._rings[0].reader.geometry.attached_at
             )
             most = int(min(FREE_SHARE * free / len(own), share))
             self._touch([(ring, min(nbytes, most)) for ring, nbytes in own if nbytes >= LEAST_BYTES])
