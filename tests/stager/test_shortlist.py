@@ -100,14 +100,3 @@ def test_a_sample_that_no_other_stager_can_match_is_served_all_the_same():
             node.offer(min(SIZES))
         node.train(min(SIZES) * BYTE_S)
     assert node.fates[large] == ["used"]
-
-
-def test_a_full_buffer_drops_large_blocks_no_more_often_than_small_ones():
-    kept = Counter[int]()
-    for seed in range(400):
-        node = Node(seed, 1, room=2_500_000)
-        for _ in range(30):
-            node.offer()
-        kept.update(nbytes for step, nbytes in node.sizes.items() if step not in node.fates)
-        assert node.buffer.fill <= 1
-    assert [kept[nbytes] / kept.total() for nbytes in SIZES] == pytest.approx(SHARES, abs=0.02)

@@ -104,7 +104,6 @@ class BlockPool:
 
     def __init__(self, capacity: float, key: Callable[[StoredBlock], float]) -> None:
         self.capacity, self.nbytes = capacity, 0
-        self.largest = 0  # of the blocks that it has ever had, in bytes
         self.squares = 0  # of the blocks' bytes, summed
         self.blocks: list[StoredBlock] = []
         self._key = key
@@ -118,7 +117,6 @@ class BlockPool:
         self._place[block.luck] = len(self.blocks)
         self.blocks.append(block)
         self.nbytes += block.nbytes
-        self.largest = max(self.largest, block.nbytes)
         self.squares += block.nbytes**2
         heapq.heappush(self._heap, (-self._key(block), block.luck))
         if len(self._heap) > 2 * len(self.blocks) + 64:
@@ -133,24 +131,14 @@ class BlockPool:
 
     def overflow(self) -> Iterator[StoredBlock]:
         """The blocks that must go, each to be removed before the next is named. One always fits."""
-        while len(self.blocks) > 1 and self.nbytes + self.largest > self.capacity:
-            if not must_go(worst := self.worst(), self.nbytes, self.capacity, self.largest):
-                return
-            yield worst
+        while self.nbytes > self.capacity and len(self.blocks) > 1:
+            yield self.worst()
 
     def worst(self) -> StoredBlock:
         """The block with the highest key. There must be one."""
         while (luck := self._heap[0][1]) not in self._place:
             heapq.heappop(self._heap)
         return self.blocks[self._place[luck]]
-
-
-def must_go(worst: StoredBlock, nbytes: int, capacity: float, largest: int) -> bool:
-    """Whether the worst of these blocks has no room. It is judged as if it were the largest that may come.
-
-    Judged by its own size, a large block would go more often than a small one, which shows where few fit.
-    """
-    return nbytes + max(0.0, min(largest, capacity / 2) - worst.nbytes) > capacity
 
 
 def fits(block: StoredBlock, schemas: dict[str, bytes]) -> bool:
