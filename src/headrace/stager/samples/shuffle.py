@@ -423,7 +423,8 @@ class Shuffler:
             self.buffer.thin_backlog_to(left_bytes, bisect_left(stagers, self._view.me), len(stagers))
         # Where a few samples make the stock, each large one would set off the thinning that drops it.
         buffer = self.buffer
-        sample_bytes = buffer.grain * buffer.capacity * buffer.blocks / max(1, buffer.ready)
+        block_bytes = buffer.grain * buffer.capacity - BLOCK_OVERHEAD_BYTES
+        sample_bytes = block_bytes * buffer.blocks / max(1, buffer.ready)
         if buffer.ready_bytes - buffer.arrears_bytes > max(limit_bytes, FEW * sample_bytes):
             next_step_in_s = max(0.0, self._stocked_at + stocking.step_s - self._view.clock())
             self.buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
