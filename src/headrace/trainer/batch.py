@@ -1,5 +1,6 @@
 """The batch that the training loop sees: its samples, copied out of the stager's memory column by column."""
 
+import copy
 import weakref
 from collections import deque
 from contextlib import suppress
@@ -15,6 +16,7 @@ from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import BatchRef, Part
 from headrace.core.samples import Permutation, SampleId
+from headrace.protocol.replica.batches import between
 from headrace.ring.declaration import MATCHED, TARGET
 from headrace.trainer.loop.attributes import guarded
 from headrace.trainer.loop.modes import outside_modes
@@ -93,7 +95,7 @@ class Samples:
         fields = parse_schema(schema)
         ragged = [field.name for field in fields if field.ragged]
         columns = (_gather(memory, parts, column, place) for column in range(len(ragged) + len(fields)))
-        offsets = {}
+        self._offsets = offsets = dict[str, NDArray[np.int64]]()
         for name in ragged:
             offsets[name] = np.zeros(self._count + 1, np.int64)
             np.cumsum(next(columns).view(LENGTH), dtype=np.int64, out=offsets[name][1:])
@@ -204,6 +206,23 @@ class Samples:
             for rank, incarnation, step, index in zip(*(column.tolist() for column in columns), strict=True)
         ]
 
+    def _part(self, lo: int, hi: int) -> "Samples":
+        """Its samples lo..hi-1, in the same memory."""
+        part = object.__new__(Samples)
+        own = {name: value for name, value in vars(self).items() if not hasattr(Samples, name)}  # none cached
+        vars(part).update(own, _parts=between(self._parts, lo, hi), _count=hi - lo, _fields={}, _offsets={})
+        part._counts = [len(each.span) for each in part._parts]
+        part._was_target_read = part._was_mask_read = False
+        self._place.wait()
+        for name, field in self._fields.items():
+            if (offsets := self._offsets.get(name)) is None:
+                part._fields[name] = field[lo:hi]
+                continue
+            first, stop = int(offsets[lo]), int(offsets[hi])
+            part._offsets[name] = offsets[lo : hi + 1] - first
+            part._fields[name] = Ragged(field.values[first:stop], field.offsets[lo : hi + 1] - first)
+        return part
+
     @outside_modes
     def _each(self, by_part: list[Any], dtype: type) -> NDArray[Any]:
         return np.repeat(np.array(by_part, dtype), np.array(self._counts, np.int64))
@@ -228,6 +247,7 @@ class Batch:
         self.kinds = {
             kind: Samples(kind, ref.schemas[kind], parts[kind], memory, config, place) for kind in parts
         }
+        self._parts, self._shortened_to = ref.parts, 0
 
     def __len__(self) -> int:
         return sum(map(len, self.kinds.values()))
@@ -250,6 +270,23 @@ class Batch:
     def fresh(self) -> NDArray[np.bool_]:
         """False for each sample that is replayed. Several kinds follow each other as in `kinds`."""
         return np.concatenate([np.empty(0, np.bool_), *(samples.fresh for samples in self.kinds.values())])
+
+    @outside_modes
+    def _part(self, lo: int, hi: int) -> "Batch":
+        """Its samples lo..hi-1 in the order in which they were served, which mixes the kinds."""
+        part, before = copy.copy(self), between(self._parts, 0, lo)
+        vars(part).pop("fresh", None)
+        part._parts, part.kinds = between(self._parts, lo, hi), {}
+        for kind, samples in self.kinds.items():
+            first, count = (
+                sum(len(each.span) for each in some if each.span.put.kind == kind)
+                for some in (before, part._parts)
+            )
+            part.kinds[kind] = samples._part(first, first + count)
+        return part
+
+    def _shorten(self, samples: int) -> None:
+        self.__dict__ = vars(self._part(0, samples)) | {"_shortened_to": samples}
 
     def _require_mask(self) -> None:
         """Raises if a loss may have taken the zeros of a row that has no target for data."""

@@ -1,4 +1,4 @@
-"""The `metrics` that a loop gives to `step`, checked and made ready to travel (see core/measures.py)."""
+"""A loop's `metrics`, and named scores, checked and made ready to travel (see core/measures.py)."""
 
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -6,7 +6,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from headrace.core.measures import LARGEST_METRIC, LONGEST_METRIC_NAME, MOST_METRICS, Maxima, Measures
+from headrace.core.measures import LARGEST_METRIC, LONGEST_METRIC_NAME, MOST_METRICS, Maxima, Means, Measures
 from headrace.trainer.team.tensors import local, number_in
 
 SIZE_EVERY = 8  # versions
@@ -20,21 +20,24 @@ def is_metric_name(name: object) -> bool:
 def measures_of(
     metrics: Mapping[str, Any] | None, samples: int, maxima: Maxima, size: float = 0.0
 ) -> Measures | None:
-    """A value that is not finite is left out, so that one batch does not spoil everybody's mean."""
     if metrics is None:
         return Measures((), maxima, (), size) if maxima or size else None
+    return Measures(named_numbers(metrics, samples, "step()", "metric"), maxima, (), size)
+
+
+def named_numbers(metrics: Mapping[str, Any], samples: int, taker: str, what: str) -> Means:
+    """A value that is not finite is left out, so that one batch does not spoil everybody's mean."""
     if (
         not isinstance(metrics, Mapping)
         or len(metrics) > MOST_METRICS
         or not all(map(is_metric_name, metrics))
     ):
         raise ValueError(
-            f"Give step() a dictionary of at most {MOST_METRICS} metrics, with printable names of at most "
-            f"{LONGEST_METRIC_NAME} characters."
+            f"Give {taker} a dictionary of at most {MOST_METRICS} {what}s, with printable names of at "
+            f"most {LONGEST_METRIC_NAME} characters."
         )
-    values = {name: _number(name, value) for name, value in metrics.items()}
-    finite = tuple((str(name), v, samples) for name, v in values.items() if abs(v) <= LARGEST_METRIC)
-    return Measures(finite, maxima, (), size)
+    values = {name: _number(name, value, what) for name, value in metrics.items()}
+    return tuple((str(name), v, samples) for name, v in values.items() if abs(v) <= LARGEST_METRIC)
 
 
 @torch.no_grad()
@@ -53,8 +56,8 @@ def weight_size(parameters: Sequence[Tensor], version: int) -> float:
     return size if size <= LARGEST_METRIC else LARGEST_METRIC
 
 
-def _number(name: str, value: Any) -> float:
+def _number(name: str, value: Any, what: str) -> float:
     try:
         return number_in(value)
     except (TypeError, ValueError, RuntimeError):
-        raise TypeError(f"Give one number for the metric {name!r}: its mean over the batch.") from None
+        raise TypeError(f"Give one number for the {what} {name!r}: its mean over the batch.") from None
