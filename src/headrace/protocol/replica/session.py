@@ -46,6 +46,7 @@ from headrace.core.records import Phase, TrainerEvent, TrainerNews
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica import session_events as ev
 from headrace.protocol.replica.first_weights import REPLACED, WRONG_MODEL, Choice, Newcomer
+from headrace.protocol.replica.gradients import ON_TIME_S, ON_TIME_SHARE
 from headrace.protocol.replica.node import wanting_snapshot
 from headrace.protocol.replica.remote_replica import RemoteReplica
 from headrace.protocol.replica.session_events import Effects, RunFacts
@@ -174,13 +175,19 @@ class TrainerSession:
             return 0.0
         return self.speed.joining.extension_s(run.version, run.budget.backlog_updates, now)
 
-    def owed_s(self, run: RunFacts, now: float) -> float:
+    def owed_s(self, run: RunFacts, node_time: float, now: float) -> float:
         """What its gradient should take, if one more miss would be too many and it has yet to submit."""
         is_stalled = self.obliged and now - self.heard_at > 2 * self.speed.turnaround_s
         is_coming = self.replica.version >= 0 and self.submitted_on < run.version and self.replica.leaving < 0
         is_fed = self.is_computing or self.supply.is_complete or self.replica.sent < run.version
         is_owed = self.speed.misses == MOST_MISSES_IN_A_ROW and is_coming and is_fed and not is_stalled
-        return self.usual_s if is_owed else 0.0
+        return self.usual_s if is_owed and not self._sits_out(run.version, node_time, now) else 0.0
+
+    def _sits_out(self, version: int, node_time: float, now: float) -> bool:
+        """It was told that it is too late for this round, and has not begun though it could have."""
+        is_ready = self.replica.version == version and self.supply.is_complete and not self.is_computing
+        is_quiet = now - self.heard_at > ON_TIME_SHARE * self.usual_s + ON_TIME_S
+        return is_ready and is_quiet and self._deadline.has_passed(version, node_time)
 
     def is_hungry(self, run: RunFacts, now: float) -> bool:
         """Whether to serve it a batch now. A gradient on an older version than the run's would be wasted."""
@@ -264,7 +271,7 @@ class TrainerSession:
             case Written():
                 return self._on_written(message)
             case WantBatch(size) if size > 0 and len(self.supply.batches) <= MOST_OUTSTANDING:
-                return self.supply.on_want(message, self.speed, self.is_computing, now)
+                return self._on_want(message, run, now)
             case Begin():
                 effects = self._on_begin(message, run, now)
             case Gradient(batch) if batch in self.supply.batches:
@@ -300,6 +307,11 @@ class TrainerSession:
         return in_step and not self.speed.misses and self.supply.is_complete
 
     # Batches.
+
+    def _on_want(self, want: WantBatch, run: RunFacts, now: float) -> Effects:
+        least_s = min(self.usual_s, self.speed.compute_s, self.speed.turnaround_s)
+        like_s = run.assignment.round.like_s if run.assignment else 0.0
+        return self.supply.on_want(want, least_s if self.is_computing else 0.0, like_s, now)
 
     def _on_served(self, served: ev.BatchServed, run: RunFacts) -> Effects:
         ref = self.supply.on_served(served)
@@ -368,7 +380,8 @@ class TrainerSession:
         batch, took_s = self.supply.batches.pop(gradient.batch), gradient.compute_s
         if gradient.base == run.version:
             took_s = max(took_s, now - max(run.opened_at, batch.served_at))
-        self.speed.note_gradient(batch.samples, batch.nbytes, gradient.compute_s, took_s)
+        # A loop that stops by the clock takes as long whatever it is served, and should be seen to.
+        self.speed.note_gradient(batch.samples + batch.unused, batch.nbytes, gradient.compute_s, took_s)
         draft, self.phase, self.submitted_on = self._open_draft, Between(), gradient.base
         self._is_unjudged = True
         return [ev.GradientIn(gradient, batch, draft)]

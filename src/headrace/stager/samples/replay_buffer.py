@@ -30,6 +30,8 @@ from headrace.stager.samples.sampling import DrawnShares, Sieve, Thresholds, rou
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.samples.unseen_queue import MIX, UnseenQueue
 
+SPARED = 1e9  # a weight in the drop policy
+
 
 class ReplayBuffer:
     def __init__(self, config: Config, random: Random, drop: Callable[[Draw, Reason], None]) -> None:
@@ -289,6 +291,22 @@ class ReplayBuffer:
             block.unseen.append((draw.lo, draw.hi))
             self._count_ready(block, draw.hi - draw.lo)
             self._add_unseen(block)
+
+    def owe_replays(self, samples: int) -> None:
+        """So many that were drawn will not be served."""
+        self._replays_owed += samples * (1 - self._config.training.replay_share)
+
+    def spare(self, draw: Draw) -> Draw:
+        """For a draw that is to be given back and taken again: no thinning takes it, if it is a whole block.
+
+        Large samples wait longest on a shortlist, and would otherwise be dropped more often than small ones.
+        """
+        block = draw.block
+        if not draw.fresh or len(block.span) > 1 or block.weight == SPARED:
+            return draw
+        spared = replace(block, chance=draw.chance, weight=SPARED, luck=self._random.random(), unseen=[])
+        spared.priority, spared.thinnings = spared.luck * draw.chance / SPARED, self._thresholds.count
+        return replace(draw, block=spared)
 
     def take_again(self, draw: Draw) -> bool:
         """Draw exactly what was given back a moment ago. False if those samples are no longer to be had."""
