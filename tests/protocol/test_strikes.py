@@ -5,12 +5,12 @@ from random import Random
 
 import pytest
 
-from headrace.protocol.round.strikes import Course, Progress, latest_worthwhile
+from headrace.protocol.round.strikes import Course, DraftProgress, latest_worthwhile
 from headrace.protocol.run.vigilance import PulseWatch, Vigilance
 
 
 def draft(course, usual_s, writes):
-    progress = Progress(course, usual_s, now=0.0)
+    progress = DraftProgress(course, usual_s, now=0.0)
     for elements, at in writes:
         progress.note_write(elements, at)
     return progress

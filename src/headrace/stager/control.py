@@ -17,8 +17,8 @@ from headrace.core.messages import (
     Hello,
     Message,
     NewLayout,
-    Pulse,
     StagerJoin,
+    StagerPulse,
     Status,
     Trace,
 )
@@ -68,7 +68,7 @@ class GroupRelay(Receiver):
                 self._pass_down(message)
             case Status() | EventBatches() | Trace():
                 self.pass_up(message)
-            case Pulse(mate) if mate in self._mates:
+            case StagerPulse(mate) if mate in self._mates:
                 self.pulses.hear(mate)
 
     def on_down(self, link: Link) -> None:
@@ -349,4 +349,4 @@ class Uplink(Receiver):
             view.host.after(pulse_s, self._pulse)
             for link in self._heartbeats:
                 if not link.backlog:
-                    link.send(Pulse(view.me))
+                    link.send(StagerPulse(view.me))

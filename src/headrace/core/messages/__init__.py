@@ -36,7 +36,7 @@ from headrace.core.messages.rounds import (
     WantSlices,
     Withdrawn,
 )
-from headrace.core.messages.status import Absent, Announcement, GroupReport, Pulse, Status
+from headrace.core.messages.status import Absent, Announcement, GroupReport, StagerPulse, Status
 from headrace.core.messages.catch_up import (
     LoggedUpdate,
     Snapshot,
@@ -155,7 +155,6 @@ __all__ = [
     "Plan",
     "Present",
     "Probe",
-    "Pulse",
     "Reached",
     "Redirect",
     "Repeat",
@@ -166,6 +165,7 @@ __all__ = [
     "Slot",
     "Snapshot",
     "StagerJoin",
+    "StagerPulse",
     "Standing",
     "StartBy",
     "Status",

@@ -113,4 +113,4 @@ class Assignment(Message):
     joining: JoiningTerms
     samples: SampleOrders
     trace: int = 0  # while it is not 0, record a timeline under this name
-    pulse_s: Seconds = 0.0  # how often to send a Pulse, or 0 for never
+    pulse_s: Seconds = 0.0  # how often to send a StagerPulse, or 0 for never

@@ -149,7 +149,7 @@ class GroupReport(Message):
     accused: tuple[int, ...] = ()  # the members whose pulses have stopped since those
 
 
-class Pulse(Message):
+class StagerPulse(Message):
     """From a stager to its relays: see protocol/run/vigilance.py."""
 
     stager: int

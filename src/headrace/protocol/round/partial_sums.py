@@ -15,7 +15,7 @@ from enum import Enum, auto
 from headrace.core.messages import Announcement
 from headrace.core.stretches import Stretches
 from headrace.protocol.effects import Buffer, PartialSumEffect, Report, Seal, Stream, Wake, Withdraw
-from headrace.protocol.round.strikes import Course, Progress
+from headrace.protocol.round.strikes import Course, DraftProgress
 
 LEAST_WAIT_S, WAIT_SHARE = 0.005, 0.1  # of a gradient's usual time: how long to wait for a trainer to start
 LATE_SHARE = 0.5  # of that time: a draft that is due this much later than the rest travels alone
@@ -81,7 +81,7 @@ class SumPhase(Enum):
 class _Draft:
     opened: DraftOpened
     due_at: float
-    progress: Progress
+    progress: DraftProgress
     samples: int = 0
     written: Stretches = field(default_factory=Stretches)
     submitted: bool = False
@@ -110,7 +110,7 @@ class PartialSums:
         match event:
             case DraftOpened(trainer):
                 self._drop(trainer, now, effects)
-                progress = Progress(self._course, event.usual_s, now)
+                progress = DraftProgress(self._course, event.usual_s, now)
                 self._drafts[trainer] = draft = _Draft(event, now + event.usual_s, progress)
                 self._join(draft, now + _wait_s(draft) if event.others_expected else now, effects)
             case DraftWritten(trainer, samples, ranges) if trainer in self._drafts:

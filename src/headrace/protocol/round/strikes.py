@@ -33,7 +33,7 @@ class Course:
         return self._points[index][1] if index < len(self._points) else 1.0
 
 
-class Progress:
+class DraftProgress:
     """One draft's, against its node's course."""
 
     def __init__(self, course: Course, usual_s: float, now: float) -> None:
