@@ -17,8 +17,10 @@ nav:
           - Lightning and Accelerate: guides/frameworks.md
           - Metrics, schedules, resuming: guides/habits.md
           - Held-out error: guides/evaluation.md
+          - Using a model while it learns: guides/following.md
           - GPUs: guides/gpus.md
           - One model on several GPUs: guides/teams.md
+          - Several models on one stream: guides/several-models.md
       - Running:
           - Sizing a run: guides/sizing.md
           - Slurm: guides/slurm.md

@@ -150,6 +150,9 @@ def run(
     mpi: Annotated[bool, Option("--mpi", help="The simulation's command starts all the ranks.")] = False,
     members: Annotated[int, Option(min=0, help="Run an ensemble: the simulation this many times.")] = 0,
     at_once: Annotated[int, Option(min=1, help="How many members run side by side.")] = 1,
+    attach: Annotated[
+        Path | None, Option(metavar="FIRST_DIR", help="Train on that run's simulation, as a run of its own.")
+    ] = None,
     quiet: Annotated[bool, Option("--quiet", help="Leave what the programs print in their logs.")] = False,
 ) -> None:
     """Run everything on this machine. In a directory that has a run already, resume it.
@@ -176,6 +179,7 @@ def run(
             mpi=mpi,
             members=members,
             at_once=at_once,
+            attach=attach,
         )
     except ValueError as error:
         raise HeadraceError(f"Correct the options: {str(error).rstrip('.').lower()}.") from None
@@ -335,6 +339,15 @@ def stop(
 
 
 @app.command()
+def detach(run_dir: RunDir) -> None:
+    """Take a run off the simulation that it is attached to. If it is running, stop it first."""
+    from headrace.launch.attachment import detach
+
+    close = detach(Run.open(run_dir))
+    print("The run is detached" + ("." if close is None else f", and has closed. This is close {close}."))
+
+
+@app.command()
 def export(
     run_dir: RunDir,
     output: Annotated[
@@ -347,14 +360,23 @@ def export(
     version: Annotated[
         int | None, Option(min=0, metavar="N", help="One that `headrace checkpoints` lists, not the latest.")
     ] = None,
-    best: Annotated[bool, Option("--best", help="The one with the lowest held-out loss.")] = False,
+    best: Annotated[bool, Option("--best", help="By held-out loss, or by training.best_by.")] = False,
+    follow: Annotated[
+        bool, Option("--follow", help="Replace the file with the newest weights, until the run closes.")
+    ] = False,
     close: tables.Close = None,
     at_hand: tables.AtHand = False,
 ) -> None:
     """Write a checkpoint's state_dict, for plain PyTorch to load."""
     if best and version is not None:
         raise HeadraceError("Give either --version or --best.")
-    from headrace.cli.weights import write_weights
+    from headrace.cli.weights import keep_current, write_weights
+
+    if follow:
+        if best or optimizer or at_hand or version is not None or close is not None:
+            raise HeadraceError("--follow writes the newest weights: give it only --output and --ema.")
+        _exit_on_sigterm()
+        return keep_current(run_dir, output or run_dir / "model.pt", ema)
     from headrace.core.checkpoints import choose
     from headrace.ledger.ledger import Part, parts_of
     from headrace.ledger.source import Source

@@ -25,7 +25,7 @@ from headrace.core.records import Phase
 from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.recovery.donor import DigestsRecorded, TrainerMoved
 from headrace.protocol.replica.node import cast_ballots, count_yet_to_vote, wanting_snapshot
-from headrace.protocol.replica.session_events import Ticked
+from headrace.protocol.replica.session_events import ShareSaved, Ticked
 from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
 from headrace.stager.control import Uplink
 from headrace.stager.metrics import IntakeMeter, MetricsSampler
@@ -33,6 +33,7 @@ from headrace.stager.past.carry_over import CarryOver
 from headrace.stager.past.files import InThread
 from headrace.stager.samples.shuffle import Shuffler
 from headrace.stager.training.catch_up import DonorLinks, JoinerLinks, UpdateLinks
+from headrace.stager.training.followers import FollowerLinks
 from headrace.stager.training.reducer import Reducer
 from headrace.stager.training.trainers import Trainers
 from headrace.stager.view import TICK_S, View
@@ -40,7 +41,7 @@ from headrace.storage.sample_files import Folder
 
 EVENTS_EVERY_S = 0.25  # between two sendings of event batches
 FAREWELL_S = 0.3  # for a relay to pass the last assignment on
-WARM_STEPS = 4
+WARM_STEPS, COOL_ABOVE = 4, 1.25
 SLACK = 1.1  # for blocks on their way through, and the gaps between blocks
 IDLE_S, IDLE_VERSIONS, IDLE_CHECKPOINTS = 10.0, 8, 2.5
 TRIM_S, TRIM_VERSIONS = 1.5, 2  # a vector that only a pause or a join needed is too large to wait that long
@@ -81,12 +82,13 @@ class Stager(Receiver):
             self._log,
             to_allreduce=self._reducer.step,
             report=self._send_status,
-            on_saved=lambda saved: self._donor.step(saved),
-            on_update_sent=lambda: self._donor.step(TrainerMoved()),
+            on_saved=self._on_saved,
+            on_update_sent=self._on_update_sent,
             on_trace=lambda trace: self._uplink.send_trace(trace),
             count_alive=count_trainers,
         )
         self._donor: DonorLinks = DonorLinks(view, self._log, self.trainers)
+        self._followers = FollowerLinks(view, self.trainers, self._donor.machine, self._shuffler.eval_buffer)
         self._joiner = JoinerLinks(view, self._log, self.trainers, self._donor)
         self._updates: UpdateLinks = UpdateLinks(view, self._log, self.trainers, self._joiner.machine)
         self._sampler = MetricsSampler(
@@ -117,6 +119,8 @@ class Stager(Receiver):
                 link.receiver = self._donor
             case "past":
                 link.receiver = self._carry_over.giver
+            case "follow":
+                link.receiver = self._followers
             case "assignments":
                 self._uplink.accept_keeper(link)
             case "reports":
@@ -150,6 +154,7 @@ class Stager(Receiver):
         if is_retrained:
             self.trainers.release_room()
         self._donor.step(DigestsRecorded())
+        self._followers.on_assignment()
         self._updates.fetch(self._lacks())
         self._joiner.on_assignment()
         if view.closing and not view.event_buffer.signed_off:
@@ -164,6 +169,8 @@ class Stager(Receiver):
             view.host.after(FAREWELL_S, lambda: self._end(False))
         if before is None or (assignment.term, assignment.heartbeat) != (before.term, before.heartbeat):
             self._changed()
+        elif view.me in assignment.round.suspected and view.me not in before.round.suspected:
+            self._changed()  # a relay may have accused it in vain
 
     def _trace(self, running: int, assignment: Assignment) -> None:
         view, recorder = self.view, self.view.recorder
@@ -185,6 +192,15 @@ class Stager(Receiver):
                 and assignment.round.plan != view.assignment.round.plan
             ):
                 recorder.mark("plan heard")
+
+    def _on_saved(self, saved: ShareSaved) -> None:
+        if saved.weights:
+            self._followers.on_saved(saved.weights, saved)
+        self._donor.step(TrainerMoved() if saved.weights else saved)  # it may be waiting for that trainer
+
+    def _on_update_sent(self) -> None:
+        self._donor.step(TrainerMoved())
+        self._followers.on_update_sent()
 
     def _on_mean(self) -> None:
         """Tell the trainers that step ahead, once for all the slices that have arrived together."""
@@ -212,6 +228,7 @@ class Stager(Receiver):
         self._reducer.links.tick()
         self.trainers.tick()
         self._donor.step(Ticked())
+        self._followers.tick()
         self._carry_over.tick(has_trainers=bool(self.trainers.sessions))
         if not view.closing:
             self._shuffler.tick(idle=not self.trainers.active())
@@ -234,10 +251,12 @@ class Stager(Receiver):
         if view.assignment and self.trainers.sessions:
             room, burst = budget.unseen_bytes + budget.reservoir_bytes, view.assignment.samples.burst_bytes
             nbytes = min(SLACK * min(room, self._shuffler.buffer.nbytes + burst), WARM_STEPS * burst)
+            most_bytes = WARM_STEPS * burst * COOL_ABOVE
             if model := view.layout.model:
-                nbytes += (budget.log_updates + 1 + len(self.trainers.sessions)) * model.nbytes
-            if has_shrunk:  # what the buffers have given up is needed elsewhere
-                view.memory.cool(int(nbytes))
+                vectors_bytes = (budget.log_updates + 1 + len(self.trainers.sessions)) * model.nbytes
+                nbytes, most_bytes = nbytes + vectors_bytes, most_bytes + vectors_bytes
+            # What the buffers have given up is needed elsewhere, and what a burst's steps needed is not.
+            view.memory.cool(int(nbytes if has_shrunk else most_bytes))
             view.memory.warm(int(nbytes))
 
     def _lacks(self) -> int:
@@ -302,8 +321,9 @@ class Stager(Receiver):
                 misses=max(
                     (s.speed.misses for s in active if s.speed.misses <= MOST_MISSES_IN_A_ROW), default=0
                 ),
-                owed_s=min(filter(None, (s.owed_s(view.facts, view.clock()) for s in active)), default=0.0),
+                owed_s=trainers.owed_s(active),
                 extension_s=trainers.extension_s(active),
+                choices_s=trainers.server.batcher.shortlist.choices_s if active else (),
             ),
             sums=SumStatus(
                 attempt=attempt,
@@ -336,7 +356,8 @@ class Stager(Receiver):
                 fill=self._peak_fill + self._overflow,
                 payload=buffer.payload,
                 capacity=buffer.capacity,
-                stock=buffer.ready_bytes,
+                stock=self._shuffler.stock_bytes,
+                arrears_share=buffer.arrears_share,
                 grain=buffer.grain,
                 intake=self._intake.rate,
                 demand_weight=demand_weight(

@@ -4,8 +4,9 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
-from headrace.core.bounds import Name, Natural
+from headrace.core.bounds import Name, Natural, Seconds
 from headrace.core.chunks import MOST_SHARES
+from headrace.core.layout import Member
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.records import CommitPointer, FileRef, TrainOn
 
@@ -33,6 +34,7 @@ class Heartbeat(Message):
     progress: Natural = 0  # grows for as long as it gets on with that
     reach: LeaderReach = LeaderReach()  # if it leads
     accused: int | None = None  # the keeper that it finds slow: see protocol/log/slow_keepers.py
+    sync_s: Seconds = 0.0  # what one sync takes on its disk, or 0 if that is not known yet
 
 
 class Knock(Message):
@@ -90,3 +92,4 @@ class Answer(Message):
     status: dict[str, Any]  # docs/reference/status.md lists the keys
     metrics_history: bytes = b""  # if it was asked for, and the keeper has it yet
     is_retraining: bool = False  # a retrain that this pointer lacks is offered, or on its way into it
+    donor: Member | None = None  # if WantDonor asked for one, and there is one

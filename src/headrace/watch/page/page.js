@@ -12,7 +12,7 @@ const REASONS = {
   buffer_full: ["shed", "evicted unseen"], too_old: ["shed", "over max_age_s"],
   deadline: ["waste", "no time to copy"], ring_full: ["waste", "no room to copy"],
   no_target: ["shed", "no later step"], target_dropped: ["waste", "later step not copied"],
-  held_out_overlap: ["shed", "window partly held out"],
+  held_out_overlap: ["shed", "window partly held out"], lagged: ["waste", "behind another run"],
   skipped: ["waste", "batch skipped"], non_finite: ["critical", "gradient refused"],
   fatal: ["critical", "killed its trainers"],
   corrupt: ["critical", "damaged in the ring"], lost: ["critical", "its node died"],
@@ -98,13 +98,14 @@ function drawLedger({ samples, rates, exact, phase, at_least, lost_processes, lo
       html("td", {}, n === null ? "" : percent(Math.min(1, n / (samples.offered || 1)))))));
 }
 
-function drawLoss({ curves, loss, held_out_loss, held_out_steps = [], version, committed }) {
+function drawLoss({ curves, loss, held_out_loss, held_out_steps = [], scores = {}, version, committed }) {
   const covered = held_out_steps.map(([first, last]) => `${first}–${last}`).join(", ");
   const numbered = (n) => (n < 0 ? "–" : whole(n));
   put("#loss h2 small", curves.versions_each > 1 ? `mean of each ${whole(curves.versions_each)} versions` : "by version");
   put("#loss .figures",
     figure(digits(loss), "training", "color: var(--waiting)"),
     figure(digits(held_out_loss), covered ? `held out, steps ${covered}` : "held out", "color: var(--held)"),
+    ...Object.entries(scores).map(([name, { value }]) => figure(digits(value), name, "color: var(--held)")),
     figure(numbered(version), "version"), figure(numbered(committed), "committed"));
   const losses = [...curves.training, ...curves.held_out].map(([, value]) => value);
   if (!losses.length) return put("#loss .chart", html("p", {}, "No version yet"));
@@ -124,6 +125,15 @@ function drawLoss({ curves, loss, held_out_loss, held_out_steps = [], version, c
     plot.add("polyline", { points: path.join(" "), fill: "none", stroke: colour, "stroke-width": width, "stroke-linejoin": "round" });
     if (path.length) plot.add("circle", { cx: path.at(-1)[0], cy: path.at(-1)[1], r: 3, fill: colour });
   }
+}
+
+function drawRuns({ runs = [] }) {
+  $("#runs").hidden = !runs.length;
+  put("#runs .figures", runs.map(({ run, phase, version, held_out_loss, held_out_steps }) => {
+    const covered = (held_out_steps ?? []).map(([first, last]) => `${first}–${last}`).join(", ");
+    const label = [run.split("/").pop(), phase, version > 0 && `version ${version}`, covered && `steps ${covered}`];
+    return figure(digits(held_out_loss), label.filter(Boolean).join(", "), "color: var(--held)");
+  }));
 }
 
 function drawTrainers({ grid, trainer_states }) {
@@ -199,7 +209,7 @@ function draw() {
   drawVerdict(seen.verdict);
   $("main").hidden = !seen.as_of;
   // Charts take the room that the other panels leave.
-  if (seen.as_of) [drawLedger, drawTrainers, drawPlumbing, drawMembers, drawBlocks, drawLoss, drawMap, drawClock, drawPhases].forEach((panel) => panel(seen));
+  if (seen.as_of) [drawRuns, drawLedger, drawTrainers, drawPlumbing, drawMembers, drawBlocks, drawLoss, drawMap, drawClock, drawPhases].forEach((panel) => panel(seen));
   drawFreshness();
 }
 
