@@ -5,6 +5,7 @@ import threading
 import numpy as np
 import pytest
 import torch
+import xxhash
 
 from headrace.core import hashing
 from headrace.core.hashing import CHUNK_BYTES, hash_array, hash_arrays
@@ -39,19 +40,19 @@ def test_a_change_at_either_end_of_any_chunk_or_in_their_order_changes_the_hash(
 
 def test_a_helper_that_is_stuck_in_a_chunk_delays_nobody(monkeypatch):
     array, stuck, released = noise(16 * CHUNK_BYTES), threading.Event(), threading.Event()
-    expected, caller, plain = hash_array(array), threading.current_thread(), hashing.hash_chunk
+    expected, caller, plain = hash_array(array), threading.current_thread(), hashing.hash_chunks
 
-    def hash_chunk(chunk):
+    def hash_chunks(chunks):
         if threading.current_thread() is caller:
             assert stuck.wait(30)
-            return plain(chunk)
+            return plain(chunks)
         stuck.set()
         released.wait()
         return 0
 
     monkeypatch.setattr(hashing, "_pool", hashing._Pool())
     monkeypatch.setattr(hashing, "usable_threads", lambda: 2)
-    monkeypatch.setattr(hashing, "hash_chunk", hash_chunk)
+    monkeypatch.setattr(hashing, "hash_chunks", hash_chunks)
     try:
         assert hash_array(array) == expected
     finally:
@@ -92,3 +93,13 @@ def test_a_digest_takes_a_known_hash_in_place_of_reading_the_tensor():
     before, known = digest(state), {id(state["wave"]): hash_tensors([state["wave"]])[0]}
     state["wave"].zero_()
     assert digest(state, known) == before != digest(state)
+
+
+@pytest.mark.parametrize("is_native", [hashing.NATIVE, False])
+def test_chunks_of_any_length_and_alignment_have_the_hashes_of_the_xxhash_package(is_native, monkeypatch):
+    monkeypatch.setattr(hashing, "NATIVE", is_native)
+    draw = np.random.default_rng(0)
+    data = draw.integers(0, 256, hashing.CHUNK_BYTES + 64, np.uint8)
+    lengths = [*range(3200), *draw.integers(3200, hashing.CHUNK_BYTES, 50), hashing.CHUNK_BYTES]
+    chunks = [data[draw.integers(64) :][:length] for length in lengths]
+    assert hashing.hash_chunks(chunks) == [xxhash.xxh3_64_intdigest(chunk.tobytes()) for chunk in chunks]

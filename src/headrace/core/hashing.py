@@ -14,6 +14,8 @@ import threading
 from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
+from importlib import import_module
+from importlib.util import find_spec
 from queue import SimpleQueue
 from typing import Any
 
@@ -24,7 +26,12 @@ from numpy.typing import NDArray
 CHUNK_BYTES = 1 << 20  # part of a hash's definition, so every replica of a run must use the same
 SMALL_BYTES = 1 << 16  # xxhash keeps the interpreter lock for so few, so no helper could be of use
 BYTES_PER_THREAD = 4 << 20  # for less, waking a thread costs more than it saves
+BATCH_BYTES = 2 << 20  # that a thread takes at a time, since it then needs the interpreter lock
+LEAST_NATIVE_BYTES = 241  # XXH3 has other algorithms for fewer
 MOST_THREADS = 4  # with the caller's; more would only compete for the memory's bandwidth
+
+_native = import_module("headrace.core._hashes") if find_spec("headrace.core._hashes") else None
+NATIVE = bool(_native and _native.usable())
 
 
 def hash_array(array: NDArray[Any]) -> int:
@@ -71,6 +78,14 @@ def hash_chunk(chunk: NDArray[Any]) -> int:
     return xxhash.xxh3_64_intdigest(chunk)  # type: ignore[arg-type]
 
 
+def hash_chunks(chunks: Sequence[NDArray[Any]]) -> list[int]:
+    """The `hash_chunk` of each. With the native half (_hashes.c), it releases the lock only once."""
+    if not (NATIVE and _native):
+        return [*map(hash_chunk, chunks)]
+    long = iter(_native.hashes(*(chunk for chunk in chunks if chunk.nbytes >= LEAST_NATIVE_BYTES)))
+    return [next(long) if chunk.nbytes >= LEAST_NATIVE_BYTES else hash_chunk(chunk) for chunk in chunks]
+
+
 def combine(hashes: list[int]) -> int:
     """An array's hash, from those of its chunks."""
     if len(hashes) == 1:
@@ -79,24 +94,31 @@ def combine(hashes: list[int]) -> int:
 
 
 class _Job:
-    """The chunks of one call, which the caller and the helpers take one at a time."""
+    """The chunks of one call, which the caller and the helpers take a batch at a time."""
 
     def __init__(self, chunks: list[NDArray[Any]]) -> None:
-        self._chunks = chunks
-        self._untaken = deque(enumerate(chunks))
-        self._hashes: list[int | None] = [None] * len(chunks)
+        self._batches: list[list[NDArray[Any]]] = []
+        room = 0
+        for chunk in chunks:
+            if room <= 0:
+                self._batches.append([])
+                room = BATCH_BYTES
+            self._batches[-1].append(chunk)
+            room -= chunk.nbytes
+        self._untaken = deque(enumerate(self._batches))
+        self._hashes: list[list[int]] = [[] for _ in self._batches]
 
     def work(self) -> None:
         with suppress(IndexError):  # none is left
             while True:
-                number, chunk = self._untaken.popleft()
-                self._hashes[number] = hash_chunk(chunk)
+                number, batch = self._untaken.popleft()
+                self._hashes[number] = hash_chunks(batch)
 
     def finish(self, helpers: int) -> list[int]:
         _pool.invite(self, helpers)
         self.work()
-        chunks, self._chunks = self._chunks, []  # a helper that comes late must not keep the arrays alive
-        return [hash_chunk(c) if h is None else h for c, h in zip(chunks, self._hashes, strict=True)]
+        batches, self._batches = self._batches, []  # a helper that comes late must not keep the arrays alive
+        return [each for n, batch in enumerate(batches) for each in self._hashes[n] or hash_chunks(batch)]
 
 
 class _Pool:

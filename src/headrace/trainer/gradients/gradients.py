@@ -158,11 +158,13 @@ class Gradients:
         """
         flat = None if self.is_narrow and clip_norm is None else self._prepared(mean, clip_norm, True).numpy()
         places = dict(zip(map(id, self.parameters), self.places, strict=True))
+        views = []  # see `Sweep.run`
 
         def read(parameter: Tensor, start: int, stop: int) -> Tensor:
             values = places[id(parameter)][start:stop]
             if flat is not None:
-                return torch.from_numpy(flat[values.start : values.stop])
+                views.append(view := torch.from_numpy(flat[values.start : values.stop]))
+                return view
             self._read(mean, self.padded(values), room := np.empty(len(self.padded(values)), self.dtype))
             return torch.from_numpy(room[: len(values)])
 

@@ -71,6 +71,7 @@ class Sweep:
     def run(self, read: ReadMean, threads: int) -> list[tuple[Tensor, int]]:
         """On up to so many threads. Returns each tensor that it wrote, with its hash."""
         parcels = deque(self._parcels())
+        views = []  # freeing a tensor gives up the interpreter lock too, so that waits until the threads end
         torch._foreach_add_([each.step for each in self._swept], 1)
 
         def work(_: int) -> None:
@@ -79,7 +80,7 @@ class Sweep:
                     parcel = parcels.popleft()
                 except IndexError:
                     return
-                _step(parcel, read)
+                views.append(_step(parcel, read))
 
         counted = [tensor for each in self._swept if not each.group["fused"] for tensor in each.written]
         torch.autograd.graph.increment_version(counted)  # as the whole step would, unless it is fused
@@ -116,8 +117,8 @@ def _is_plain(tensor: Any, dtype: torch.dtype) -> bool:
     return is_dense and tensor.dtype is dtype and tensor.is_cpu and tensor.is_contiguous()
 
 
-def _step(parcel: list[_Piece], read: ReadMean) -> None:
-    """The counts of steps are already those after it."""
+def _step(parcel: list[_Piece], read: ReadMean) -> list[list[Tensor]]:
+    """The counts of steps are already those after it. Returns the views that it made of the state."""
     group, steps = parcel[0].of.group, [piece.of.step for piece in parcel]
     arrays = [[t.numpy(force=True).reshape(-1)[start:stop] for t in of.written] for of, start, stop in parcel]
     weights, *moments = ([*map(torch.from_numpy, alike)] for alike in zip(*arrays, strict=True))
@@ -131,5 +132,7 @@ def _step(parcel: list[_Piece], read: ReadMean) -> None:
     else:
         settings |= {name: group[name] for name in ("foreach", "decoupled_weight_decay")}
         adam(*lists, [step - 1 for step in steps], fused=False, **settings)
+    hashes = iter(hashing.hash_chunks([array for written in arrays for array in written]))
     for piece, written in zip(parcel, arrays, strict=True):
-        piece.of.hashes[piece.start] = [*map(hashing.hash_chunk, written)]
+        piece.of.hashes[piece.start] = [next(hashes) for _ in written]
+    return [weights, *moments]
