@@ -21,7 +21,8 @@ from benchmarks.harness.records import Desk
 from benchmarks.sst.launch import ENVIRONMENT, Tuning, await_stream
 
 POLL_S = 0.005
-PID_RANGE = 512  # more than the processes that a machine starts, plus the seconds for which they start
+PID_RANGE = 384  # more than the processes that a trainer starts, plus the seconds for which they start
+FIRST_PID, MOST_PIDS = 4096, 32768  # lower ones may be taken for good, and a kernel may have no higher
 
 Address = tuple[str, int]
 Command = tuple[list[str], dict[str, str]]  # with what it adds to the environment
@@ -43,7 +44,7 @@ def prepare(desk: Desk, options: argparse.Namespace) -> dict[str, Command]:
         for name in "pids", "opened":  # this machine's loader has no other to take turns with
             desk.counters(name, trainers).fill(1)
         threading.Thread(target=mirror_streams, args=(desk, options.relay), daemon=True).start()
-    advance_pids(place, trainers + 1)
+    advance_pids(place)
     env = ENVIRONMENT | {"GLOO_SOCKET_IFNAME": interface}
     script = [sys.executable, "-m", "benchmarks.sst.roles", str(desk.directory)]
     return {name: ([*script, name], env) for name in names}
@@ -58,17 +59,20 @@ def interface_of(host: str) -> str:
     raise SystemExit(f"Give --host an address of this machine: no interface has {address}.")
 
 
-def advance_pids(place: int, places: int) -> None:
+def advance_pids(place: int) -> None:
     """Use up process ids until the next ones are in a range that is this machine's alone.
 
     SST names a process by its pid plus the time, and crashes on twins. Machines that were started from one
     image hand out the same pids at the same time.
     """
+    first = FIRST_PID + place * PID_RANGE
+    if first + PID_RANGE > MOST_PIDS:
+        raise SystemExit("Give the peer at most 72 trainers: there are no process ids for more.")
     while True:
         thread = threading.Thread()
         thread.start()
         thread.join()
-        if 0 <= thread.native_id % (places * PID_RANGE) - place * PID_RANGE < PID_RANGE // 8:
+        if 0 <= thread.native_id % MOST_PIDS - first < PID_RANGE // 4:
             return
 
 
