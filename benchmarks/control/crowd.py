@@ -16,7 +16,7 @@ from headrace.transport.link import SocketLink
 from headrace.transport.loop import Loop
 from headrace.transport.sockets import Endpoint, resolve
 
-NICENESS, COUNT_EVERY_S = 10, 0.25
+NICENESS, COUNT_EVERY_S = 2, 0.25
 MOST_CALLS, CALL_EVERY_S = 48, 0.005
 
 

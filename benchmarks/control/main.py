@@ -184,7 +184,7 @@ def play(stage: Stage, options: argparse.Namespace) -> None:
     stage.start_crowd("row", partial(crowd.stagers, range(row), round_s), is_wired=True)
     for numbers in shares_of(range(row, options.stagers), options.processes):
         stage.start_crowd(f"stagers-{numbers[0]}", partial(crowd.stagers, numbers, round_s))
-    for numbers in shares_of(range(options.feeders), max(2, options.processes // 2)):
+    for numbers in shares_of(range(options.feeders), options.processes):
         stage.start_crowd(f"feeders-{numbers[0]}", partial(crowd.feeders, numbers))
     stage.watch("start", has(options.stagers), WINDOW_S)
     stage.watch("settling", has(options.stagers), WINDOW_S)
@@ -205,7 +205,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     parser.add_argument("--seconds", type=float, default=20.0, help="of the steady stretch")
     parser.add_argument("--calm", action="store_true", help="kill nothing")
     cores = len(os.sched_getaffinity(0))
-    parser.add_argument("--processes", type=int, default=max(2, cores // 4), help="for the stagers' puppets")
+    parser.add_argument("--processes", type=int, default=max(1, cores // 4), help="for each role")
     add_directory_options(parser)
     options = parser.parse_args(argv)
     stage = Stage(directory := new_directory("control", options.under))

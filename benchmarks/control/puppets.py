@@ -204,10 +204,12 @@ class FeederPuppet:
         self.host, self._number = host, number
         self._event_buffer, self._step, self._step_at = EventBuffer(new_id(host.random)), -1, 0.0
         self._puts: list[PutId] = []
+        self._has_heard = False  # until then it has nobody to send blocks to
         uplink = FeederUplink(host, run.config.run.keepers, self._event_buffer, self._report, self._hear)
         uplink.address = host.listen("127.0.0.1:0", uplink, limit=FANOUT + 8)
 
     def _hear(self, news: FeederAssignment) -> None:
+        self._has_heard = True
         self._event_buffer.confirm(news.durable.get(self._event_buffer.writer, 0), self.host.now())
 
     def _report(self) -> FeederReport:
@@ -221,9 +223,10 @@ class FeederPuppet:
                 rows.write(Offered(put, nbytes, 1.0, 50.0))
                 rows.note_put(put.rank, step, put.count, put.count, 50.0, 50.0)
                 rows.counts.update(offered=put.count, holding=put.count)
-        for put in self._puts:
-            rows.write(Held(Span(put, 0, 16), 1, rows.writer))
-        rows.counts.update(staged=16 * RANKS_A_NODE, holding=-16 * RANKS_A_NODE)
+        if self._has_heard:
+            for put in self._puts:
+                rows.write(Held(Span(put, 0, 16), 1, rows.writer))
+            rows.counts.update(staged=16 * RANKS_A_NODE, holding=-16 * RANKS_A_NODE)
         burst, batches = float(nbytes * RANKS_A_NODE), rows.batches_to_send(now)
         name = f"feeder-{self._number}"
         return FeederReport(

@@ -42,6 +42,7 @@ DEAF_S = 1.5
 REMEMBERED_HEARTBEATS = 1024
 
 LARGE_GRID = 64  # stagers
+LAYOUT_MEMBERS_PER_S = 512  # a large grid admits newcomers together, and so rarely: see `Membership._admit`
 MANY_SLOW, SLOW_MARGIN, SLOW_HALF_LIFE_S = 0.02, 2.0, 20.0  # see `Membership._longest_usual_answer_s`
 LEAST_MANY = 8  # stagers, which is more than one machine or one group's relays would have
 FEWEST_SKIPPED, MOST_SKIPPED = 3, 6  # heartbeats in a row
@@ -144,6 +145,8 @@ class Membership:
         self._overdue_at: float | None = None
         self._vigilance = Vigilance(now)
         self._members = {member.id: member for member in commit_log.log_state.layout.members()}
+        self._newcomers: dict[int, Member] = {}  # that have asked to join, and wait for `_admit_at`
+        self._admit_at = now
         self._succeeded: dict[int, float] = {}  # when a namesake joined, before they could be found silent
         self.woken: dict[str, int] = {}  # by node: the last stager that called after it was declared dead
         self._uncallable: set[str] = set()  # by name
@@ -224,7 +227,7 @@ class Membership:
             case StatusesHeard(statuses):
                 return [Reported([status for status in statuses if self._hear(status, now)])]
             case LeaderTicked():
-                return self._on_tick(event, now)
+                return self._admit(event.needed, now) + self._on_tick(event, now)
             case JoinAsked(join, needed):
                 return self._on_join(join, needed, now)
             case AdoptLayout(layout):
@@ -235,7 +238,7 @@ class Membership:
             case SetModel(model):
                 return self._rearrange(model)
             case DismissAll():
-                self._members = {}
+                self._members, self._newcomers = {}, {}
                 return self._rearrange()
 
     # Heartbeats.
@@ -322,7 +325,9 @@ class Membership:
         if not join.term and stager not in commit_log.log_state.accounts:
             # The close waits until every member has signed off or died.
             is_in_vain = commit_log.log_state.phase is Phase.CLOSING and join.member.name in self._uncallable
-            return [] if is_in_vain else self._admit(join.member, needed, now)
+            if not is_in_vain:
+                self._newcomers[stager] = join.member
+            return self._admit(needed, now)
         # It is told that it is dead only once that is published, and only by a leader no older than its last.
         if join.term <= commit_log.pointer.term and all(m.id != stager for m in published.layout.members()):
             notices = [] if join.term else self._note_uncallable(join.member)
@@ -339,7 +344,20 @@ class Membership:
         text = f"Stager {member.name} cannot be called at {member.address}: check its --host and firewall"
         return [Notice(logging.WARNING, text)]
 
-    def _admit(self, member: Member, needed: Container[int], now: float) -> list[MembershipEffect]:
+    def _admit(self, needed: Container[int], now: float) -> list[MembershipEffect]:
+        """Each layout moves members and relays, who must then dial. With one for every newcomer of a large
+        grid, few would ever answer before the next, and the rest would be declared lost.
+        """
+        if not self._newcomers or self._commit_log.log_state.closed:
+            return []
+        if len(self._members) > LARGE_GRID and now < self._admit_at:
+            return []
+        newcomers, self._newcomers = self._newcomers.values(), {}
+        effects = [effect for member in newcomers for effect in self._enrol(member, needed, now)]
+        self._admit_at = now + len(self._members) / LAYOUT_MEMBERS_PER_S
+        return effects + self._rearrange()
+
+    def _enrol(self, member: Member, needed: Container[int], now: float) -> list[MembershipEffect]:
         """A restarted stager takes the place of a silent one of the same name at once."""
         effects: list[MembershipEffect] = []
         namesakes = [old.id for old in self._members.values() if old.name == member.name]
@@ -351,7 +369,7 @@ class Membership:
         self._succeeded |= dict.fromkeys(namesakes, now)
         self._members[member.id] = member
         effects.append(Notice(logging.INFO, f"Stager {member.name} joins"))
-        return [*effects, Append(Joined(member.id, "stager", member.name)), *self._rearrange()]
+        return [*effects, Append(Joined(member.id, "stager", member.name))]
 
     def _expel_the_dead(self, needed: Container[int], now: float) -> list[MembershipEffect]:
         horizon = now - max(self._config.run.lost_after_s, 4 * self.patience_s)
