@@ -100,7 +100,8 @@ class StagerPuppet(Receiver):
         self.host.after(TICK_S, self._tick)
         self._uplink.tick(True, self.version)
         if (now := self.clock()) >= self._events_at and self._grid:
-            self._events_at, read = now + stager.EVENTS_EVERY_S, None
+            every_s = max(stager.EVENTS_EVERY_S, len(self._grid.places) / stager.EVENT_BATCHES_PER_S)
+            self._events_at, read = now + every_s, None
             if now >= self._metrics_at:
                 self._metrics_at = now + max(
                     metrics.LEAST_EVERY_S, len(self._grid.places) / metrics.METRICS_PER_S

@@ -71,9 +71,11 @@ class Assembly:
 class Transfer(Receiver):
     """A link of its own for one file. If that stands still too long, a subclass hears that it is down."""
 
-    def __init__(self, host: Host, address: str, file: FileRef) -> None:
+    def __init__(self, host: Host, address: str, file: FileRef, link: Link | None = None) -> None:
+        """`link` is one to that address on which an earlier transfer has ended."""
         self._host = host
-        self._link = host.dial(address, self)
+        self._link = link or host.dial(address, self)
+        self._link.receiver = self
         self._standstill: Standstill | None = Standstill(self._link, host.now, transfer_time_s(file.nbytes))
         host.after(LOOK_EVERY_S, self._look)
 
@@ -84,9 +86,12 @@ class Transfer(Receiver):
             self._host.after(LOOK_EVERY_S, self._look)
 
     def _hang_up(self) -> None:
-        self._link.close()
-        self._standstill = None
+        self._release().close()
+
+    def _release(self) -> Link:
+        link, self._standstill = self._link, None
         del self._link  # which refers to this, and would make a cycle for every segment
+        return link
 
 
 class Download(Transfer):

@@ -225,7 +225,7 @@ class Broadcaster(Receiver):
     def _link_relays(self, members: list[int], silent: set[int], now: float) -> list[int]:
         """Relays are taken from the end of the row, where there is least summing."""
         routes = self._rounds.routes
-        owners = members[: routes.slices] if routes else ()
+        owners = set(members[: routes.slices] if routes else ())
         chosen = self.relays.choose(members[::-1], owners, silent, now, self._rounds.relieved)
         self._dismiss((self.links.keys() & members).difference(chosen))
         for relay in chosen:

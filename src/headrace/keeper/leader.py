@@ -84,6 +84,7 @@ from headrace.protocol.round.coordinator import (
 )
 from headrace.protocol.round.round import Reported
 from headrace.protocol.run.membership import (
+    LARGE_GRID,
     AdoptLayout,
     DismissAll,
     HeartbeatBegan,
@@ -115,6 +116,8 @@ from headrace.storage.repair import CheckpointRepair
 log = logging.getLogger(__name__)
 
 TICK_S = 0.02
+# A survey reads every stager's status, so in a large grid the next one waits for so long a stager.
+SURVEY_GAP_S, REVIEW_GAP_S = 1e-5, 4e-5  # when reports call for one, and when only the time does
 UNCALLED_S = 2.0
 MAKE_WAY_AFTER_S = 60.0  # of leading with a hung disk
 HUNG_DISK = "a copy of the checkpoint: mend the disk of keeper {}, which hangs, or start the other keepers"
@@ -226,6 +229,7 @@ class Leader:
         self._checkpoint_links: CheckpointLinks | None = None
         self._phase = commit_log.pointer.phase  # as last published
         self._feeders_due_at = self._confirmed_at = self._called_at = 0.0
+        self._survey_due_at = self._review_due_at = float("-inf")
         self._checking_since = float("inf")  # see _has_checked_last_commit
         self._leavers = Leavers(commit_log, self._has_looked)
 
@@ -325,13 +329,20 @@ class Leader:
         self._step_rounds_and_announce(VersionDecided())
 
     def _on_woken(self) -> None:
+        if (wait_s := self._survey_due_at - self._host.now()) > 0:
+            return self._host.after(wait_s, self._on_woken)
         self._step_rounds_and_announce(SurveyDue(self._is_frozen))
+        if (stagers := len(self._membership.seen)) > LARGE_GRID:
+            self._survey_due_at = self._host.now() + SURVEY_GAP_S * stagers
 
     def _tick(self) -> None:
         self._host.after(min(TICK_S, self._membership.heartbeat_s / 2), self._tick)
         rounds, now = self._rounds, self._clock()
         self._tracer.tick()
-        urgent = self._step_rounds(Review(self._is_frozen))
+        urgent = False
+        if self._host.now() >= self._review_due_at:
+            self._review_due_at = self._host.now() + REVIEW_GAP_S * len(self._membership.seen)
+            urgent = self._step_rounds(Review(self._is_frozen))
         heartbeat = self._step_membership(
             LeaderTicked(rounds.needed, rounds.decided_at, not rounds.suspected)
         )

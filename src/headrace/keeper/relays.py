@@ -21,6 +21,8 @@ RELAYS = 2
 MOST_ANSWERING, MOST_ON_TRIAL = 4, 2  # in a group
 CALL_AFTER_S = 0.5  # of a member's silence
 LONGEST_TRIAL_S = 2.0
+# A call costs the leader a handshake, and all of a large grid looks silent to a leader that is behind.
+TRIAL_S_A_STAGER = 1 / 256
 LATE_HEARTBEATS = 2  # a spare relay reports at leisure
 
 
@@ -70,12 +72,15 @@ class Relays:
         answering = self._keep_answering([m for m in linked if m not in silent], row, silent)
         # The first to join became both relays and owners. Where some sum nothing, replace them in turn.
         is_calm = len(answering) == RELAYS and silent.isdisjoint(row) and not any(map(self._unheard, linked))
-        if is_calm and any(burden(m) < max(map(burden, answering)) for m in row if m not in linked):
+        if is_calm and min(map(burden, set(row).difference(linked)), default=(True, True)) < max(
+            map(burden, answering)
+        ):
             answering = sorted(answering, key=burden)[:-1]
         answering.sort(key=lambda relay: (self._unheard(relay), relay in slow))
-        spares = [m for m in row if m not in silent and self._may_call(m, now)]
-        spares.sort(key=lambda m: (burden(m), self._last_called(m)))
-        answering += spares[: max(0, RELAYS - len(answering))]
+        if len(answering) < RELAYS:
+            spares = [m for m in row if m not in silent and self._may_call(m, now)]
+            spares.sort(key=lambda m: (burden(m), self._last_called(m)))
+            answering += spares[: RELAYS - len(answering)]
 
         mute = sorted((m for m in linked if m in silent), key=self._last_called)
         awaited = mute[: max(0, RELAYS - sum(not self._unheard(relay) for relay in answering))]
@@ -121,6 +126,7 @@ class Relays:
         membership, waited_s = self._membership, 0.0
         if silent.issuperset(row):
             waited_s = self._last_called(relay) - min(membership.seen[member].answered_at for member in row)
+        waited_s = max(waited_s, TRIAL_S_A_STAGER * len(membership.seen))
         return max(2 * (membership.patience_s + membership.heartbeat_s), min(waited_s, LONGEST_TRIAL_S))
 
     def _reached_by(self, relay: int) -> set[int]:

@@ -39,6 +39,7 @@ from headrace.stager.view import TICK_S, View
 from headrace.storage.sample_files import Folder
 
 EVENTS_EVERY_S = 0.25  # between two sendings of event batches
+EVENT_BATCHES_PER_S = 1024  # from all stagers together, so a large grid's are rarer and fuller
 FAREWELL_S = 0.3  # for a relay to pass the last assignment on
 WARM_STEPS, COOL_ABOVE = 4, 1.25
 SLACK = 1.1  # for blocks on their way through, and the gaps between blocks
@@ -222,7 +223,7 @@ class Stager(Receiver):
             [session for session in self.trainers.sessions.values() if not session.dismissed]
         )
         if view.clock() >= self._events_due_at:
-            self._events_due_at = view.clock() + EVENTS_EVERY_S
+            self._events_due_at = view.clock() + max(EVENTS_EVERY_S, len(view.members) / EVENT_BATCHES_PER_S)
             self._uplink.send_event_batches(self._sampler.read())
 
     def _warm(self, has_shrunk: bool) -> None:

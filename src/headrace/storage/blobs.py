@@ -41,6 +41,7 @@ class BlobStore:
         self._host, self._disk, self._peers = host, WatchedDisk(host, disk), peers
         self.checkpoints = CheckpointFiles(host, disk, peers)  # the methods here hold a file in memory
         self._writing: set[FileServer] = set()
+        self._idle = IdleLinks()
         self.read_until = float("-inf")  # by when the last file that a reader asked for should have arrived
 
     @property
@@ -60,7 +61,7 @@ class BlobStore:
         self, file: FileRef, data: Bytes, done: Callable[[], None], abandoned: Callable[[], bool]
     ) -> None:
         """Tries every keeper, again and again, until enough have synced the file. Ours need not be one."""
-        Replication(self._host, self._disk, self._peers, file, data, done, abandoned).attempt()
+        Replication(self._host, self._disk, self._peers, self._idle, file, data, done, abandoned).attempt()
 
     def get(self, file: FileRef, done: Callable[[Bytes | None, bool], None]) -> None:
         """Our own copy, or else a peer's, which then replaces ours. A peer's will do if our disk hangs.
@@ -124,6 +125,7 @@ class Replication:
     host: Host
     disk: WatchedDisk
     peers: PeerView
+    idle: "IdleLinks"
     file: FileRef
     data: Bytes
     done: Callable[[], None]
@@ -144,7 +146,9 @@ class Replication:
                 continue
             finished = partial(self._finished, keeper)
             if address:
-                self.trying[keeper] = FileUpload(self.host, address, self.file, self.data, finished)
+                self.trying[keeper] = FileUpload(
+                    self.host, self.idle, address, self.file, self.data, finished
+                )
             else:
                 self.trying[keeper] = None
                 self.disk.write(self.file, self.data, finished)
@@ -209,14 +213,41 @@ class FileServer(Receiver):
             send_file(self._host, link, file, data)
 
 
+class IdleLinks(Receiver):
+    """For each keeper, the link of the last upload that it stored. A handshake costs more than a segment."""
+
+    def __init__(self) -> None:
+        self._links: dict[str, Link] = {}
+
+    def take(self, address: str) -> Link | None:
+        return self._links.pop(address, None)
+
+    def keep(self, address: str, link: Link) -> None:
+        if older := self.take(address):
+            older.close()
+        self._links[address], link.receiver = link, self
+
+    def on_down(self, link: Link) -> None:
+        self._links = {address: other for address, other in self._links.items() if other is not link}
+
+
 class FileUpload(Transfer):
-    def __init__(self, host: Host, address: str, file: FileRef, data: Bytes, done: Callable[[bool], None]):
-        super().__init__(host, address, file)
+    def __init__(
+        self,
+        host: Host,
+        idle: IdleLinks,
+        address: str,
+        file: FileRef,
+        data: Bytes,
+        done: Callable[[bool], None],
+    ):
+        super().__init__(host, address, file, idle.take(address))
+        self._keep_link, self._file = partial(idle.keep, address), file
         self._done: Callable[[bool], None] | None = done
         send_file(host, self._link, file, data)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
-        self._end(isinstance(message, Stored))
+        self._end(message == Stored(self._file))
 
     def on_down(self, link: Link) -> None:
         self._end(False)
@@ -226,9 +257,13 @@ class FileUpload(Transfer):
 
     def _end(self, ok: bool) -> None:
         done, self._done = self._done, None
-        if done:
+        if done is None:
+            return
+        if ok:
+            self._keep_link(self._release())
+        else:
             self._hang_up()
-            done(ok)
+        done(ok)
 
 
 # Checkpoints.

@@ -7,7 +7,6 @@ rewrites only the figures.
 
 import math
 import zlib
-from collections import Counter
 from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
@@ -451,14 +450,16 @@ class LogState(Struct):
             self.scores = {v: score for v, score in self.scores.items() if v <= version.decision.follows}
             return
         keep_latest(self.metrics, version.decision.metrics)
-        counts: Counter[str] = Counter()
+        carried = sum(partial.carried for partial in version.partials)
+        counts = {
+            "used": sum(partial.fresh for partial in version.partials) - carried,
+            "carried": carried,
+            "used_bytes": sum(partial.fresh_bytes for partial in version.partials),
+            f"dropped/{Reason.ROLLED_BACK}": carried - sum(partial.redone for partial in version.partials),
+        }
         used: dict[int, list[int]] = {}
         for partial in version.partials:
             used.setdefault(partial.stager, []).append(partial.id)
-            counts["used"] += partial.fresh - partial.carried
-            counts["carried"] += partial.carried
-            counts["used_bytes"] += partial.fresh_bytes
-            counts[f"dropped/{Reason.ROLLED_BACK}"] -= partial.redone - partial.carried
             self.accounts[partial.stager].holding -= partial.fresh - partial.redone
             for contribution in partial.contributions:
                 self.last_applied.pop(contribution.trainer, None)  # so that the oldest come first
