@@ -10,7 +10,7 @@ from headrace.core.columns import checksum
 from headrace.core.host import Receiver
 from headrace.core.messages import FileChunk, Stored
 from headrace.core.records import FileRef
-from headrace.storage.blobs import BlobStore, FileUpload
+from headrace.storage.blobs import BlobStore, FileUpload, IdleLinks
 from tests.transport.rig import ANY_PORT, until
 
 CHUNKS, GAP_S = 16, 0.1
@@ -60,7 +60,7 @@ def test_a_download_goes_on_for_as_long_as_it_moves(host, chunks):
 
 def test_an_upload_does_too(host):
     stored = []
-    FileUpload(host, host.listen(ANY_PORT, SlowTaker(host), limit=4), FILE, DATA, stored.append)
+    FileUpload(host, IdleLinks(), host.listen(ANY_PORT, SlowTaker(host), limit=4), FILE, DATA, stored.append)
     until(host, lambda: stored)
     assert stored == [True]
 

@@ -19,6 +19,7 @@ class LeaderReach(Struct, array_like=True, frozen=True):
     is_uncalled: bool = False  # no request has come to it lately
     feeder: Name = ""  # the address of one that it hears, by way of which others can join
     lacks_after: int | None = None  # the latest version that it has, if a node out of reach may hold more
+    busy_s: float = 0.0  # the run's size alone may make its heartbeats so late, as it would any leader's
 
 
 class Heartbeat(Message):

@@ -234,9 +234,8 @@ class Peers:
             last, heard_at = self._heard[heartbeat.keeper]
             if (delay_s := now - heard_at - (heartbeat.sent_at - last.sent_at)) < LONGEST_DELAY_S:
                 self._delays.note(delay_s, now)
-            self._stumbles.note(
-                heartbeat.keeper, heartbeat.sent_at - last.sent_at - HEARTBEAT_S, delay_s, now
-            )
+            sent_late_s = heartbeat.sent_at - last.sent_at - HEARTBEAT_S - heartbeat.reach.busy_s
+            self._stumbles.note(heartbeat.keeper, sent_late_s, delay_s, now)
         self._heard[heartbeat.keeper] = heartbeat, now
         self._progress[heartbeat.keeper] = max(heartbeat.progress, self._progress.get(heartbeat.keeper, 0))
         effects: list[PeersEffect] = []
