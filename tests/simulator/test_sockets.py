@@ -35,6 +35,12 @@ def test_a_stand_in_for_its_whole_row_has_few_sockets():
     assert peaks(128, 1.0)[1] <= 6 * math.sqrt(128)
 
 
+def test_a_crowd_of_stagers_joins_in_a_few_layouts():
+    with grid(48, keepers=1, versions=1) as site:
+        assert sum(map(len, rows(site))) == 48
+        assert site.posts["stager-0"].program.view.layout.epoch <= 24
+
+
 if __name__ == "__main__":
     for share in 1.0, 0.5:
         print(

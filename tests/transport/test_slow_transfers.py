@@ -65,6 +65,25 @@ def test_an_upload_does_too(host):
     assert stored == [True]
 
 
+def test_uploads_share_a_link_until_it_breaks(host):
+    class Taker(Receiver):
+        def on_message(self, link, message, payload):
+            links.append(link)
+            link.send(Stored(message.file))
+
+    def upload():
+        stored, data = [], DATA[:16]
+        FileUpload(host, idle, address, FileRef("segment", 1, checksum(data), 16), data, stored.append)
+        until(host, lambda: stored)
+        return stored[0]
+
+    links, idle, address = [], IdleLinks(), host.listen(ANY_PORT, Taker(), limit=4)
+    assert upload() and upload() and links[0] is links[1]
+    links[0].close()
+    assert upload() or upload()  # the first may be too soon to know
+    assert links[-1] is not links[0]
+
+
 def test_a_copy_that_is_no_longer_needed_is_given_up_though_it_moves(host):
     """Or each checkpoint would stay in memory, queued behind the last, for as long as one keeper is slow."""
     slow, stored = SlowTaker(host), []
