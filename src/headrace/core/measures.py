@@ -26,14 +26,15 @@ Maxima = Annotated[
 # Of the samples' fields: a checksum of kind and name, and the least and greatest value seen.
 # Only those that have just widened are listed.
 Ranges = Annotated[tuple[tuple[Natural, MetricValue, MetricValue], ...], Meta(max_length=MOST_RANGES)]
+# Named numbers: each with its mean, and how many samples that is over.
+Means = Annotated[tuple[tuple[MetricName, MetricValue, Weight], ...], Meta(max_length=MOST_METRICS)]
 # The root mean square of the weights, from a few of them, and 0 in most versions. See core/divergence.py.
 WeightSize = Annotated[float, Meta(ge=0, le=LARGEST_METRIC)]
 T = TypeVar("T")
 
 
 class Measures(Struct, frozen=True, array_like=True):
-    # Each of the user's metrics: its name, its mean, and how many samples that is over.
-    metrics: Annotated[tuple[tuple[MetricName, MetricValue, Weight], ...], Meta(max_length=MOST_METRICS)] = ()
+    metrics: Means = ()  # the user's
     maxima: Maxima = ()
     ranges: Ranges = ()  # the stager adds these
     weight_size: WeightSize = 0.0
@@ -57,6 +58,10 @@ def pool(parts: Iterable[Measures | None]) -> Measures | None:
     metrics = tuple((name, *_weighted_mean(given[name])) for name in sorted(given)[:MOST_METRICS])
     pooled = Measures(metrics, tuple(sorted(maxima.items())), tuple(ranges.values())[:MOST_RANGES], size)
     return pooled if metrics or maxima or ranges or size else None
+
+
+def pool_means(*parts: Means) -> Means:
+    return (pool(map(Measures, parts)) or Measures()).metrics
 
 
 def keep_latest(known: dict[str, T], news: Iterable[tuple[str, T]]) -> None:
