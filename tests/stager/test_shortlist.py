@@ -1,4 +1,4 @@
-"""Whole snapshots of three sizes, one or two to a batch, on stagers that have room for only a few."""
+"""Whole snapshots of three sizes, one or two to a batch, on stagers that have only a few in stock."""
 
 from collections import Counter
 from random import Random
@@ -21,11 +21,12 @@ from headrace.stager.samples.shortlist import MOST_PASSED_OVER
 from tests.protocol.rig import filled
 
 SIZES, SHARES, BYTE_S = (100_000, 340_000, 960_000), (0.625, 0.25, 0.125), 2e-6
+STOCK = 8  # samples
 DATA = np.zeros(max(SIZES), np.uint8)
 
 
 class Node:
-    def __init__(self, seed: int, size: int, room: int = 400 * 10_000) -> None:
+    def __init__(self, seed: int, size: int, room: int = 8_000_000) -> None:
         self.random, self.steps = Random(seed), 0
         self.fates: dict[int, list[str]] = {}  # by step
         self.sizes: dict[int, int] = {}
@@ -64,7 +65,8 @@ def train(nodes: list[Node], rounds: int, offers: int, is_matched: bool = True) 
     busy_s = total_s = 0.0
     for _ in range(rounds):
         for node in nodes * offers:
-            node.offer()
+            if node.buffer.ready < STOCK:  # as the keep rate has it, which is blind to a sample's size
+                node.offer()
         statuses = [GradientStatus(batch_s=1, choices_s=node.batcher.shortlist.choices_s) for node in nodes]
         times_s = [node.train(choose_like_s(statuses) * is_matched) for node in nodes]
         busy_s, total_s = busy_s + np.mean(times_s), total_s + max(times_s)
@@ -73,7 +75,7 @@ def train(nodes: list[Node], rounds: int, offers: int, is_matched: bool = True) 
 
 @pytest.mark.parametrize("size", [1, 2])
 def test_trainers_finish_together_and_every_size_keeps_its_share_under_overload(size):
-    nodes = [Node(seed, size, room=8_000_000) for seed in range(6)]
+    nodes = [Node(seed, size) for seed in range(6)]
     assert train([Node(seed, size) for seed in range(6)], 100, size, is_matched=False) < 0.55
     assert train(nodes, 600, size) > 0.75
     used = Counter(
@@ -84,6 +86,14 @@ def test_trainers_finish_together_and_every_size_keeps_its_share_under_overload(
     for node in nodes:
         assert all(len(fates) == 1 for fates in node.fates.values())
         assert (len(node.fates) + node.buffer.ready, node.buffer.served) == (node.steps, 0)
+
+
+def test_no_thinning_takes_a_sample_that_is_on_the_shortlist():
+    train([node := Node(0, 1)], 40, 1)
+    listed = [draw for draw in node.batcher._carried if draw.fresh]
+    node.offer()
+    node.buffer.thin_to(100)
+    assert node.buffer.ready == len(listed) > 0 and all(draw.chance == 1 for draw in listed)
 
 
 def test_a_sample_that_no_other_stager_can_match_is_served_all_the_same():
