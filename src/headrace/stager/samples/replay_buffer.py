@@ -194,11 +194,13 @@ class ReplayBuffer:
                 self._add_unseen(left)
 
     def thin_to(self, nbytes: float) -> None:
-        """Drop unseen blocks at random, so that about this much is left beside the arrears."""
+        """Drop unseen blocks at random, so that about this much is left beside arrears and spared ones."""
         if self.ready_bytes - self.arrears_bytes <= nbytes or not self.queue:
             return
-        blocks = list(self.queue)
+        blocks = [block for block in self.queue if block.weight != SPARED]
         sizes = np.array([block.bytes_of(_unseen_in(block)) for block in blocks])
+        if sizes.sum() <= nbytes:
+            return
         bounds = np.array([self._chance(block) / block.weight for block in blocks])
         threshold = threshold_for(nbytes, sizes, bounds)
         self._thresholds.add(threshold)
