@@ -11,7 +11,7 @@ the child's.
 
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from headrace.core.chunks import chunk_at, chunk_bytes
 from headrace.core.columns import Bytes, checksum
@@ -31,7 +31,8 @@ class WeightsFile:
 
     file: FileRef
     data: Bytes
-    filled: int  # bytes. A file is whole only once its checksum has been found right.
+    filled: int  # bytes
+    checks: dict[int, int] = field(default_factory=dict)  # of its chunks by offset, as the stager took them
 
     @property
     def version(self) -> int:
@@ -144,5 +145,7 @@ class Branch(Receiver):
         file = sending.file
         while child.sent < min(sending.filled, child.taken + WINDOW_CHUNKS * chunk_bytes(file.nbytes)):
             chunk = sending.data[child.sent : child.sent + chunk_at(file.nbytes, child.sent)]
-            link.send(FileChunk(checksum(chunk), file, child.sent), chunk)
+            if child.sent not in sending.checks:
+                sending.checks[child.sent] = checksum(chunk)
+            link.send(FileChunk(sending.checks[child.sent], file, child.sent), chunk)
             child.sent += len(chunk)

@@ -103,12 +103,16 @@ class TreeMember(Receiver):
             return False
         if not 0 < len(payload) == chunk_at(chunk.file.nbytes, chunk.offset):
             return False
-        if not chunk.offset:
-            self._checksum.reset()
-        self._checksum.update(payload.data)
         is_last = arriving.filled + len(payload) == arriving.file.nbytes
-        if is_last and self._checksum.intdigest() != arriving.file.digest:
-            return False
+        # The stager's child passes the last chunk on only if the file is right. Below it, the stager's
+        # checks of the chunks, which every link verifies, show that they are the same ones.
+        if self._parent and self._root and self._parent[1] == self._root.address:
+            if not chunk.offset:
+                self._checksum.reset()
+            self._checksum.update(payload.data)
+            if is_last and self._checksum.intdigest() != arriving.file.digest:
+                return False
+        arriving.checks[chunk.offset] = chunk.check
         arriving.filled += len(payload)
         if is_last:
             self.whole, self._arriving = arriving, None

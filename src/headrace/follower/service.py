@@ -33,6 +33,7 @@ MAX_LINKS = PLACES + SPARE_PLACES + 10  # the rest are newcomers, on their way f
 REPLY_S, LOOK_EVERY_S = 1.5, 0.5
 CHECKPOINT_AFTER_S = 3.0  # with no stager. Sooner, a crowd would compete with the trainers that restore it.
 WARN_AFTER_S = 10.0
+NICENESS = 10  # a simulation or a trainer on the same cores goes first
 
 
 class KeepersWord(NamedTuple):
@@ -156,6 +157,7 @@ class FollowerService:
 
 def main(directory: str, kind: str, only_checkpoints: str, own_fd: str, programs_fd: str) -> None:
     dump_no_memory()
+    os.nice(NICENESS)
     postbox = Postbox(int(own_fd), int(programs_fd))
     service = FollowerService(Run.open(directory), cast(WeightsKind, kind), only_checkpoints == "1", postbox)
     service.host.watch(sys.stdin.fileno(), lambda: os._exit(0))  # the program has gone

@@ -90,6 +90,7 @@ class ReplicaDriver(Generic[BatchT]):
         self._copies: dict[int, BatchT] = {}  # by the batch's number
         self._draft: Draft | None = None
         self._saving: Saving | None = None
+        self._is_giving = False  # that save is for followers
 
     @property
     def version(self) -> int:
@@ -149,6 +150,11 @@ class ReplicaDriver(Generic[BatchT]):
         """Lets hooks write to a slot of which the machine has yet to be told."""
         if self._draft and self._draft.number == slot.draft:
             self._draft.vector = self._vector(slot.offset)
+
+    def answer_early(self) -> None:
+        """From a hook: followers need not wait for the end of this gradient. Not in a team."""
+        if self._saving and self._is_giving and self._saving.done():
+            self._step(self._end_save())
 
     def want(self, size: int, max_bytes: int = 0) -> None:
         self._step(ev.BatchesWanted(size, max_bytes))
@@ -271,6 +277,7 @@ class ReplicaDriver(Generic[BatchT]):
                 return ev.DigestRead(message, state)
             case ev.StartSave(request, wait):
                 room = self._memory[request.offset : request.offset + request.room]
+                self._is_giving = request.weights is not None
                 if request.weights:
                     self._saving = replica.begin_giving(request.weights, room)
                 else:

@@ -115,6 +115,7 @@ class StagerLink:
                     for slot in slots:
                         self._driver.use_early(slot)
                     return
+                self._driver.answer_early()
                 while self._connection and (received := self._connection.receive(0.0)):
                     if isinstance(received[0], urgent):
                         self._driver.on_message(*received)
