@@ -51,6 +51,24 @@ So a follower starts a process with no PyTorch, which hands over a descriptor of
 
 I had guessed that shared memory would cost about what the copy did that it saved. It cost ten times that, so it is used again. A lock on the descriptor that the program maps tells when it may be.
 
+## Results
+
+`python -m benchmarks fanout --only followers`, with one turn of 12 s, on a quiet machine of 32 cores. A version takes about 0.65 s. The 64 followers share the machine with the eight trainers,
+so they move 6.4 GB through its memory for each version that they get. No delivery had other weights than the trainers had read.
+
+| | Runs | Goodput kept | Lag, 95th percentile | Its median | Of delivered versions | Versions delivered |
+|---|---|---|---|---|---|---|
+| New memory for each version | 1 | 0.924 | 5.5 s | 3.1 | 1.8 | 19% |
+| Memory used again | 3 | 0.915, 0.917, 0.939 | 3.0, 4.0, 3.5 | 2.0 to 2.1 | 1.4 to 1.5 | 28 to 35% |
+
+Both targets are missed. The lag counts the versions that are skipped, so the pace is most of it, and the pace follows from how long the stager's child takes on a busy machine.
+A trainer's 50 ms for every third version is at most 2.5% of its time, so most of the lost goodput is probably the followers' own load.
+
+Three changes followed together, so none has a figure of its own:
+- The trainer said that its copy was ready only after its next gradient, 0.5 s later, and so the transfers met the end of the round. Now a hook of the backward pass says it, except in a team.
+- Each follower hashed the file up to four times, at 14 ms each. Now the stager's checks of the chunks are passed on, and only its child hashes the whole.
+- The follower's process runs at a niceness of 10.
+
 ## Scores
 
 A follower's report goes straight to the leader, as a `Scored` entry. Going through a stager's event batch would have reused more, but a follower of checkpoints talks to no stager.
@@ -60,6 +78,7 @@ The leader writes the setting into the commit pointer, so that readers rank as i
 ## What is left
 
 - A slow follower slows those below it, and if it is the stager's child, the pace of all. Only silence costs it its place.
+- Followers on one machine could share one copy, by passing the descriptor on.
 - Followers of checkpoints do not pass them on, and read the moments too.
 - The run's last checkpoint cannot be scored by a follower, as the close does not wait for one.
 - There is one secret, so a follower could stop the run.
