@@ -169,6 +169,8 @@ class Stager(Receiver):
             view.host.after(FAREWELL_S, lambda: self._end(False))
         if before is None or (assignment.term, assignment.heartbeat) != (before.term, before.heartbeat):
             self._changed()
+        elif view.me in assignment.round.suspected and view.me not in before.round.suspected:
+            self._changed()  # a relay may have accused it in vain
 
     def _trace(self, running: int, assignment: Assignment) -> None:
         view, recorder = self.view, self.view.recorder
@@ -319,8 +321,9 @@ class Stager(Receiver):
                 misses=max(
                     (s.speed.misses for s in active if s.speed.misses <= MOST_MISSES_IN_A_ROW), default=0
                 ),
-                owed_s=min(filter(None, (s.owed_s(view.facts, view.clock()) for s in active)), default=0.0),
+                owed_s=trainers.owed_s(active),
                 extension_s=trainers.extension_s(active),
+                choices_s=trainers.server.batcher.shortlist.choices_s if active else (),
             ),
             sums=SumStatus(
                 attempt=attempt,
