@@ -100,3 +100,19 @@ def test_nothing_is_undone_if_the_only_other_trainer_dies_while_one_waits_to_ski
         site.world.run(20)
         assert contributions(site, "trainer-1", since)
         assert all(version.decision.restores is None for version in site.truth.decided.values())
+
+
+def test_no_round_waits_for_a_trainer_that_is_back_from_a_pause_and_sits_that_round_out():
+    """Its second miss earns it a last chance, which once held the round for 2.5 times a gradient's time."""
+    with grid(4, compute_s=1.0, versions=4) as site:
+        trainer = site.posts["trainer-0"]
+        trainer.program.slowness = 1.7
+        while not any(not each.applied for each in trainer.program.outcomes[3:]):
+            site.world.run(0.01)
+        trainer.program.slowness = 1.0
+        while not trainer.program.driver._draft:
+            site.world.run(0.01)
+        site.world.run(0.2)
+        trainer.process.pause()
+        site.world.after(3.3, trainer.process.resume)
+        assert watch(site, 8)[0] < 2.0

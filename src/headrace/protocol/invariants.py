@@ -20,6 +20,7 @@ from headrace.core import messages
 from headrace.core.messages import Assignment, Message, Part, Slice, Status
 from headrace.core.records import CommitPointer, FileRef, Lost, PartialSum, Phase, Receipts, Segment, Version
 from headrace.core.samples import PutId, Span
+from headrace.protocol.replica.batches import between
 from headrace.protocol.round.attempt import MEAN, PARTIAL
 
 PROMPT_S = 0.05  # a stager that answers every heartbeat within this is owed its copy of the mean
@@ -116,7 +117,9 @@ class Invariants:
                 self._note_computed(trainer, message)
             case messages.Gradient(batch, number):
                 trainer = self._trainers[sender]
-                self._submitted[trainer, number] = message, self._batches.pop((trainer, batch))
+                parts = self._batches.pop((trainer, batch))
+                parts = between(parts, 0, message.samples) if message.samples else parts
+                self._submitted[trainer, number] = message, parts
                 self._unanswered[trainer] = number
             case messages.Attach(trainer):
                 self._trainers[sender] = trainer

@@ -44,6 +44,7 @@ class Attach(Message):
 class WantBatch(Message):
     size: Natural
     max_bytes: Natural = 0  # 0 for no limit
+    exact: bool = False  # it has `size` samples, unless memory forbids that
 
 
 class Part(Struct, array_like=True, gc=False):
@@ -123,6 +124,7 @@ class Gradient(Message):
     loads: tuple[tuple[int, int], ...] = ()  # (version, state) of each since its last applied gradient
     draft: int = 0
     measures: Measures | None = None
+    samples: Natural = 0  # it is of so many of the batch's first, and any others go back
 
 
 class Abandon(Message):
@@ -130,6 +132,7 @@ class Abandon(Message):
 
     batch: int
     why: WhyAbandoned
+    samples: Natural = 0  # as in Gradient; 0 for all
 
 
 class WantEvalBatch(Message):
