@@ -3,7 +3,8 @@
 The turbulence example runs through the real system, under overload and with stalling trainers. The same
 model is then trained offline for as many steps, and as a control with shards and drops tied to space.
 Each ratio is a run's held-out loss in its worst radial region, over the offline run's in its own.
-`largest_region_ratio` is harsher, and not judged: journal/learning.md says why.
+`largest_region_ratio` is harsher, and not judged: journal/learning.md says why. `trained_on_` is the same
+in a run whose schedule has its last quarter after the stream, with `train_on_versions`.
 
 A second run has a slow simulation, which offers a fifth of what the trainers could take. Its figures begin
 with `slow_`. Offline training gets the same samples, and as many rounds as the trainers had time for.
@@ -18,6 +19,7 @@ import statistics
 import sys
 import tempfile
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 import torch
@@ -34,6 +36,7 @@ LEAST_CONTROL_RATIO = 1.3
 LEAST_OVERLOAD = 2.9  # what the buffers hold at the end is used too, which takes a little off 3
 MOST_SLOW_LOAD = 0.22
 MOST_FOR_JOBS = {"requeue_loss_ratio": 1.1, "churn_loss_ratio": 1.1, "reported_loss_error": 0.1}
+TRAIN_ON = 0.25
 STAGING = {"reservoir_mb": 16, "group_size": 4}
 
 
@@ -52,7 +55,10 @@ def train_online(experiment: Experiment, directory: Path) -> tuple[Surrogate, di
         settings={
             "run": {"seed": experiment.seed},
             "staging": STAGING | {"unseen_mb": experiment.unseen_mb},
-            "training": {"replay_share": experiment.replay_share},
+            "training": {
+                "replay_share": experiment.replay_share,
+                "train_on_versions": round(experiment.train_on * experiment.rounds),
+            },
         },
         env={"OMP_NUM_THREADS": "1", "MKL_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"},
     ) as run:
@@ -94,6 +100,16 @@ def compare(experiment: Experiment, directory: Path) -> dict:
     }
 
 
+def compare_trained_on(experiment: Experiment, directory: Path) -> dict:
+    model, conditions = train_online(experiment, directory)
+    offline = fit(experiment, Stream(experiment), shuffled(experiment, conditions["rounds"]))
+    scores = score(model, experiment.seed), score(offline, experiment.seed)
+    return {
+        "trained_on_largest_region_ratio": largest_ratio(*scores),
+        "trained_on_promises_held": conditions["promises_held"],
+    }
+
+
 def compare_slow(experiment: Experiment, directory: Path) -> dict:
     model, conditions = train_online(experiment, directory)
     # Trainers that stood idle make fewer rounds, and that must not shorten the offline run.
@@ -131,6 +147,9 @@ def main(argv: list[str]) -> dict:
             experiment, directory = Experiment(seed, options.steps), Path(options.keep or scratch)
             overloaded = compare(experiment, directory / f"seed-{seed}")
             runs.append(overloaded | compare_slow(slowed(experiment), directory / f"seed-{seed}-slow"))
+            runs[-1] |= compare_trained_on(
+                replace(experiment, train_on=TRAIN_ON), directory / f"seed-{seed}-on"
+            )
             runs[-1] |= compare_jobs(seed, options.steps, directory / f"seed-{seed}-jobs")
             print(runs[-1], file=sys.stderr)
     medians = {
@@ -138,7 +157,9 @@ def main(argv: list[str]) -> dict:
         for key, value in runs[0].items()
         if isinstance(value, float)
     }
-    promises_held = all(run[f"{part}promises_held"] for run in runs for part in ("", "slow_", "jobs_"))
+    promises_held = all(
+        run[f"{part}promises_held"] for run in runs for part in ("", "slow_", "trained_on_", "jobs_")
+    )
     passed = (
         promises_held
         and medians["overload"] >= LEAST_OVERLOAD

@@ -35,6 +35,7 @@ class Experiment:
     unseen_mb: float = 0.5
     stall_s: float = 1.0  # a quarter of the trainers sleep this long, in mid-batch,
     stall_every: int = 25  # once in so many batches
+    train_on: float = 0.0  # the share of the schedule that comes after the stream, on replays alone
 
     @property
     def stalling(self) -> int:
@@ -48,7 +49,7 @@ class Experiment:
     def rounds(self) -> int:
         """For the schedule: how many the run would take without the stalling trainers."""
         fresh = (self.trainers - self.stalling) * self.batch * (1 - self.replay_share)
-        return round(self.offered / self.overload / fresh)
+        return round(self.offered / self.overload / fresh / (1 - self.train_on))
 
 
 def slowed(experiment: Experiment) -> Experiment:
