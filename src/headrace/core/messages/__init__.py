@@ -36,7 +36,7 @@ from headrace.core.messages.rounds import (
     WantSlices,
     Withdrawn,
 )
-from headrace.core.messages.status import Absent, Announcement, GroupReport, Status
+from headrace.core.messages.status import Absent, Announcement, GroupReport, StagerPulse, Status
 from headrace.core.messages.catch_up import (
     LoggedUpdate,
     Snapshot,
@@ -89,6 +89,15 @@ from headrace.core.messages.keepers import (
     Stored,
     WantFile,
 )
+from headrace.core.messages.following import (
+    Follow,
+    Following,
+    HeldOutSamples,
+    ReportScores,
+    Standing,
+    WantDonor,
+    WantHeldOut,
+)
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
 
 __all__ = [
@@ -121,10 +130,13 @@ __all__ = [
     "FeederReport",
     "FeederReports",
     "FileChunk",
+    "Follow",
+    "Following",
     "GoBack",
     "Gradient",
     "GroupReport",
     "Heartbeat",
+    "HeldOutSamples",
     "Hello",
     "Keep",
     "Knock",
@@ -146,12 +158,15 @@ __all__ = [
     "Reached",
     "Redirect",
     "Repeat",
+    "ReportScores",
     "Save",
     "Saved",
     "Slice",
     "Slot",
     "Snapshot",
     "StagerJoin",
+    "StagerPulse",
+    "Standing",
     "StartBy",
     "Status",
     "Stocking",
@@ -165,8 +180,10 @@ __all__ = [
     "Verdict",
     "WantBatch",
     "WantChunk",
+    "WantDonor",
     "WantEvalBatch",
     "WantFile",
+    "WantHeldOut",
     "WantPast",
     "WantSlices",
     "WantSnapshot",

@@ -7,7 +7,7 @@ from msgspec import Struct
 from headrace.core.bounds import Name, Natural, Seconds, Weight
 from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec
-from headrace.core.measures import Measures
+from headrace.core.measures import Means, Measures
 from headrace.core.messages.base import Message
 from headrace.core.records import Decision, FileRef, FirstWeights
 from headrace.core.samples import Span
@@ -18,6 +18,7 @@ WhyAbandoned = Literal["non_finite", "skipped", "unused", "crashed"]  # the last
 # Of the version that a trainer leaves with. "outvoted": the run has another state for it. "damaged": it is
 # committed, but the keepers have no good copy of the latest checkpoint, and will have that saved again.
 VersionFate = Literal["saved", "undone", "outvoted", "damaged", "unknown"]
+WeightsKind = Literal["model", "ema"]
 
 
 class Attach(Message):
@@ -43,6 +44,7 @@ class Attach(Message):
 class WantBatch(Message):
     size: Natural
     max_bytes: Natural = 0  # 0 for no limit
+    exact: bool = False  # it has `size` samples, unless memory forbids that
 
 
 class Part(Struct, array_like=True, gc=False):
@@ -122,6 +124,7 @@ class Gradient(Message):
     loads: tuple[tuple[int, int], ...] = ()  # (version, state) of each since its last applied gradient
     draft: int = 0
     measures: Measures | None = None
+    samples: Natural = 0  # it is of so many of the batch's first, and any others go back
 
 
 class Abandon(Message):
@@ -129,6 +132,7 @@ class Abandon(Message):
 
     batch: int
     why: WhyAbandoned
+    samples: Natural = 0  # as in Gradient; 0 for all
 
 
 class WantEvalBatch(Message):
@@ -146,6 +150,7 @@ class EvalBatch(Message):
 class EvalLoss(Message):
     version: int
     loss: float
+    scores: Means = ()
 
 
 class Verdict(Message):
@@ -195,6 +200,7 @@ class Save(Message):
     offset: int
     room: int
     source: FileRef | None = None  # the checkpoint that a new trainer is to make its first weights of
+    weights: WeightsKind | None = None  # for followers: only these, in place of the whole state
 
 
 class Saved(Message):

@@ -37,6 +37,7 @@ from headrace.core.messages import (
     StartBy,
     Update,
     Verdict,
+    WantBatch,
 )
 from headrace.core.records import Decision
 from headrace.protocol.replica import Outcome
@@ -171,8 +172,10 @@ class ReplicaMachine:
                 return self._on_message(event, now)
             case ev.LoopReady(takes_next):
                 return self._gradients.on_ready(takes_next, now)
-            case ev.BatchesWanted(size, max_bytes):
-                return self._gradients.want(size, max_bytes)
+            case ev.BatchesWanted(size, max_bytes, exact):
+                return self._gradients.want(WantBatch(size, max_bytes, exact))
+            case ev.Reweighted(samples):
+                self._gradients.reweight(samples)
             case ev.Stepped():
                 return self._gradients.on_stepped(event, now)
             case ev.GradientWritten() if self._gradients.is_submitting:
@@ -198,8 +201,8 @@ class ReplicaMachine:
                 return self._batches.give_filler()
             case ev.Overflowed(batch):
                 return self._gradients.on_overflowed(batch)
-            case ev.BatchReturned(batch, why):
-                return self._gradients.on_returned(batch, why)
+            case ev.BatchReturned(batch, why, samples):
+                return self._gradients.on_returned(batch, why, samples)
             case ev.EvaluationRan():
                 return [
                     *self._evaluations.warn_of_loss(event),
@@ -304,7 +307,11 @@ class ReplicaMachine:
         return [attach, *self.departure.request(), *self._batches.ask_new_stager()]
 
     def _leave(self) -> Effects:
-        return [*self._gradients.withdraw("missed"), *self._gradients.want(0, 0), *self.departure.begin()]
+        return [
+            *self._gradients.withdraw("missed"),
+            *self._gradients.want(WantBatch(0)),
+            *self.departure.begin(),
+        ]
 
     def _detach(self) -> Effects:
         """What the stager lent is forgotten. Any job may have been cut short, so the replica is suspect."""
@@ -316,12 +323,13 @@ class ReplicaMachine:
 
     def _needs_check(self, event: ev.NeedsCheck) -> bool:
         if self._held.integrity is Integrity.VERIFIED:
-            return isinstance(event, Save) or (self._held.trusts_moments and self._needs_whole_check(event))
+            return _is_snapshot(event) or (self._held.trusts_moments and self._needs_whole_check(event))
         return self.has_version
 
     def _needs_whole_check(self, event: ev.NeedsCheck) -> bool:
         """The quick one may take the optimizer's moments on trust. Wrong ones lose the next vote."""
-        if isinstance(event, Save | Load):  # C1: a changed moment is neither saved nor silently replaced
+        # C1: a changed moment is neither saved nor silently replaced
+        if _is_snapshot(event) or isinstance(event, Load):
             return True
         if self._steps_ahead:  # its update checks them
             return False
@@ -368,8 +376,8 @@ class ReplicaMachine:
             case EvalBatch(version):
                 self._held.distrust()
                 return [ev.RunEvaluation(event)] if self.has_version and version == self.version else []
-            case ev.EvaluationRan(version, loss):
-                return [EvalLoss(version, loss)]
+            case ev.EvaluationRan(version, loss, scores):
+                return [EvalLoss(version, loss, scores)]
 
     # Saving. A Save always gets an answer.
 
@@ -385,3 +393,8 @@ class ReplicaMachine:
         (request, version, state), self._save = self._save, None
         self._saves_at_once |= ended.checksum is None and request.share.room(ended.nbytes) <= request.room
         return [Saved(version, state, ended.nbytes, ended.checksum)]
+
+
+def _is_snapshot(event: ev.NeedsCheck) -> bool:
+    """A copy for followers has no moments, so it is checked as a gradient is."""
+    return isinstance(event, Save) and event.weights is None

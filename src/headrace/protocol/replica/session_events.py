@@ -13,6 +13,7 @@ from headrace.core.layout import ModelSpec, Routes
 from headrace.core.measures import Measures
 from headrace.core.memory_budget import Budget
 from headrace.core.messages import Assignment, Begin, Gradient, Message, Part, Save, Saved, Snapshot, Written
+from headrace.core.messages.trainers import WeightsKind
 from headrace.core.records import Decision, FileRef, FirstWeights, Reason, TrainerEvent
 from headrace.protocol.effects import Buffer
 
@@ -43,6 +44,7 @@ class ServedBatch:
     served_at: float
     revoked: bool = False  # its samples went back to the buffer, so its gradient must not count
     measures: Measures | None = None  # of its samples, to go with its gradient's
+    unused: int = 0  # more samples, which the loop had no time for
 
 
 # Events.
@@ -266,7 +268,8 @@ class ShareSaved:
     room_bytes: int
     saved: Saved
     offer: tuple[ModelSpec, FirstWeights] | None = None  # the trainer's
-    source: FileRef | None = None  # see Save
+    source: FileRef | None = None  # see Save, as for the next
+    weights: WeightsKind | None = None
 
 
 @dataclass(slots=True)

@@ -15,7 +15,7 @@ from itertools import chain
 from headrace.core.measures import pool
 from headrace.core.messages import Announcement, Gradient
 from headrace.core.records import Contribution, PartialSum, TrainerEvent, pack_spans
-from headrace.protocol.effects import Seal, Stream, Wake, Withdraw
+from headrace.protocol.effects import Report, Seal, Stream, Wake, Withdraw
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import (
     DraftBegun,
@@ -132,9 +132,9 @@ class Submissions:
             return []
         if begun.usual_s:
             self._due_at[trainer] = now + begun.usual_s
-        misses = session.speed.misses
+        misses, nbytes = session.speed.misses, session.supply.next_bytes
         opened = sums.DraftOpened(
-            trainer, lent.begin.state, lent.slot, begun.usual_s, misses, lent.others_expected
+            trainer, lent.begin.state, lent.slot, begun.usual_s, misses, lent.others_expected, nbytes
         )
         return self._step_sums(opened, run, now)
 
@@ -212,7 +212,7 @@ class Submissions:
             if isinstance(effect, Seal):
                 self._seal(effect, run.me)
                 continue
-            effects.append(effect)
+            effects.append(StatusChanged() if isinstance(effect, Report) else effect)
             if isinstance(effect, Stream) and effect.partial != self._streaming:
                 self._streaming = effect.partial
                 plan = run.assignment.round.plan if run.assignment else None

@@ -45,6 +45,7 @@ REDIAL_S = 0.2
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
 REWEIGH_S, REWEIGHED_PER_S = 0.5, 20_000  # blocks
 BACKLOG_LEFT = 0.5  # of a thinned reserve
+FEW = 8  # samples, which are never too large a stock
 GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock one that is empty
 
 
@@ -420,7 +421,11 @@ class Shuffler:
             stagers = sorted(self._view.members)
             left_bytes = self._bytes_for(BACKLOG_LEFT * stocking.reserve_s)
             self.buffer.thin_backlog_to(left_bytes, bisect_left(stagers, self._view.me), len(stagers))
-        if self.buffer.ready_bytes - self.buffer.arrears_bytes > limit_bytes:
+        # Where a few samples make the stock, each large one would set off the thinning that drops it.
+        buffer = self.buffer
+        block_bytes = buffer.grain * buffer.capacity - BLOCK_OVERHEAD_BYTES
+        sample_bytes = block_bytes * buffer.blocks / max(1, buffer.ready)
+        if buffer.ready_bytes - buffer.arrears_bytes > max(limit_bytes, FEW * sample_bytes):
             next_step_in_s = max(0.0, self._stocked_at + stocking.step_s - self._view.clock())
             self.buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
 

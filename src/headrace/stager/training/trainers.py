@@ -13,10 +13,12 @@ from headrace.core.host import Link, Receiver, new_id
 from headrace.core.layout import ModelSpec
 from headrace.core.memory_budget import Models
 from headrace.core.messages import (
+    Abandon,
     Absent,
     Attach,
     Begin,
     EvalLoss,
+    Gradient,
     Message,
     Snapshot,
     Trace,
@@ -39,7 +41,7 @@ from headrace.protocol.round.submissions import (
     Submissions,
     ToSession,
 )
-from headrace.stager.samples.batching import BatchServer
+from headrace.stager.samples.serving import BatchServer
 from headrace.stager.samples.shuffle import Shuffler
 from headrace.stager.training.marks import CopyMarks
 from headrace.stager.training.reducer import Result
@@ -131,6 +133,10 @@ class Trainers(Receiver):
         needs_s = [session.extension_s(run, node_time) for session in active]
         return max([0.0, *needs_s, *(session.joining_s(run, now) for session in self.sessions.values())])
 
+    def owed_s(self, active: list[TrainerSession]) -> float:
+        run, now, node_time = self._view.facts, self._view.clock(), self._view.host.now()
+        return min(filter(None, (session.owed_s(run, node_time, now) for session in active)), default=0.0)
+
     def lacks(self) -> int:
         run = self._view.facts
         if not any(session.next_update(run) for session in self.sessions.values()):
@@ -145,6 +151,8 @@ class Trainers(Receiver):
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if (session := self.sessions.get(link)) is None:
             return self._attach(link, message) if isinstance(message, Attach) else link.close()
+        if isinstance(message, Gradient | Abandon) and (batch := session.supply.batches.get(message.batch)):
+            self.server.shorten(batch, message.samples)
         self.step(session, message)
         if isinstance(message, WantEvalBatch | EvalLoss):
             if answer := self._eval_buffer.answer(session, message, self._buffer.schemas):

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
-from headrace.core.measures import Measures
+from headrace.core.measures import Means, Measures
 from headrace.core.messages import Abandon, BatchRef, Load, Message, Save, Slot, Written
 from headrace.core.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
@@ -32,7 +32,7 @@ BatchT = TypeVar("BatchT")
 @dataclass(frozen=True)
 class Evaluator(Generic[BatchT]):
     every: int  # versions
-    score: Callable[[BatchT], float]
+    score: Callable[[BatchT], tuple[float, Means]]  # the loss, and any other scores
 
 
 class Draft:
@@ -44,6 +44,7 @@ class Draft:
         """`poll` handles whatever the stager has said about gradients, without waiting."""
         self.number, self.samples, self._send, self._poll = number, samples, send, poll
         self.vector: NDArray[Any] | None = None  # the slot, once the stager has lent one
+        self.has_announced = False
 
     def slot(self) -> tuple[NDArray[Any], int] | None:
         self._poll()
@@ -51,6 +52,7 @@ class Draft:
 
     def written(self, ranges: list[tuple[int, int]]) -> None:
         if self.vector is not None:
+            self.has_announced = True
             self._send(Written(self.number, self.samples, ranges))
 
 
@@ -90,6 +92,7 @@ class ReplicaDriver(Generic[BatchT]):
         self._copies: dict[int, BatchT] = {}  # by the batch's number
         self._draft: Draft | None = None
         self._saving: Saving | None = None
+        self._is_giving = False  # that save is for followers
 
     @property
     def version(self) -> int:
@@ -150,8 +153,13 @@ class ReplicaDriver(Generic[BatchT]):
         if self._draft and self._draft.number == slot.draft:
             self._draft.vector = self._vector(slot.offset)
 
-    def want(self, size: int, max_bytes: int = 0) -> None:
-        self._step(ev.BatchesWanted(size, max_bytes))
+    def answer_early(self) -> None:
+        """From a hook: followers need not wait for the end of this gradient. Not in a team."""
+        if self._saving and self._is_giving and self._saving.done():
+            self._step(self._end_save())
+
+    def want(self, size: int, max_bytes: int = 0, exact: bool = False) -> None:
+        self._step(ev.BatchesWanted(size, max_bytes, exact))
 
     def begin(self) -> BatchT | None:
         """The next batch, if it is time to start on one."""
@@ -170,14 +178,26 @@ class ReplicaDriver(Generic[BatchT]):
     def suspend(self, mid_gradient: bool) -> None:
         self._step(ev.LoopSuspended(mid_gradient))
 
-    def submit(self, batch: BatchT, loss: float, measures: Measures | None = None) -> None:
-        self._step(ev.Stepped(self.number_of(batch), loss, measures))
+    def hold_gradient(self) -> None:
+        """Hooks send nothing until `release_gradient`. What they have sent already is checked at the step."""
+        if self._draft and not self._draft.has_announced:
+            self._replica.begin_gradient(None)
+
+    def release_gradient(self, samples: int) -> None:
+        """The next backward pass completes a mean over so many samples."""
+        if (draft := self._draft) and not draft.has_announced:
+            self._step(ev.Reweighted(samples))
+            draft.samples = samples
+            self._replica.begin_gradient(draft)
+
+    def submit(self, batch: BatchT, loss: float, measures: Measures | None = None, samples: int = 0) -> None:
+        self._step(ev.Stepped(self.number_of(batch), loss, measures, samples))
 
     def forgo(self, batch: BatchT) -> None:
         self._step(ev.Overflowed(self.number_of(batch)))
 
-    def abandon(self, batch: BatchT, why: Literal["skipped", "unused", "crashed"]) -> None:
-        self._step(ev.BatchReturned(self.number_of(batch), why))
+    def abandon(self, batch: BatchT, why: Literal["skipped", "unused", "crashed"], samples: int = 0) -> None:
+        self._step(ev.BatchReturned(self.number_of(batch), why, samples))
 
     def user_code_ran(self) -> None:
         self._step(ev.UserCodeRan())
@@ -271,14 +291,18 @@ class ReplicaDriver(Generic[BatchT]):
                 return ev.DigestRead(message, state)
             case ev.StartSave(request, wait):
                 room = self._memory[request.offset : request.offset + request.room]
-                self._saving = replica.begin_save(request.share, room)
+                self._is_giving = request.weights is not None
+                if request.weights:
+                    self._saving = replica.begin_giving(request.weights, room)
+                else:
+                    self._saving = replica.begin_save(request.share, room)
                 self._saving.start()
                 return self._end_save() if wait or self._saving.done() else None
             case ev.AwaitSave(postponed):
                 return self._end_save(postponed)
             case ev.RunEvaluation(request) if self._evaluator:
-                loss = self._evaluator.score(self._copy_batch(request.ref, self._memory))
-                return ev.EvaluationRan(request.version, loss)
+                scores = self._evaluator.score(self._copy_batch(request.ref, self._memory))
+                return ev.EvaluationRan(request.version, *scores)
             case ev.WarnUser(text):
                 log.warning("%s", text)
             case ev.RaiseError(text):
