@@ -140,6 +140,18 @@ def test_a_queue_that_a_burst_pushed_up_comes_down_to_what_was_warmed():
     assert 10 * MIB <= resident(arena) <= 10 * MIB + GRAIN_BYTES and lasting.all()
 
 
+def test_slots_that_a_burst_pushed_up_do_not_keep_the_room_that_was_warmed_for_them():
+    arena = Arena()
+    arena.warm(10 * MIB)
+    arena._warmer.join()
+    held, log = [filled(arena, MIB) for _ in range(16)], [arena.slot(MIB) for _ in range(8)]
+    for slot in log:
+        slot[:] = 7
+    held.clear()
+    pass_time(arena, IDLE_AGES + 3)
+    assert resident(arena) == 10 * MIB and all((slot == 7).all() for slot in log)
+
+
 def test_what_was_warmed_for_a_burst_goes_back_though_nobody_took_it():
     arena = Arena()
     arena.warm(12 * MIB)

@@ -149,7 +149,9 @@ class Arena:
         self._idle_grains = IdleGrains()
         self._peak = 0  # in use, in this age
         self._keeping = False
-        self._slots, self._scratch = BufferPool(self.take), BufferPool(_private)
+        self._slots, self._scratch = BufferPool(self._take_slot), BufferPool(_private)
+        self._slot_bytes: dict[int, int] = {}  # by offset
+        self._floor = RAM_BYTES  # below it, what was warmed stays
         self._remover: threading.Thread | None = None
 
     @property
@@ -169,6 +171,11 @@ class Arena:
         self._loans[offset] = loan = _Loan(array, self._returned.append)
         loan.offset, loan.nbytes = offset, nbytes
         return array
+
+    def _take_slot(self, nbytes: int) -> Bytes:
+        room = self.take(nbytes)
+        self._slot_bytes[self.locate(room)] = nbytes
+        return room
 
     def slot(self, nbytes: int) -> Bytes:
         return self._slots.take(nbytes) if nbytes >= LEAST_POOLED_BYTES else self.take(nbytes)
@@ -211,11 +218,23 @@ class Arena:
             # After a burst, new pieces are steered to low offsets so that high pages fall idle. At other
             # times that only does harm, since blocks would split the holes that vectors need.
             self._extents.draw_line(needed if self._extents.top > SPREAD * needed else RAM_BYTES)
-            self._idle_grains.age(self._extents.free(GRAIN_BYTES))
+            free = list(self._extents.free(GRAIN_BYTES))
+            self._idle_grains.age(free)
+            self._floor = self._find_floor(free)
+
+    def _find_floor(self, free: list[range]) -> int:
+        """Slots stay where they lie. Once a burst has pushed them up, their warmed room is spare."""
+        spare = sum(nbytes for offset, nbytes in self._slot_bytes.items() if offset >= self._warmed)
+        floor = self._warmed
+        for extent in sorted(free, key=lambda extent: -extent.start):
+            if spare and extent.start < (stop := min(extent.stop, floor)):
+                floor = max(extent.start, stop - spare)
+                spare -= stop - floor
+        return floor if floor < self._warmed else RAM_BYTES
 
     def shed(self) -> None:
         if not self._keeping:
-            for idle in self._idle_grains.due(self._warmed, SHED_BYTES):
+            for idle in self._idle_grains.due(min(self._warmed, self._floor), SHED_BYTES):
                 with contextlib.suppress(OSError):  # a sandbox may refuse, and then the pages stay
                     self._map.madvise(mmap.MADV_REMOVE, idle.start, len(idle))
 
@@ -228,6 +247,7 @@ class Arena:
         while self._returned:
             loan = self._returned.popleft()
             del self._loans[loan.offset]
+            self._slot_bytes.pop(loan.offset, None)
             self._extents.give_back(loan.offset, loan.nbytes)
 
 
