@@ -340,6 +340,7 @@ class ReplayBuffer:
                 # A batch that was taken back from several trainers in turn dies with them all, undivided.
                 if count < deaths.SERVED_APART or draw.is_apart or not draw.fresh:
                     block.deaths = deaths.noted(block.deaths, Death(lo, hi, trainer))
+            self.queue.note_death(block)
             if all(count < deaths.FATAL for _, _, count in deaths.counts(block.deaths, draw.lo, draw.hi)):
                 continue
             if draw.fresh and block in self._unseen:

@@ -5,6 +5,7 @@ To draw from all at once would leave every block half used, and half of the buff
 
 from collections.abc import Callable, Iterator
 from itertools import islice
+from math import inf
 from random import Random
 from statistics import median_low
 
@@ -41,6 +42,11 @@ class UnseenQueue:
         del self._blocks[block]
         self._order.discard(block)
         self._open.pop(block, None)
+
+    def note_death(self, block: StoredBlock) -> None:
+        if block in self._blocks and block not in self._open:
+            self.remove(block)
+            self.add(block)
 
     def hurry(self, born_before: float) -> None:
         """From now on, samples that were put before this time are drawn ahead of the others."""
@@ -108,5 +114,8 @@ class UnseenQueue:
             opened[block] = len(block.span)
 
     def _waits_from(self, block: StoredBlock) -> float:
-        """What the drop policy favours joins the backlog that much later, and so is drawn more often."""
-        return block.born + (block.weight - 1) * self._backlog_after_s
+        """What the drop policy favours joins the backlog that much later, and so is drawn more often.
+
+        What a trainer has died with never joins it: its turn had come, and the death only put that off.
+        """
+        return inf if block.deaths else block.born + (block.weight - 1) * self._backlog_after_s
