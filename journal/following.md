@@ -64,7 +64,7 @@ so they move 6.4 GB through its memory for each version that they get. No delive
 Both targets are missed. The lag counts the versions that are skipped, so the pace is most of it, and the pace follows from how long the stager's child takes on a busy machine.
 A trainer's 50 ms for every third version is at most 2.5% of its time, so most of the lost goodput is probably the followers' own load.
 
-Three changes followed together, so none has a figure of its own:
+Three changes followed. They have not been timed on a quiet machine, alone or together:
 - The trainer said that its copy was ready only after its next gradient, 0.5 s later, and so the transfers met the end of the round. Now a hook of the backward pass says it, except in a team.
 - Each follower hashed the file up to four times, at 14 ms each. Now the stager's checks of the chunks are passed on, and only its child hashes the whole.
 - The follower's process runs at a niceness of 10.
