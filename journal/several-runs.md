@@ -35,6 +35,7 @@ Only the last was built. The others were rejected on paper, so they have no figu
 ## Figures
 
 [Performance](../docs/performance.md#several-runs-on-one-stream) has the current ones. No fault lowered `goodput_kept` below what four runs get with no fault at all, 0.959 to 0.972. One batch in a window is 0.014 of it.
+One more run, with steps of 4 MB on four cores of a loaded machine, gave 0.90 and a `block_ratio` of 1.05. There one batch is 0.05.
 
 `block_ratio` misses its target of 1.15 narrowly: a put took 1.97 to 2.16 ms alone, and 2.27 to 2.53 with four runs. With the first form of the benchmark it was 0.85, 0.90 and 0.96, since a put alone took 2.3 to 2.4 ms then.
 The rank runs the same code and copies the same bytes either way. So I suspect the memory and caches that it shares with the trainers here, but did not profile it. Ranks with a machine to themselves would tell.
