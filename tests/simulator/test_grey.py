@@ -151,9 +151,8 @@ def slow_swaps(site):
 def test_the_leader_says_why_a_long_gap_came(fault, why, nodes):
     with grid(5, compute_s=0.03, versions=60) as site:
         version, mend = site.truth.pointer.decision.version, fault(site)
-        longest_s, _ = watch(site, 0.8)
-        mend()
-        site.world.run(0.5)
+        site.world.after(0.8, mend)
+        longest_s, _ = watch(site, 1.3)
         gaps = [gap for gap in leader_of(site)._gaps.describe()["latest"] if gap["version"] > version]
         gap = max(gaps, key=lambda each: each["seconds"])
         assert (gap["why"], gap["seconds"]) == (why, pytest.approx(longest_s, abs=0.05))

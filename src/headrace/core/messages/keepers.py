@@ -34,7 +34,7 @@ class Heartbeat(Message):
     progress: Natural = 0  # grows for as long as it gets on with that
     reach: LeaderReach = LeaderReach()  # if it leads
     accused: int | None = None  # the keeper that it finds slow: see protocol/log/slow_keepers.py
-    sync_s: Seconds = 0.0  # what one sync takes on its disk, or 0 if that is not known yet
+    syncs_s: tuple[Seconds, Seconds] | None = None  # the least and the median of its disk's latest
 
 
 class Knock(Message):

@@ -200,14 +200,14 @@ class Peers:
             own.progress,
             own.reach,
             self._accused,
-            self.sync_s if len(self._notes_s) == self._notes_s.maxlen else 0.0,
+            (min(self._notes_s) / 2, self.sync_s) if len(self._notes_s) == self._notes_s.maxlen else None,
         )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:
         match event:
             case PeersTicked():
                 self._delays.fade(0.5 ** (HEARTBEAT_S / DELAY_HALF_LIFE_S))
-                syncs_s = {keeper: self._heard[keeper][0].sync_s for keeper in self.fresh(now)}
+                syncs_s = {keeper: self._heard[keeper][0].syncs_s for keeper in self.fresh(now)}
                 self._accused = self._stumbles.accused(syncs_s, now)
                 return [*self._note(), SendHeartbeats()]
             case HeartbeatHeard(heartbeat, same_link):

@@ -19,11 +19,6 @@ SLOW_SYNC_S = 0.01
 MARGIN = 6  # times the steadiest other keeper's: on a busy machine, a leader has about half as many
 
 
-def _outlier(totals: Mapping[int, float], enough: float) -> int | None:
-    least = enough + MARGIN * min(totals.values(), default=0.0)
-    return max((keeper for keeper in totals if totals[keeper] >= least), key=totals.__getitem__, default=None)
-
-
 class _Tally:
     """What has been counted against each keeper lately."""
 
@@ -39,7 +34,10 @@ class _Tally:
             while counted and counted[0][0] < now - self._within_s:
                 counted.popleft()
         totals = {keeper: sum(amount for _, amount in self._counted[keeper]) for keeper in keepers}
-        return _outlier(totals, self._enough)
+        least = self._enough + MARGIN * min(totals.values(), default=0.0)
+        return max(
+            (keeper for keeper in totals if totals[keeper] >= least), key=totals.__getitem__, default=None
+        )
 
 
 class Stumbles:
@@ -53,8 +51,11 @@ class Stumbles:
         if sent_late_s > STOPPED_S:
             self._stops.add(keeper, min(sent_late_s, LONGEST_STOP_S), now)
 
-    def accused(self, syncs_s: Mapping[int, float], now: float) -> int | None:
-        """`syncs_s` has each keeper that is being heard, with what a sync takes there, or 0."""
-        worst = self._stops.worst(syncs_s, now), self._hold_ups.worst(syncs_s, now)
-        known = {keeper: sync_s for keeper, sync_s in syncs_s.items() if sync_s}
-        return next((each for each in (*worst, _outlier(known, SLOW_SYNC_S)) if each is not None), None)
+    def accused(self, syncs_s: Mapping[int, tuple[float, float] | None], now: float) -> int | None:
+        """`syncs_s` has each keeper that is being heard: see Heartbeat."""
+        known = {keeper: each for keeper, each in syncs_s.items() if each}
+        # The least against the median, or the first to notice that a shared disk is slow would be accused.
+        slow_s = SLOW_SYNC_S + MARGIN * min((median_s for _, median_s in known.values()), default=0.0)
+        slow_disks = (keeper for keeper, (least_s, _) in known.items() if least_s > slow_s)
+        worst = self._stops.worst(syncs_s, now), self._hold_ups.worst(syncs_s, now), *slow_disks
+        return next((keeper for keeper in worst if keeper is not None), None)

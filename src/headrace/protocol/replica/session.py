@@ -417,8 +417,7 @@ class TrainerSession:
         assignment, version = run.assignment, run.version
         if assignment is None or self.phase.base == version or self.submitted_on >= version or self.dismissed:
             return []
-        is_owed = self.speed.misses == MOST_MISSES_IN_A_ROW  # the round would wait for it while it sat out
-        return self._deadline.tell(run, node_time, self.usual_s, is_owed)
+        return self._deadline.tell(run, node_time, self.usual_s)
 
     # The replica.
 

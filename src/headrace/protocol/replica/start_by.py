@@ -13,11 +13,11 @@ class StartDeadline:
     def has_passed(self, version: int, node_time: float) -> bool:
         return self._told[0] == version and node_time > self._told[1]
 
-    def tell(self, run: RunFacts, node_time: float, usual_s: float, is_owed: bool = False) -> Effects:
-        """`usual_s` is what the gradient should take. One that `is_owed` its turn may begin at any time."""
+    def tell(self, run: RunFacts, node_time: float, usual_s: float) -> Effects:
+        """`usual_s` is what the gradient should take."""
         assignment, version = run.assignment, run.version
         assert assignment is not None
-        if assignment.round.closes_in_s is None or (is_owed and run.me not in assignment.round.suspected):
+        if assignment.round.closes_in_s is None:
             time = math.inf
         elif run.me in assignment.round.suspected:
             time = -math.inf
