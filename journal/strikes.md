@@ -59,11 +59,13 @@ A round now waits for a silent stager as long as it has already summed in vain.
 - **That a relieved node's transits would show when it has mended.** Its slices are too small and few to look late, so it was tried and failed as before.
 - **That an accusation should name the last status heard,** so that an overtaken one could be ignored. Statuses go out between pulses and by the other relay, so many true ones were ignored too.
 - **That all vain accusations should count against being alert.** One lossy link would then end it for everybody. A stager that is often accused in vain is no longer suspected on a relay's word.
-- A trainer that had missed twice could be told to sit a round out, while the leader gave it its last chance. Everybody waited 150 ms for nothing.
+- **That a keeper's median sync could be held against the others'.** When all disks slowed together, the first to notice lost the lead. Now its quickest of nine must be six times another's median.
+- **That any second late link is a witness.** Half a millisecond of jitter was, beside a lossy peer's 0.2 s, and a healthy node was relieved. It must now be a twentieth of the worst.
 
 ## What is left
 
-- A node with several trainers is struck only if all of them slip. One that pauses is still found at the round's end.
+- A node with several trainers is struck only if all of them slip. One that pauses is still found at the round's end. Having it part from the rest sooner
+  (`patches/shedding-laggards.patch`, on c6e78001) took 8 simulated nodes of 4 from 0.781 to 0.788, of 0.81 in calm, with a pause each second. That was too little for a second scatter.
 - The first two pauses of a spell are found by heartbeats, as are all where they come less often than every 3 s.
 - A trainer that begins late could cut its batch, but has it already.
 - Where the wire is the limit, a new attempt can stand behind the old one's slices for long enough to be taken for a cut.

@@ -46,6 +46,13 @@ def test_two_slow_nodes_do_not_frame_the_peers_that_they_share():
     assert slow.relieved == slow.sidelined == {1, 6}
 
 
+def test_jitter_is_no_second_witness_against_the_peer_of_a_lossy_node():
+    def transit_s(ends, _):
+        return 0.2 if ends == {1, 2} else 0.005 if ends == {2, 3} else 0.002
+
+    assert not any(slow.relieved for slow in rounds(8, transit_s, 20))
+
+
 def test_one_long_hiccup_moves_nobody():
     transit_s = [30.0]
     for slow in rounds(8, lambda ends, _: transit_s[0] if 1 in ends else 0.002, 10):

@@ -16,6 +16,7 @@ CLOCK_DRIFT = 2e-4  # the most that two nodes' clocks part by, in seconds a seco
 LATE = 2.0  # times the usual transit
 # If even that takes this share of a gradient's time, all links have queues, and those differ by design.
 CROWDED_SHARE, LATE_IF_CROWDED = 0.25, 8.0
+LEAST_SHARE = 0.05  # of a stager's longest transit, or jitter would bear witness for one bad peer
 
 Slowest = tuple[tuple[int, float], ...]  # peers, each with its longest transit
 
@@ -75,10 +76,10 @@ def delays_by_stager(
     # Each stager's second slowest, which one bad peer does not change.
     usual_s = median_low(heapq.nlargest(2, peers.values())[-1] for peers in pairs.values())
     limit_s = usual_s * (LATE_IF_CROWDED if usual_s > CROWDED_SHARE * compute_s else LATE)
-    late = {
-        stager: {peer for peer, seconds in peers.items() if seconds > limit_s}
-        for stager, peers in pairs.items()
-    }
+    late = {}
+    for stager, peers in pairs.items():
+        least_s = max(limit_s, LEAST_SHARE * max(peers.values()))
+        late[stager] = {peer for peer, seconds in peers.items() if seconds > least_s}
     guilt = {
         stager: (stager in known, len(peers), len(pairs[stager]) == 1, debts_s.get(stager, 0.0))
         for stager, peers in late.items()
