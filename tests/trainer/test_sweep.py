@@ -1,4 +1,4 @@
-"""Adam that is stepped and hashed in pieces gives plain PyTorch's bits, and the digest of a whole reading."""
+"""A fused Adam that is stepped and hashed in pieces gives plain PyTorch's bits, and the same digest."""
 
 import numpy as np
 import pytest
@@ -17,7 +17,6 @@ def parcels(monkeypatch):
     """Those that have been stepped."""
     stepped, step = [], sweep._step
     monkeypatch.setattr(sweep, "_step", lambda *given: (stepped.append(1), step(*given)))
-    monkeypatch.setattr(sweep, "LEAST_UNFUSED_BYTES", 0)
     with optimizing.on_one_thread():
         yield stepped
 
@@ -66,7 +65,6 @@ class Pair:
 
 
 @pytest.mark.parametrize("ahead", [False, True])
-@pytest.mark.parametrize("how", [{"fused": True}, {"foreach": True}, {}], ids=str)
 @pytest.mark.parametrize(
     "options",
     [
@@ -76,8 +74,8 @@ class Pair:
     ],
     ids=["Adam", "AdamW", "AMSGrad"],
 )
-def test_it_gives_plain_pytorchs_bits(options, how, ahead, parcels):
-    pair = Pair(ahead=ahead, **options, **how)
+def test_it_gives_plain_pytorchs_bits(options, ahead, parcels):
+    pair = Pair(ahead=ahead, fused=True, **options)
     pair.step(0)
     for number, unused in enumerate([(), (0, 3), ()], 1):
         parcels.clear()
@@ -116,7 +114,7 @@ def overlapping(model):
 
 @pytest.mark.parametrize("change", [transposed, overlapping])
 def test_other_layouts_are_stepped_whole(change, parcels):
-    pair = Pair(change=change)
+    pair = Pair(change=change, fused=True)
     for number in range(3):
         pair.step(number)
     assert not parcels

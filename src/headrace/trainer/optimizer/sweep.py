@@ -1,8 +1,8 @@
-"""Steps Adam a piece at a time, and hashes each piece while it is still in the cache.
+"""Steps a fused Adam a piece at a time, and hashes each piece while it is still in the cache.
 
-A whole step and then a digest would each read the state from memory, and an Adam that is not fused would read
-it several times more. Here PyTorch's own kernels step pieces that are a hash's chunks (`core/hashing.py`), so
-both the bits and the digest are those of the whole step. See journal/calm-version.md.
+A whole step and then a digest would each read the state from memory. Here PyTorch's own kernel steps pieces
+that are a hash's chunks (`core/hashing.py`), so both the bits and the digest are those of the whole step.
+See journal/one-pass.md.
 """
 
 from collections import deque
@@ -13,14 +13,12 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor
 from torch.optim import Adam, AdamW, Optimizer
-from torch.optim.adam import adam
 
 from headrace.core import hashing
 from headrace.trainer.threads import side_by_side
 
 LEAST_BYTES = 2 << 20  # of weights: a smaller state stays in the cache anyway
-# For the average tensor. With less, a piece's Python costs more than it saves.
-LEAST_FUSED_BYTES, LEAST_UNFUSED_BYTES = 128 << 10, 512 << 10
+LEAST_TENSOR_BYTES = 128 << 10  # on average: with less, a piece's Python costs more than it saves
 PARCELS_PER_THREAD = 2
 MOMENTS = ("exp_avg", "exp_avg_sq", "max_exp_avg_sq")
 
@@ -54,8 +52,8 @@ class Sweep:
         if type(optimizer) not in (Adam, AdamW) or torch.get_num_threads() != 1:
             return None
         groups, swept = optimizer.param_groups, []
-        least = len(used) * (LEAST_FUSED_BYTES if all(g["fused"] for g in groups) else LEAST_UNFUSED_BYTES)
-        if sum(each.nbytes for each in used) < max(least, LEAST_BYTES) or not all(map(_is_known, groups)):
+        least = max(LEAST_BYTES, LEAST_TENSOR_BYTES * len(used))
+        if not all(map(_is_known, groups)) or sum(each.nbytes for each in used) < least:
             return None
         for group in groups:
             for parameter in filter(used.__contains__, group["params"]):
@@ -82,8 +80,6 @@ class Sweep:
                     return
                 views.append(_step(parcel, read))
 
-        counted = [tensor for each in self._swept if not each.group["fused"] for tensor in each.written]
-        torch.autograd.graph.increment_version(counted)  # as the whole step would, unless it is fused
         side_by_side(work, [*range(max(1, min(threads, len(parcels) // PARCELS_PER_THREAD)))])
         return [
             (tensor, hashing.combine([hashes[number] for _, hashes in sorted(each.hashes.items())]))
@@ -108,8 +104,9 @@ class Sweep:
 
 
 def _is_known(group: dict[str, Any]) -> bool:
-    has_tensor = any(isinstance(value, Tensor) for value in (*group.values(), *group["betas"]))
-    return "decoupled_weight_decay" in group and not (has_tensor or group["capturable"])  # new in PyTorch 2.7
+    if not group["fused"] or "decoupled_weight_decay" not in group:  # which PyTorch 2.6 lacks
+        return False
+    return not (group["capturable"] or any(isinstance(v, Tensor) for v in (*group.values(), *group["betas"])))
 
 
 def _is_plain(tensor: Any, dtype: torch.dtype) -> bool:
@@ -126,12 +123,8 @@ def _step(parcel: list[_Piece], read: ReadMean) -> list[list[Tensor]]:
     lists = weights, gradients, moments[0], moments[1], moments[2] if group["amsgrad"] else []
     settings = {name: group[name] for name in ("lr", "weight_decay", "eps", "amsgrad", "maximize")}
     settings["beta1"], settings["beta2"] = group["betas"]
-    if group["fused"]:
-        kernel = torch._fused_adamw_ if group["decoupled_weight_decay"] else torch._fused_adam_
-        kernel(*lists, steps, **settings)
-    else:
-        settings |= {name: group[name] for name in ("foreach", "decoupled_weight_decay")}
-        adam(*lists, [step - 1 for step in steps], fused=False, **settings)
+    kernel = torch._fused_adamw_ if group["decoupled_weight_decay"] else torch._fused_adam_
+    kernel(*lists, steps, **settings)
     hashes = iter(hashing.hash_chunks([array for written in arrays for array in written]))
     for piece, written in zip(parcel, arrays, strict=True):
         piece.of.hashes[piece.start] = [next(hashes) for _ in written]
