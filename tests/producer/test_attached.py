@@ -3,8 +3,10 @@
 from contextlib import closing
 
 import numpy as np
+import pytest
 
-from headrace.core.records import SignedOff
+from headrace.core.records import Phase, RankClosed, SignedOff
+from headrace.feeder.outlets import TICK_S
 from headrace.launch.attachment import Attachment
 from tests.producer.rig import World, each_client
 
@@ -37,3 +39,51 @@ def test_an_attached_run_gets_its_own_share_of_the_same_bytes_and_is_signed_off_
         receipt = ranks[0].put(1, x=x)
         until(lambda: receipt.staged)
         assert len(world.delivered(receipt)) == 64 and not other.fates(receipt)
+
+
+@pytest.fixture
+def other(world, tmp_path):
+    """A second run, which is attached, and a feeder for both. Waiting in `world` moves this on too."""
+    (tmp_path / "other").mkdir()
+    with closing(World(tmp_path / "other", "id = 1")) as other:
+        Attachment(other.run, world.run).ask_for_samples(other.run)
+        world.feeder()
+        world.feeders["node"][0].outlets.watch()
+        run_for = world.run_for
+        world.run_for = lambda seconds: (run_for(seconds), other.run_for(seconds))
+        yield other
+
+
+def open_rank(world, other):
+    out = world.producer()
+    world.until(lambda: world.keeper.sightings and other.keeper.sightings)
+    return out
+
+
+@pytest.mark.parametrize("left_s", [0.0, np.inf])
+def test_a_slow_run_keeps_its_last_samples_whole_when_the_other_has_finished(
+    world, other, monkeypatch, left_s
+):
+    monkeypatch.setattr("headrace.ring.claims.LEFT_S", left_s)
+    world.publish([])
+    out, x = open_rank(world, other), np.random.default_rng(0).random((64, 512))
+    receipt = out.put(0, x=x)
+    out.close()
+    world.until(lambda: len(other.delivered(receipt)) == 64 and other.keeper.of(RankClosed))
+    world.keeper.assignment.phase = Phase.DRAINING
+    service = world.feeders["node"][0]
+    world.until(lambda: all(outlet.feeder.has_filed_all for outlet in service.outlets._outlets.values()))
+    world.run_for(4 * TICK_S)
+    world.publish(world.groups)
+    world.until(lambda: not service.feeder.holds_samples)
+    assert world.delivered(receipt) == {index: {"x": x[index].tobytes()} for index in range(64)}
+
+
+def test_pairs_that_wait_for_their_target_get_a_fate_when_the_first_run_is_stopped(world, other):
+    out = open_rank(world, other)
+    out.declare("default", target_after=1, match="@row")
+    receipt = out.put(0, x=np.ones((8, 4)))
+    world.until(lambda: other.fates(receipt))
+    world.keeper.assignment.phase = Phase.DRAINING
+    world.until(lambda: other.keeper.of(SignedOff))
+    assert other.fates(receipt)["run_ended"] == set(range(8))

@@ -51,7 +51,8 @@ class SharedRing:
     on_unused: Callable[[], None]
     claims: RingClaims | None = None  # from when a run was first attached
     sources: dict[Feeder, RingSource] = field(default_factory=dict)
-    is_done: bool = False  # for some run
+    done: set[Feeder] = field(default_factory=set)  # those that need it no more
+    is_replaced: bool = False  # its rank had gone when another came, which may need the memory
 
 
 class Outlets:
@@ -73,7 +74,9 @@ class Outlets:
 
     def attach(self, reader: RingReader, on_unused: Callable[[], None]) -> RingSource:
         """As `Feeder.attach`, for every run."""
-        source = self._first.attach(reader, lambda: self._note_done(shared))
+        for earlier in self._rings.values():
+            earlier.is_replaced = earlier.first.hung_up
+        source = self._first.attach(reader, lambda: self._note_done(shared, self._first))
         self._rings[source] = shared = SharedRing(source, on_unused, sources={self._first: source})
         for outlet in self._outlets.values():
             self._tap(shared, outlet)
@@ -183,16 +186,20 @@ class Outlets:
             shared.claims = shared.claims or RingClaims(shared.first.reader)
             reader = shared.claims.join(outlet.run.config.run.id)
             source = shared.sources[outlet.feeder] = outlet.feeder.attach(
-                reader, lambda: self._note_done(shared)
+                reader, partial(self._note_done, shared, outlet.feeder)
             )
             source.has_gone = lambda: shared.first.has_gone()
 
-    def _note_done(self, shared: SharedRing) -> None:
-        shared.is_done = True
+    def _note_done(self, shared: SharedRing, feeder: Feeder) -> None:
+        shared.done.add(feeder)
+        self._empty_if_unused(shared)
+
+    def _empty_if_unused(self, shared: SharedRing) -> None:
+        """Its data is wiped, so no run may have any left to send."""
         if shared.claims:
             shared.claims.catch_up()
-        is_needed = shared.claims and shared.claims.is_shared and shared.claims.held_bytes
-        if not is_needed and shared.first in self._rings:
+        is_needed = shared.claims and shared.claims.held_bytes and shared.sources.keys() - shared.done
+        if shared.done and not is_needed and shared.first in self._rings:
             del self._rings[shared.first]
             shared.on_unused()
 
@@ -225,8 +232,7 @@ class Outlets:
                 source.reader.is_heard = feeder.is_heard
             if shared.claims:
                 shared.claims.steer()
-            if shared.is_done:
-                self._note_done(shared)
+            self._empty_if_unused(shared)
         self._is_ticking = bool(self._outlets)
         if self._is_ticking:
             self._host.after(TICK_S, self._tick)
@@ -235,12 +241,12 @@ class Outlets:
         self._is_sharing_out, now = False, self._host.now()
         for shared in self._rings.values():
             if shared.claims:
-                share_out(shared.claims, shared.sources, now, shared.first.hung_up)
+                share_out(shared.claims, shared.sources, now, shared.is_replaced)
 
 
-def share_out(claims: RingClaims, sources: dict[Feeder, RingSource], now: float, has_gone: bool) -> None:
+def share_out(claims: RingClaims, sources: dict[Feeder, RingSource], now: float, is_replaced: bool) -> None:
     """Take their claims from the runs that lag on one ring."""
-    laggards = claims.laggards(now, has_gone)
+    laggards = claims.laggards(now, is_replaced)
     for feeder, source in sources.items():
         if (put_before := laggards.get(source.reader)) is not None:
             feeder.give_way(source, put_before)

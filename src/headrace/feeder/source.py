@@ -202,6 +202,7 @@ class RingSource:
         """Write down all that there is."""
         while self.read():
             pass
+        self._windows.give_up(Reason.RUN_ENDED)  # an outlet signs off from a run that has not stopped
         self.note_tally(last_chance=True)  # I19: what a running rank has only counted is written down too
         self.note_longest_block(last_chance=True)
 

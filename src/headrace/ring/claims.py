@@ -22,7 +22,7 @@ from headrace.ring.layout import AttachedMarks, ChunkEntry, Entry, PutEntry, Rel
 from headrace.ring.reader import Place, RingReader
 
 FIRST_STEP_S = 2.0  # until the time between steps is known
-LEFT_S = 5.0  # for which a run may keep the ring of a rank that has gone from the others
+LEFT_S = 5.0  # for which a run may keep from the others the ring of a rank that has been replaced
 
 Chunks = list[tuple[int, ChunkEntry]]
 
@@ -183,15 +183,15 @@ class RingClaims:
             if 0 <= entry.place.slot < self._ring.slots:
                 self._first.give_back_entry(entry.place, entry.staged)
 
-    def laggards(self, now: float, has_gone: bool) -> dict[RingReader, float]:
+    def laggards(self, now: float, is_replaced: bool) -> dict[RingReader, float]:
         """The runs that must let go of samples, each of those that were put before the time given."""
         self.catch_up()
         first, found = self._first, dict[RingReader, float]()
         room = max(ring.LEAST_ROOM_MB * MB, first.reserved_bytes, ring.STEPS_OF_ROOM * self._most_step_bytes)
-        allowed = 0 if has_gone or self._was_full else min(room, first.capacity_bytes) // 2
+        allowed = 0 if is_replaced or self._was_full else min(room, first.capacity_bytes) // 2
         self._was_full = False
         nbytes, slots = self.held_bytes - allowed, self._held_slots - self._ring.slots // 2
-        due_at = now - (LEFT_S if has_gone else self._step_s / 2)
+        due_at = now - (LEFT_S if is_replaced else self._step_s / 2)
         for entry in self._with_data.values():
             if nbytes <= 0 or entry.put_at > due_at:
                 break
