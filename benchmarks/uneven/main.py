@@ -80,7 +80,7 @@ def run_case(case: str, workload: Workload, directory: Path, tuning: Tuning) -> 
     goodput = harness_figures.goodput_bytes_s(evidence)
     own = {}
     match case:
-        case "large" | "single":
+        case "large" | "single" | "accumulate":
             goodput = figures.replayed_goodput_bytes_s(evidence)
         case "burst":
             own["burst_share"] = round(figures.burst_share(evidence), 3)

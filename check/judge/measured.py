@@ -176,7 +176,8 @@ def fair_play(evidence: Evidence) -> Iterator[str]:
     excess: Counter[int] = Counter()
     for offer in counted:
         excess[offer.trainer] += int(offer.fresh.sum()) - math.ceil(offer.size * (1 - training.replay_share))
-    if sum(excess.values()) > len(excess) * BATCHES_BEFORE_REPLAY * training.batch * training.replay_share:
+    batch = training.batch * (training.accumulate or 1)
+    if sum(excess.values()) > len(excess) * BATCHES_BEFORE_REPLAY * batch * training.replay_share:
         yield f"{sum(excess.values())} fresh samples took places that were for replayed ones"
     replayed = join(offer.keys[~offer.fresh] for offer in offers)
     yield from _none(
