@@ -71,5 +71,6 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | Finding bugs | [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [one-check](one-check.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md) |
 | Speed | [measuring-goodput](measuring-goodput.md), [measuring-the-step](measuring-the-step.md), [measuring-the-weather](measuring-the-weather.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [uneven](uneven.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md), [full-size](full-size.md), [cost-of-credit](cost-of-credit.md), [cost-of-fixes](cost-of-fixes.md), [performance-history](performance-history.md) |
 | Scale | [own-links](own-links.md) |
+| Uneven batches | [huge-samples](huge-samples.md), [accumulating](accumulating.md) |
 
 `patches/` keeps the code of the designs that lost; each entry says which commit its patch applies to.

@@ -35,7 +35,7 @@ One run each, on 4 cores of a busy machine. Each row adds to the one above.
 | Before | `single`; `large` for 50 s | 0.17; 0.36 | 0.50; 0.41 | 0.52; 0.45 |
 | Waiting and shortlists, whose samples no thinning takes, with a longer stock | `single`, for 70 and 60 s | 0.49, 0.67 | 0.03, 0.04 | 0.25, 0.085 |
 | No thinning of a few samples; a full buffer judges its worst block as if it were the largest | `large`; `single` | 0.67; 0.63 | 0.055; 0.008 | 0.010; 0.071 |
-| A full buffer judges a block by its own size again | `single`; `large` | 0.66; LARGE_SHARE | 0.009; LARGE_DISC | 0.006; LARGE_BIAS |
+| A full buffer judges a block by its own size again | `single`; `large` | 0.66; 0.65 | 0.009; 0.045 | 0.006; 0.024 |
 
 **Thinning was biased too.** With a stock of three samples, a large one sets off the very thinning that drops it. A stock of up to eight samples is now left alone.
 

@@ -161,3 +161,4 @@ These mechanisms are gone. The entry says what took their place, and why.
 | the leader's clock (`core/leader_clock.py`) | [numbered starts](start-numbers.md) |
 | finding a stream's writer (`bridge/writer_process.py`); `exit_s` | [`--writer`](bridge-ending.md) |
 | Fortran's `headrace_field` and `headrace_scalar` | [arrays as arguments of `put`](ways-in-without-guesses.md) |
+| `BatchServer` and `ReplayAllowance` in `stager/samples/batching.py` | `stager/samples/serving.py` |

@@ -1,0 +1,42 @@
+# Exact batches, accumulating by the clock, and two needless costs
+
+## Compute times that vary at random
+
+With a log-normal spread of 0.3, a round waits for the unluckiest of 16 trainers, and the share of capacity was 0.53 ([the workload](uneven.md#whole-snapshots-uneven-compute-and-the-first-minute)).
+
+| Option | Verdict |
+|---|---|
+| Accumulate a fixed number of batches | On paper 0.80 for six, as the spread falls only with the root of that. |
+| Several served batches in one gradient, ended by a `step` that says "go on" | Not built. Every rule about a batch and its verdict would have to hold for a list, and `.grad` would not be a mean at `step`. |
+| Stop on the leader's word | Not built. The trainer reads nothing while it computes, and the leader's time for a batch would follow from times that follow it. |
+| **One larger batch, gone through in parts for a time that the loop names** | On paper 0.86 for the time of six. The gradient says how many of its batch's first samples it is of, and nothing else in the protocol changes. |
+
+The last part is chosen before it begins: it is the one after which less than half a part's time would be left. Its weight is then known, so its backward pass is sent as it goes.
+The stager learns a trainer's cost from what it served, not from what was computed. Otherwise a slow trainer, which simply does fewer parts, would be cut as well.
+
+**Result: 0.72,** against a target of 0.85, in one run of `python -m benchmarks uneven --only accumulate`, for the time of eight batches. Its 16 trainers shared 4 cores of a busy machine.
+They computed for 0.82 of the time, and 2.7% was discarded. A step took 500 ms, where the spread explains about 250, and each part's backward pass comes on top of its sleep. **No quiet machine was tried.**
+
+**The gain does not count as one in learning.** A small network was fitted to a synthetic function with Adam, at the better of two rates and with two seeds. In the same wall time, 1,090 steps of 245 samples gave a held-out loss
+of 0.0022 and 0.0020, and 218 steps of 2,048 gave 0.0050 and 0.0038. So `seconds` is never a default. It is for a loop that would accumulate anyway.
+
+**A wrong guess.** The first run failed the check of fair play, since two accumulated batches with nothing to replay are sixteen plain ones. The case's goodput is now capped at half of all bytes applied.
+
+## Exact batches
+
+A batch could be short at the start, in a drain, beside a sample that may have killed, and for a slow trainer. `exact=True` waits for enough samples, and is never cut for time. What is still lacking is made up by repeating
+the batch's own samples as replays, which is one rule for all the rare cases. Dropping the last few samples would have lost them, and rows of zeros would need a mask in every loss.
+
+## A trainer that came back from a pause held a round up
+
+In the simulator, with gradients of 1 s, one pause in eight gave a gap of 3.2 s where the others gave at most 1.9. The pause had caused a second miss, so the leader owed the trainer a last chance, of 2.5 gradients' time.
+But the trainer had been told that it was too late, and sat that round out. Its stager now sees that, and claims nothing for it. In the test's story the longest gap went from 3.6 s to 1.6.
+
+## A joiner stayed at half batches
+
+Its first batches are halves, as it has nothing to replay. Time was taken to follow size, so a whole one seemed to need twice as long, and was never tried. A trainer is now cut on such a guess only if its largest batch so far is too slow as well.
+
+## Steadier predictions
+
+The level of a trainer's cost was the median of five batches, which errs by 5.5% at a spread of 0.1. It is now that of 32, unless the last five differ from it by more than chance, and errs by under 4%. So a batch is now cut
+when it would be 3% too long, and not 10%. **What this gains in goodput was not measured.**
