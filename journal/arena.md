@@ -43,3 +43,13 @@ holes that vectors need. We had guessed that it was harmless.
 Any wait has some period that does this. A node with a CUDA trainer keeps its high-water mark: `tests/known/admitted/pinned_stager_keeps_its_peak.py` shows it.
 
 **What was warmed for a burst** stayed for good, since the warmed part only ever rose, to four of the largest steps. It now comes down to five of the present ones, and what is above ages like the rest.
+
+**The log's vectors stay where they were first taken.** An overload's first 30 s fill the warmed part with samples, so the vectors land above it, and that part then stayed resident and empty.
+Now as much of it goes back as there are slots above it. Shared memory in MB, with four stagers, a 3x overload and a burst, one run each on busy cores:
+
+| | In the first 20 s | At its peak | 50 s after the burst |
+|---|---|---|---|
+| With the first of these two changes | 1252 | 1734 | 1630, and the same 40 s later |
+| With both | 1252 | 1715 | 1357 |
+
+In another run with both, whose cores were crowded, memory rose to 3140 for 90 s before it fell to 1400. Shedding seems to have begun a minute late, and that was not traced.

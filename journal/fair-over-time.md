@@ -58,3 +58,13 @@ A bounded wait and equal shares cannot both be had where the load changes or tra
 
 A load that is light only while the machine is idle now loses samples within seconds of the machine's being starved, where the buffers
 used to hide that. The first step is trained on before any rate is known, so it is used about twice as much as the rest.
+
+Since then, [arrears](arrears.md) and [weighted replays](replay-weights.md) have taken over stalls and bursts. Two more changes were tried for the margin of a steady overload of 60 s, and gained too little to keep:
+
+| 3x, seeds 0 to 2 | Bias by time |
+|---|---|
+| As it is | 0.046, 0.041, 0.033 |
+| The newest steps go first from the run's start, before the load is in doubt | 0.044, 0.038, 0.029 |
+| That, and the backlog is told apart for 1.6 periods in place of 1.25 | 0.045, 0.038, 0.029 |
+
+In all three, one of the first two steps gets about 1.45 times its share and the third 0.55, for a cause that was not found.

@@ -27,7 +27,7 @@ Nobody knows a step's size before the first put. The feeder takes the rank's own
 That can be far too much, so all of a node's rings together get at most a 32nd of its free memory, and each rank gives the excess back from its second step on, 32 MB a put.
 Ranks under 96 MB, ranks that reserve, and an ensemble's members are left alone.
 
-In `first_step` the ratio went from 7.9 to **1.02** (one run, on four shared cores).
+In `first_step` the ratio went from 7.9 to **1.02** (on four shared cores). A second run gave 0.51, since other work slowed its later steps.
 
 **Not helped:** a rank that puts at once, that starts before its feeder, whose arrays are on a GPU, or that the feeder cannot see in `/proc`.
 

@@ -21,7 +21,8 @@ So each block lends the circle a part of its samples, from a random one on.
 
 **A loss that is weighted by `1 / chance`** would now correct twice. So a replayed sample's chance is multiplied by its weight.
 
-In `burst` the share went from 0.34 to **0.967** (one run, on four shared cores). The fresh samples are as before.
+In `burst` the share went from 0.34 to **0.967 and 0.971** (two runs, on four shared cores). The fresh samples are as before.
+With four ranks and a small reservoir, which it was not tuned to, a burst at second 50 of 150 had 1.04 and 0.95, and one at second 38 of 100 had **0.81**. Held-out loss after a burst was not measured.
 
 **Cost.** The burst's few samples are replayed often: in `burst`, 0.32 of the replays were distinct. A burst in a run's last moments cannot be made up for.
 The weights are each stager's own, and are not saved or copied: what a stager inherits weighs 1.

@@ -8,4 +8,8 @@
 
 **Fix.** None was tried. Less replay is far worse, and offline training's mix needs the whole stream to be stored first.
 
+**Measured again** with [weighted replays](../replay-weights.md), on four busy cores: 1.26 and 1.42 for seeds 0 and 1, and 1.08 for seed 0 with the schedule's last quarter after the stream
+(`trained_on_largest_region_ratio`). The targets are 1.45 and 1.25. But rounds were slow there, so the stalling trainers missed only 35 to 41% of them in place of 75%, batches had 460 samples in place of 352,
+and the plain runs ended 300 rounds before their schedule. So this does not show that anything was fixed, and the bug stays open until a quiet machine has repeated it.
+
 **Test.** `tests/known/training/easy_regions_lag_behind_offline_training.py`, which is expected to fail.
