@@ -1,10 +1,11 @@
 """What a launcher refuses to attach, and what it leaves in the directories."""
 
 import shutil
+from contextlib import ExitStack
 
 import pytest
 
-from headrace import HeadraceError
+from headrace import HeadraceError, LocalRun
 from headrace.core.attachments import on_one_stream, wanting_samples
 from headrace.core.run import Run
 from headrace.launch.attachment import Attachment, detach, open_first, settings_like
@@ -66,3 +67,35 @@ def test_runs_are_limited_and_detach_clears_what_a_killed_launcher_left(first, t
         assert detach(others[0]) is None
     assert len(wanting_samples(first.directory)) == MOST_ATTACHED - 1
     Attachment(last, first)
+
+
+def test_runs_that_are_still_starting_have_their_places_and_deleted_ones_give_them_up(first, tmp_path):
+    settings = settings_like(first, {})
+    *others, last = (new_run(tmp_path / f"other-{n}", settings) for n in range(MOST_ATTACHED + 1))
+    for other in others:
+        Attachment(other, first)
+    with pytest.raises(HeadraceError, match="headrace detach"):
+        Attachment(last, first)
+    assert len(wanting_samples(first.directory)) == MOST_ATTACHED
+    for other in others[:2]:
+        shutil.rmtree(other.directory)
+    for run in new_run(others[0].directory, settings), last:
+        Attachment(run, first)
+    assert len(wanting_samples(first.directory)) == MOST_ATTACHED
+
+
+def test_the_stream_has_failed_once_another_run_is_in_the_first_ones_directory(first, tmp_path):
+    attachment = Attachment(new_run(tmp_path / "other", settings_like(first, {})), first)
+    shutil.rmtree(first.directory)
+    assert attachment.ending() is None
+    new_run(first.directory, SETTINGS)
+    assert "holds another run" in attachment.ending().failure
+
+
+def test_a_run_that_is_given_its_own_simulation_is_no_longer_fed_by_the_first(first, tmp_path):
+    with free_keepers(1) as keepers:
+        other = new_run(tmp_path / "other", settings_like(first, {"run": {"keepers": keepers}}))
+        Attachment(other, first).ask_for_samples(other)  # and its launcher is killed
+        with ExitStack() as exits:
+            LocalRun(other.directory, simulation=["true"])._prepare(exits)
+    assert not wanting_samples(first.directory) and on_one_stream(other.directory) == []

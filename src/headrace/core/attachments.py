@@ -1,8 +1,9 @@
 """Which runs are attached to a run's simulation, as links in the runs' directories.
 
-    FIRST/attached/ID         each run that has ever been attached, for `status`
-    FIRST/attached/ID.LAUNCH  one that wants samples now. Feeders open it once, so each launch has its own.
-    OTHER/attached-to         the way back
+    FIRST/attached/ID           each run that has ever been attached, for `status`
+    FIRST/attached/ID.LAUNCH    one that wants samples now. Feeders open it once: each launch has its own.
+    FIRST/attached/ID.starting  holds its place until its keepers answer
+    OTHER/attached-to           the way back
 
 Whoever can write these can read the secrets beside them, so no message and no run's secret attaches anything.
 """

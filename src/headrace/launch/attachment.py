@@ -64,16 +64,19 @@ class Attachment:
     def __init__(self, run: Run, first: Run) -> None:
         """The caller has claimed the run's directory. It must `close` this."""
         attachments.check_alike(first, run)
-        if len(_ids_fed_by(first.directory) - {run.config.run.id}) >= MOST_ATTACHED:
-            raise HeadraceError(
-                f"{first.directory} has {MOST_ATTACHED} runs attached already: `headrace detach` one."
-            )
         self._run, self._first, self._offered = run, first, ""
         self._links = first.directory / ATTACHED_DIRECTORY
         try:
-            if earlier := attachments.first_of(run.directory):
-                attachments.withdraw(earlier, run)  # as a launcher that was killed has left it
+            forget_attachment(run)
             self._links.mkdir(0o700, exist_ok=True)
+            _forget_deleted_runs(self._links)
+            # Before the count, since several launchers may be here at once.
+            _link(self._links / f"{run.config.run.id}.starting", run.directory)
+            if len(_ids_fed_by(first.directory)) > MOST_ATTACHED:
+                self.close()
+                raise HeadraceError(
+                    f"{first.directory} has {MOST_ATTACHED} runs attached already: `headrace detach` one."
+                )
             _link(run.directory / FIRST_LINK, first.directory)
             _link(self._links / str(run.config.run.id), run.directory)
         except OSError as error:
@@ -91,7 +94,10 @@ class Attachment:
 
     def ending(self) -> SimulationExit | None:
         with suppress(HeadraceError):  # it may be in the middle of an edit
-            self._first = Run.open(self._first.directory)
+            first = Run.open(self._first.directory)
+            if first.config.run.id != self._first.config.run.id:
+                return SimulationExit(None, f"{first.directory} was deleted, and holds another run now")
+            self._first = first
         return stream_ending(self._first)
 
     def close(self) -> None:
@@ -109,6 +115,22 @@ def detach(run: Run) -> int | None:
         return stop(run.directory) if ask(run, Ask(), REPLY_S).alive else None
     finally:
         attachments.withdraw(first, run)
+
+
+def forget_attachment(run: Run) -> None:
+    """For a new source of samples. A launcher that was killed has left the old one feeding the run."""
+    if earlier := attachments.first_of(run.directory):
+        attachments.withdraw(earlier, run)
+        (run.directory / FIRST_LINK).unlink()
+
+
+def _forget_deleted_runs(links: Path) -> None:
+    """`detach` cannot free their places."""
+    for link in links.iterdir():
+        with suppress(HeadraceError, OSError):
+            run_id, directory = link.name.partition(".")[0], link.readlink()
+            if not (directory / "run.toml").exists() or str(Run.beside(directory).config.run.id) != run_id:
+                link.unlink()
 
 
 def _ids_fed_by(first: Path) -> set[int]:

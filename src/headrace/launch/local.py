@@ -17,7 +17,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
 from headrace.core.run import Run, check_settled
-from headrace.launch.attachment import Attachment, open_first, settings_like
+from headrace.launch.attachment import Attachment, forget_attachment, open_first, settings_like
 from headrace.launch.children import command_of, hold_stream
 from headrace.launch.lifecycle import LEFT_TO_FINISH
 from headrace.launch.local_launcher import LocalLauncher, LocalSpec
@@ -300,6 +300,8 @@ class LocalRun:
         check_ranks(opened, spec.ranks)
         if first:
             self._attachment = exits.enter_context(contextlib.closing(Attachment(opened, first)))
+        elif spec.ranks:
+            forget_attachment(opened)
         return is_new
 
     def _launch_if_open(self, exits: contextlib.ExitStack) -> bool:

@@ -37,7 +37,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
 from headrace.core.run import Run, check_settled
-from headrace.launch.attachment import Attachment, open_first, settings_like
+from headrace.launch.attachment import Attachment, forget_attachment, open_first, settings_like
 from headrace.launch.launcher import Launcher, live_status, unheard_ranks
 from headrace.launch.lifecycle import LaunchStage
 from headrace.launch.lifecycle_events import (
@@ -83,6 +83,8 @@ def run_job(directory: Path, options: Options) -> None:
             return log.info("The run was stopped while this job was in the queue")
         for claim in [claim_directory] if options.only else [claim_directory, claim_simulation]:
             exits.enter_context(claim(run.directory, LOCKS_S if allocation.requeues else 0))
+        if not options.only:
+            forget_attachment(run)
         attachment = exits.enter_context(closing(Attachment(run, first))) if first else None
         supervisor = exits.enter_context(closing(Supervisor()))
         launch = _first_launch(run, allocation, options)
