@@ -33,7 +33,7 @@ class Memory:
         self._loans[offset] = weakref.ref(array, lambda _: self._free(offset, nbytes))
         return array
 
-    slot = scratch = take
+    slot = scratch = file = take
 
     def locate(self, array: np.ndarray[Any, Any]) -> int:
         offset = array.ctypes.data - self._start

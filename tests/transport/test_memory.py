@@ -173,3 +173,27 @@ def test_no_piece_ever_loses_a_byte_and_in_the_end_every_page_goes():
     held.clear()
     pass_time(arena, IDLE_AGES + 1)
     assert resident(arena) == 0
+
+
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_a_files_pages_go_back_as_soon_as_its_last_view_is_gone(is_pinned):
+    def settle():
+        for thread in set(threading.enumerate()) - others:
+            thread.join()
+        arena.shed()
+        for thread in set(threading.enumerate()) - others:
+            thread.join()
+
+    arena, others = Arena(), set(threading.enumerate())
+    before, file, after = filled(arena, 100), arena.file(64 * MIB), filled(arena, 100)
+    file[:] = 7
+    view = file[MIB:]
+    del file
+    settle()
+    assert (view == 7).all()
+    if is_pinned:
+        arena.keep_pages()
+    del view
+    settle()
+    assert (os.fstat(arena.fd).st_blocks * 512 > 32 * MIB) == is_pinned
+    assert before.all() and after.all() and arena.in_use < MIB

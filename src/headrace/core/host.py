@@ -104,6 +104,9 @@ class Memory(Protocol):
     def scratch(self, nbytes: int) -> Bytes:
         """As `slot`, for slices. Trainers cannot see it, and any thread may ask for it."""
 
+    def file(self, nbytes: int) -> Bytes:
+        """As `take`, for a snapshot that no other will follow. Once free, it is given back by `shed`."""
+
     def trim(self) -> None:
         """Give back the slots and the scratch memory that have been free since before the last call."""
 

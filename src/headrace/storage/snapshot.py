@@ -30,6 +30,7 @@ from headrace.core.hashing import hash_arrays
 from headrace.core.messages.trainers import WeightsKind
 
 METADATA_KEY = "headrace"
+CHECK_DIGITS = len(str(1 << 64))
 _BY_ROWS, _BY_COLUMNS = (torch.sparse_csr, torch.sparse_bsr), (torch.sparse_csc, torch.sparse_bsc)
 _LAYOUTS = {str(layout): layout for layout in (torch.sparse_coo, *_BY_ROWS, *_BY_COLUMNS)}
 
@@ -287,6 +288,7 @@ def header_of(text: bytes, tensors: list[Tensor], hashes: list[int]) -> tuple[by
             "data_offsets": [start, offset],
         }
     header = msgspec.json.encode(entries)
+    header += b" " * (CHECK_DIGITS - len(str(contents.check)))  # so the hashes do not move the tensors
     header += b" " * (-len(header) % 8)
     return len(header).to_bytes(8, "little") + header, order
 
@@ -306,12 +308,8 @@ def loads(data: Bytes | bytes, like: Any = ABSENT) -> Any:
         tensor = _rebuild(tensors, tag, payload)
         return tensor.to(counterpart.device) if isinstance(counterpart, Tensor) else tensor
 
-    whole = bytes(data)
     try:
-        named = safetensors.torch.load(whole)
-        header = msgspec.json.decode(whole[8 : 8 + int.from_bytes(whole[:8], "little")])
-        contents = msgspec.json.decode(header["__metadata__"][METADATA_KEY], type=_Contents)
-        tensors = [named[str(number)] for number in range(len(named))]
+        contents, tensors = _parse(data, torch.clone)
         checks = (check(bytes(contents.tree), tensors) for check in (_checksum, _unnumbered_checksum))
         if contents.check not in checks:
             raise ValueError("its checksum does not match")
@@ -325,18 +323,26 @@ def loads(data: Bytes | bytes, like: Any = ABSENT) -> Any:
 def views(data: Bytes | bytes, like: Any, own: Callable[[Tensor], Tensor] = lambda view: view) -> Any:
     """As `loads`, but the tensors lie in `data` and are neither read nor checked. Each goes through `own`."""
     try:
-        with warnings.catch_warnings(action="ignore"):  # PyTorch warns that it has no read-only tensors
-            whole = torch.frombuffer(data, dtype=torch.uint8)
-        first = 8 + int.from_bytes(bytes(data[:8]), "little")
-        header = msgspec.json.decode(bytes(data[8:first]))
-        contents = msgspec.json.decode(header.pop("__metadata__")[METADATA_KEY], type=_Contents)
-        tensors = []
-        for entry in (header[str(number)] for number in range(len(header))):
-            view = own(whole[first:][slice(*entry["data_offsets"])])
-            tensors.append(view.view(safetensors.torch._getdtype(entry["dtype"])).view(entry["shape"]))
+        contents, tensors = _parse(data, own)
         return unflatten(bytes(contents.tree), tensors, like)
     except (ValueError, TypeError, LookupError, RuntimeError, msgspec.MsgspecError) as error:
         raise ValueError(f"not a saved state: {error!r}") from None
+
+
+def _parse(data: Bytes | bytes, own: Callable[[Tensor], Tensor]) -> tuple[_Contents, list[Tensor]]:
+    """safetensors reads only `bytes`, and a copy of the file for it would be one more of the whole state."""
+    with warnings.catch_warnings(action="ignore"):  # PyTorch warns that it has no read-only tensors
+        whole = torch.frombuffer(data, dtype=torch.uint8)
+    first = 8 + int.from_bytes(bytes(data[:8]), "little")
+    header = msgspec.json.decode(bytes(data[8:first]))
+    contents = msgspec.json.decode(header.pop("__metadata__")[METADATA_KEY], type=_Contents)
+    tensors = []
+    for entry in (header[str(number)] for number in range(len(header))):
+        view = own(whole[first:][slice(*entry["data_offsets"])])
+        tensors.append(view.view(safetensors.torch._getdtype(entry["dtype"])).view(entry["shape"]))
+    if first + sum(tensor.nbytes for tensor in tensors) != len(whole):
+        raise ValueError("its length is not that of its tensors")
+    return contents, tensors
 
 
 def plain_name(name: str) -> str:

@@ -39,6 +39,7 @@ MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
 WARM_BYTES = 1 << 20  # at a time, since the rest of the process cannot map memory meanwhile
 SHED_BYTES = 4 << 20  # at a time, which takes about a millisecond
 LEAST_POOLED_BYTES = 64 << 10  # the allocators do well with anything smaller
+LEAST_FILE_BYTES = 32 << 20  # a smaller one is not worth a thread
 SPREAD = 17 / 16  # the gaps between pieces explain this much
 
 
@@ -150,6 +151,7 @@ class Arena:
         self._peak = 0  # in use, in this age
         self._keeping = False
         self._slots, self._scratch = BufferPool(self.take), BufferPool(_private)
+        self._spent: deque[Bytes] = deque()  # the rooms of files that nothing refers to any more
         self._remover: threading.Thread | None = None
 
     @property
@@ -176,15 +178,18 @@ class Arena:
     def scratch(self, nbytes: int) -> Bytes:
         return self._scratch.take(nbytes) if nbytes >= LEAST_POOLED_BYTES else np.empty(nbytes, np.uint8)
 
+    def file(self, nbytes: int) -> Bytes:
+        room = self.take(nbytes)
+        if nbytes < LEAST_FILE_BYTES or self._keeping:
+            return room
+        array: Bytes = np.frombuffer(room.data, np.uint8)  # as in `BufferPool.take`
+        weakref.finalize(array, self._spent.append, room).atexit = False
+        threading.Thread(target=_advise_on, args=(array, MADV_POPULATE_WRITE), daemon=True).start()
+        return array
+
     def trim(self) -> None:
         self._scratch.trim()
-        if (
-            not self._keeping
-            and not (self._remover and self._remover.is_alive())
-            and (idle := self._slots.trim())
-        ):
-            self._remover = threading.Thread(target=_remove, args=(idle,), daemon=True)
-            self._remover.start()
+        self._remove_beside(self._slots.trim)
 
     def locate(self, array: np.ndarray[Any, Any]) -> int:
         offset = _address(array) - self._start
@@ -214,7 +219,10 @@ class Arena:
             self._idle_grains.age(self._extents.free(GRAIN_BYTES))
 
     def shed(self) -> None:
-        if not self._keeping:
+        self._remove_beside(lambda: [self._spent.pop() for _ in range(len(self._spent))])
+        if self._keeping:
+            self._spent.clear()
+        else:
             for idle in self._idle_grains.due(self._warmed, SHED_BYTES):
                 with contextlib.suppress(OSError):  # a sandbox may refuse, and then the pages stay
                     self._map.madvise(mmap.MADV_REMOVE, idle.start, len(idle))
@@ -223,6 +231,11 @@ class Arena:
         self._keeping = True
         if self._remover:
             self._remover.join()
+
+    def _remove_beside(self, rooms: Callable[[], list[Bytes]]) -> None:
+        if not self._keeping and not (self._remover and self._remover.is_alive()) and (idle := rooms()):
+            self._remover = threading.Thread(target=_remove, args=(idle,), daemon=True)
+            self._remover.start()
 
     def _collect(self) -> None:
         while self._returned:
@@ -257,8 +270,13 @@ def _remove(idle: list[Bytes]) -> None:
     The ranges stay allocated meanwhile, so nothing new is written there.
     """
     while idle:
-        start = _address(room := idle.pop())
-        _advise(start + -start % mmap.PAGESIZE, (start + len(room)) & -mmap.PAGESIZE, mmap.MADV_REMOVE)
+        _advise_on(idle.pop(), mmap.MADV_REMOVE)
+
+
+def _advise_on(room: Bytes, advice: int) -> None:
+    """On its whole pages."""
+    start = _address(room)
+    _advise(start + -start % mmap.PAGESIZE, (start + len(room)) & -mmap.PAGESIZE, advice)
 
 
 def _advise(start: int, stop: int, advice: int) -> None:

@@ -134,7 +134,7 @@ class DonorLinks(Receiver):
     def _ask_to_save(self, ask: donor.AskToSave) -> None:
         memory = self._view.memory
         try:
-            room = memory.take(ask.room_bytes)
+            room = (memory.file if ask.untrained else memory.take)(ask.room_bytes)
         except MemoryError:
             return self.step(donor.NoRoomToSave())
         request = Save(ask.untrained, ask.share, memory.locate(room), len(room), ask.source)
@@ -203,7 +203,7 @@ class JoinerLinks(Receiver):
     def _start_fetch(self, link: Link, snapshot: Snapshot) -> None:
         view = self._view
         try:
-            self._data, self._filled = view.memory.take(snapshot.file.nbytes), 0
+            self._data, self._filled = view.memory.file(snapshot.file.nbytes), 0
         except MemoryError:
             link.close()
             return self.on_down(link)

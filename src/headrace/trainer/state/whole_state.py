@@ -111,6 +111,7 @@ class WholeState:
             raise ValueError("the saved state is of another model or optimizer")
         if self.structure.follow(state):  # `like` is looked up by the saved names
             return self.load(data, read, before_change)
+        del own  # or the old moments would outlive the loading of the new
         self._stepping.check(state)
         before_change()
         self.revert()

@@ -1,19 +1,22 @@
 """Saves a team's state as the file that one trainer would make of it, though no trainer holds it all.
 
-The tensors pass through a *window* of shared memory, a few at a time, in which their boxes meet. They pass
-twice, since the file begins with a checksum of their hashes. As in state/saving.py, threads do this while the
-loop computes, and what they read is checked against sums that were taken before the loop ran again (C1).
+If the whole file is wanted, each trainer writes its boxes straight into the stager's room. For a share, the
+tensors pass through a *window* of shared memory, a few at a time, in which their boxes meet. They pass twice,
+since the file begins with a checksum of their hashes. As in state/saving.py, threads do this while the loop
+computes, and what they read is checked against sums that were taken before the loop ran again (C1).
 """
 
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
 import torch
+import xxhash
 
-from headrace.core.chunks import Share, ShareWriter
+from headrace.core.chunks import WHOLE, Share, ShareWriter
 from headrace.core.columns import Bytes
 from headrace.core.hashing import hash_array_alone
 from headrace.storage import snapshot
@@ -70,23 +73,29 @@ class TeamSaving:
     def _run(self) -> None:
         try:
             with suppress(_GivenUp, TeamBroken):
-                self._write_file()
+                (self._write_whole if self._share == WHOLE else self._write_share)()
         except BaseException as error:
             self._channel.give_up(repr(error))  # or the other threads would wait for this one
         finally:
             self._ended.set()
 
-    def _write_file(self) -> None:
+    def _write_whole(self) -> None:
+        header, order = snapshot.header_of(self._text, self._tensors, [0] * len(self._tensors))
+        self.nbytes += len(header)
+        if self.nbytes > len(self._room):
+            return
+        starts = accumulate((self._sizes[number] for number in order), initial=len(header))
+        places = [(n, self._room[at : at + self._sizes[n]]) for n, at in zip(order, starts, strict=False)]
+        self._fill(places)
+        header, _ = self._header(places)
+        if not self._channel.number:
+            self._room[: len(header)] = np.frombuffer(header, np.uint8)
+            self._checksum = xxhash.xxh3_64_intdigest(self._room[: self.nbytes].data)
+
+    def _write_share(self) -> None:
         channel = self._channel
         window = channel.shared_memory(max([WINDOW_BYTES, *self._sizes]))
-        hashes = {
-            number: hash_array_alone(whole)
-            for number, whole in self._gathered([*range(len(self._tensors))], window)
-            if number % channel.size == channel.number
-        }
-        for some in channel.exchange("the hashes", dict(hashes)):
-            hashes |= some
-        header, order = snapshot.header_of(self._text, self._tensors, [hashes[n] for n in sorted(hashes)])
+        header, order = self._header(self._gathered([*range(len(self._tensors))], window))
         self.nbytes += len(header)
         if self._share.room(self.nbytes) > len(self._room):
             return
@@ -98,12 +107,24 @@ class TeamSaving:
                 writer.add(whole)
         self._checksum = writer.checksum() if writer else None
 
+    def _header(self, wholes: Iterable[tuple[int, Bytes]]) -> tuple[bytes, list[int]]:
+        """The trainers take turns at hashing."""
+        channel = self._channel
+        hashes = {n: hash_array_alone(whole) for n, whole in wholes if n % channel.size == channel.number}
+        for some in channel.exchange("the hashes", dict(hashes)):
+            hashes |= some
+        return snapshot.header_of(self._text, self._tensors, [hashes[n] for n in sorted(hashes)])
+
+    def _fill(self, places: list[tuple[int, Bytes]]) -> None:
+        """Returns once every trainer's boxes of these tensors are there."""
+        is_sound = all(not self._is_cancelled and self._put(n, at) for n, at in places if n in self._own)
+        if not all(self._channel.exchange("the boxes", is_sound and not self._is_cancelled)):
+            raise _GivenUp
+
     def _gathered(self, order: list[int], window: Bytes) -> Iterator[tuple[int, Bytes]]:
         """Each whole tensor's number and bytes, which last until the next is taken."""
         for group in self._groups(order, window):
-            is_sound = all(self._put(number, whole) for number, whole in group if number in self._own)
-            if not all(self._channel.exchange("a full window", is_sound and not self._is_cancelled)):
-                raise _GivenUp
+            self._fill(group)
             yield from group
             self._channel.exchange("a free window", None)
 
