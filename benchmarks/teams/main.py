@@ -26,7 +26,7 @@ import numpy as np
 import psutil
 
 import headrace
-from benchmarks.teams.trainer import NODES, Case
+from benchmarks.teams.trainer import NODES, Case, Step
 from headrace.launch.team import team_command
 
 CASES = {
@@ -48,15 +48,16 @@ PATIENCE_S, NEVER_S, STATE_COPIES = 600, 1e6, 3  # the weights, and Adam's two m
 
 
 class Watch:
-    """One run's folder, and the peak memory of the processes that `pids` names and of their children."""
+    """One run's folder, and each node's peak memory: that of the processes in `pids` and their children."""
 
     def __init__(self, folder: Path) -> None:
-        self.folder, self.peak_bytes = folder, 0
-        self.pids: Callable[[], list[int | None]] = list
+        self.folder, self.peak_gb = folder, [0.0] * NODES
+        self.pids: Callable[[], list[list[int | None]]] = list
 
-    def steps(self, name: str) -> list[tuple[int, float]]:
+    def steps(self, name: str) -> list[Step]:
         path = self.folder / f"{name}.jsonl"
-        return [*map(json.loads, path.read_text().split("\n")[:-1])] if path.exists() else []
+        lines = path.read_text().split("\n")[:-1] if path.exists() else []
+        return [Step(*json.loads(line)) for line in lines]
 
     def until(self, is_done: Callable[[], bool]) -> None:
         deadline = time.monotonic() + PATIENCE_S
@@ -66,11 +67,13 @@ class Watch:
             time.sleep(0.02)
 
     def weigh(self, has_ended: threading.Event) -> None:
-        while not has_ended.wait(2.0):
-            with suppress(psutil.Error):
-                roots = [psutil.Process(pid) for pid in self.pids() if pid]
-                trees = [each for root in roots for each in (root, *root.children(recursive=True))]
-                self.peak_bytes = max(self.peak_bytes, sum(each.memory_full_info().pss for each in trees))
+        while not has_ended.wait(1.0):
+            for node, pids in enumerate(self.pids()):
+                with suppress(psutil.Error):
+                    roots = [psutil.Process(pid) for pid in pids if pid]
+                    trees = [each for root in roots for each in (root, *root.children(recursive=True))]
+                    gb = sum(each.memory_full_info().pss for each in trees) / 1e9
+                    self.peak_gb[node] = max(self.peak_gb[node], gb)
 
 
 @contextmanager
@@ -89,12 +92,12 @@ def run_peer(case: Case, links: int) -> dict[str, Any]:
     with watching(case) as watch:
         command = team_command(NODES * case.team, [*TRAINER, str(watch.folder), "hsdp"])
         with subprocess.Popen(command, env=os.environ | _env(links)) as peer:
-            watch.pids = lambda: [peer.pid]
+            watch.pids = lambda: [[peer.pid]]
         if peer.returncode:
             raise RuntimeError("The peer failed.")
         return {
             "step_s": _median_s(watch.steps("hsdp")[1:]),
-            "node_gb": watch.peak_bytes / NODES / 1e9,
+            "node_gb": watch.peak_gb[0] / NODES,
             "links": links,
         }
 
@@ -117,7 +120,7 @@ def run_headrace(
         ) as run,
     ):
 
-        def steps(name: str) -> list[tuple[int, float]]:
+        def steps(name: str) -> list[Step]:
             for failed in (each for each, code in run.exit_codes().items() if code):
                 raise RuntimeError(f"{failed} failed: {run.log_tail(failed)}")
             return watch.steps(name)
@@ -126,7 +129,7 @@ def run_headrace(
             return sum(sum(psutil.Process(run.pid(f"stager-{n}")).cpu_times()[:2]) for n in range(NODES))
 
         watch.pids = lambda: [
-            pid for name, pid in run.pids().items() if name.startswith(("stager", "trainer"))
+            [*map(run.pids().get, (f"stager-{n}", f"trainer-{n}"))] for n in range(NODES)
         ]
         watch.until(lambda: len(steps("trainer-0")) > 1)
         joiner = run.add_trainer(stager=1)
@@ -135,21 +138,23 @@ def run_headrace(
         watch.until(lambda: len(steps(joiner)) > 2 + case.steps)
         stager_s = (stagers_s() - before_s) / NODES / case.steps
         if commit_every_s < NEVER_S:
-            watch.until(lambda: steps(joiner)[-1][1] - steps(joiner)[2][1] > 2 * commit_every_s)
-        (_, attached), (_, counted), *timed = steps(joiner)
-        peak_bytes = watch.peak_bytes
-        print(system, f"{_median_s(timed):.3f} s a version, {counted - attached:.1f} s to join", flush=True)
+            watch.until(lambda: steps(joiner)[-1].at - steps(joiner)[2].at > 2 * commit_every_s)
+        attached, counted, *timed = steps(joiner)
+        result = {
+            "step_s": _median_s(timed),
+            "mean_step_s": (timed[-1].at - timed[0].at) / (len(timed) - 1),
+            "passes_s": statistics.median(step.passes_s for step in timed),
+            "stager_s": stager_s,
+            "join_s": counted.at - attached.at,
+            "node_gb": max(watch.peak_gb),
+            "joiner_gb": watch.peak_gb[1],
+        }
+        print(system, result, flush=True)
         (watch.folder / "finish").touch()
         headrace.stop(run.directory, patience_s=3 * _median_s(timed), wait=False)
         run.wait(PATIENCE_S)
         steps(joiner)  # which raises if any trainer's weights were wrong
-    return {
-        "step_s": _median_s(timed),
-        "mean_step_s": (timed[-1][1] - timed[0][1]) / (len(timed) - 1),
-        "stager_s": stager_s,
-        "join_s": counted - attached,
-        "node_gb": peak_bytes / NODES / 1e9,
-    }
+    return result
 
 
 def transfer_s(nbytes: int) -> float:
@@ -195,8 +200,8 @@ def _env(links: int) -> dict[str, str]:
     return ENV | {"GLOO_SOCKET_IFNAME": ",".join(["lo"] * links)}
 
 
-def _median_s(steps: list[tuple[int, float]]) -> float:
-    return statistics.median(later - earlier for (_, earlier), (_, later) in pairwise(steps))
+def _median_s(steps: list[Step]) -> float:
+    return statistics.median(later.at - earlier.at for earlier, later in pairwise(steps))
 
 
 def main(argv: list[str]) -> dict[str, Any]:

@@ -9,7 +9,7 @@ import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -31,6 +31,12 @@ class Case:
     wire: str
     steps: int  # that are timed
     keeps_gathered: bool  # between the two passes, which is faster, and takes a whole model for each trainer
+
+
+class Step(NamedTuple):
+    version: int | None
+    at: float
+    passes_s: float  # forward and backward, with the team's own collectives
 
 
 class Layer(nn.Module):
@@ -81,10 +87,10 @@ def main(folder: Path, system: str) -> None:
     model = build(case, mesh, device := layered.SimulatedAccelerator(case.layers))
     optimizer = torch.optim.Adam(model.parameters(), RATE, fused=True)
 
-    def note(version: int | None) -> None:
+    def note(version: int | None, passes_s: float = 0.0) -> None:
         if os.environ.get("RANK", "0") == "0":
             with open(folder / f"{os.environ.get('HEADRACE_NAME', system)}.jsonl", "a") as file:
-                print(json.dumps([version, time.monotonic()]), file=file)
+                print(json.dumps(Step(version, time.monotonic(), passes_s)), file=file)
 
     def forward() -> Any:
         device.schedule(time.monotonic(), case.compute_s)
@@ -102,9 +108,11 @@ def main(folder: Path, system: str) -> None:
     trainer = headrace.Trainer(model, optimizer, mesh=mesh)
     note(0)
     for _ in trainer.batches(1):
+        began = time.monotonic()
         trainer.backward(loss := forward())
+        passes_s = time.monotonic() - began
         if (outcome := trainer.step(loss)).applied:
-            note(outcome.version)
+            note(outcome.version, passes_s)
     check(case, model, trainer.version)
 
 

@@ -33,7 +33,10 @@ class Memory:
         self._loans[offset] = weakref.ref(array, lambda _: self._free(offset, nbytes))
         return array
 
-    slot = scratch = file = take
+    slot = scratch = take
+
+    def file(self, nbytes: int, warm: bool = False) -> Bytes:
+        return self.take(nbytes)
 
     def locate(self, array: np.ndarray[Any, Any]) -> int:
         offset = array.ctypes.data - self._start

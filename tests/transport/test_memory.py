@@ -185,7 +185,7 @@ def test_a_files_pages_go_back_as_soon_as_its_last_view_is_gone(is_pinned):
             thread.join()
 
     arena, others = Arena(), set(threading.enumerate())
-    before, file, after = filled(arena, 100), arena.file(64 * MIB), filled(arena, 100)
+    before, file, after = filled(arena, 100), arena.file(64 * MIB, warm=True), filled(arena, 100)
     file[:] = 7
     view = file[MIB:]
     del file

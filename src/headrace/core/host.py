@@ -104,7 +104,7 @@ class Memory(Protocol):
     def scratch(self, nbytes: int) -> Bytes:
         """As `slot`, for slices. Trainers cannot see it, and any thread may ask for it."""
 
-    def file(self, nbytes: int) -> Bytes:
+    def file(self, nbytes: int, warm: bool = False) -> Bytes:
         """As `take`, for a snapshot that no other will follow. Once free, it is given back by `shed`."""
 
     def trim(self) -> None:

@@ -178,13 +178,14 @@ class Arena:
     def scratch(self, nbytes: int) -> Bytes:
         return self._scratch.take(nbytes) if nbytes >= LEAST_POOLED_BYTES else np.empty(nbytes, np.uint8)
 
-    def file(self, nbytes: int) -> Bytes:
+    def file(self, nbytes: int, warm: bool = False) -> Bytes:
         room = self.take(nbytes)
         if nbytes < LEAST_FILE_BYTES or self._keeping:
             return room
         array: Bytes = np.frombuffer(room.data, np.uint8)  # as in `BufferPool.take`
         weakref.finalize(array, self._spent.append, room).atexit = False
-        threading.Thread(target=_advise_on, args=(array, MADV_POPULATE_WRITE), daemon=True).start()
+        if warm:
+            threading.Thread(target=_advise_on, args=(array, MADV_POPULATE_WRITE), daemon=True).start()
         return array
 
     def trim(self) -> None:

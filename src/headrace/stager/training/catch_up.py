@@ -203,7 +203,7 @@ class JoinerLinks(Receiver):
     def _start_fetch(self, link: Link, snapshot: Snapshot) -> None:
         view = self._view
         try:
-            self._data, self._filled = view.memory.file(snapshot.file.nbytes), 0
+            self._data, self._filled = view.memory.file(snapshot.file.nbytes, warm=True), 0
         except MemoryError:
             link.close()
             return self.on_down(link)

@@ -53,6 +53,7 @@ class TensorCopies:
         """`knows_peak` says that a gradient has been computed, so PyTorch has reserved what a pass needs."""
         tensors = [*map(local, tensors)]
         forms = [*map(_Form.of, tensors)]
+        knows_peak = knows_peak and not all(each.is_cpu for each in tensors)  # the host's need not move
         if (forms, knows_peak) != (self._forms, self._knew_peak):
             self._forms, self._copies = [], []  # first, so that the old and the new are never held together
             roomy = {d for d in {form.device for form in forms} if knows_peak and has_room(d, tensors)}
