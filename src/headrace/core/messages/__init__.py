@@ -36,7 +36,7 @@ from headrace.core.messages.rounds import (
     WantSlices,
     Withdrawn,
 )
-from headrace.core.messages.status import Absent, Announcement, GroupReport, Status
+from headrace.core.messages.status import Absent, Announcement, GroupReport, StagerPulse, Status
 from headrace.core.messages.catch_up import (
     LoggedUpdate,
     Snapshot,
@@ -165,6 +165,7 @@ __all__ = [
     "Slot",
     "Snapshot",
     "StagerJoin",
+    "StagerPulse",
     "Standing",
     "StartBy",
     "Status",
