@@ -128,9 +128,7 @@ def run_headrace(
         def stagers_s() -> float:
             return sum(sum(psutil.Process(run.pid(f"stager-{n}")).cpu_times()[:2]) for n in range(NODES))
 
-        watch.pids = lambda: [
-            [*map(run.pids().get, (f"stager-{n}", f"trainer-{n}"))] for n in range(NODES)
-        ]
+        watch.pids = lambda: [[*map(run.pids().get, (f"stager-{n}", f"trainer-{n}"))] for n in range(NODES)]
         watch.until(lambda: len(steps("trainer-0")) > 1)
         joiner = run.add_trainer(stager=1)
         watch.until(lambda: len(steps(joiner)) > 2)

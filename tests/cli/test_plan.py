@@ -8,7 +8,8 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from headrace.cli.plan import Job, Network, describe, predict
+from headrace.cli.plan import describe, predict
+from headrace.cli.plan_round import Job, Network
 from headrace.core.config import Config, parse_config
 from headrace.launch.rundir import create_run
 
@@ -137,3 +138,40 @@ def test_matching_by_id_holds_one_step_more():
     job = Job(1, 1, 200e6, 4.0, 1966e3, 1, 12, 1, 0.1, targets=1)
     by_row, by_id = (predict(Config(), replace(job, matches_ids=each), FAST) for each in (False, True))
     assert by_id.memory_mb["simulation"] - by_row.memory_mb["simulation"] == pytest.approx(200, abs=1)
+
+
+LARGE = replace(SMALL, parameters=10**9, compute_s=1.0, batch=1)
+
+
+def test_trainers_that_share_a_node_share_its_stager_and_add_to_its_memory():
+    apart, together = (
+        predict(Config(), replace(LARGE, trainers=8 * n, trainers_per_node=n), FAST) for n in (1, 4)
+    )
+    assert (together.groups, together.width) == (apart.groups, apart.width)
+    assert together.sockets["stager"] == apart.sockets["stager"] + 3
+    assert together.memory_mb["trainer"] > apart.memory_mb["trainer"] + 3 * 16_000
+
+
+def test_a_team_divides_a_replica_among_its_gpus_and_gives_its_stager_one_gradient():
+    job = replace(LARGE, on_gpus=True)
+    team = predict(Config(), replace(job, team=8), FAST)
+    eight = predict(Config(), replace(job, trainers=64, trainers_per_node=8), FAST)
+    assert (team.gpu_mb, eight.gpu_mb) == (2000, 16_000)
+    assert team.model_copies == eight.model_copies - 7
+    on_cpus = predict(Config(), replace(LARGE, team=8), FAST)
+    assert (on_cpus.gpu_mb, on_cpus.memory_mb["trainer"] - team.memory_mb["trainer"]) == (0, 16_000)
+    assert "each GPU 2,000 MB" in describe(team, job)
+
+
+def test_checkpoints_cost_less_goodput_the_rarer_they_are_and_the_advice_holds():
+    def every(seconds):
+        return predict(
+            parse_config(b"training.checkpoint_every_s = %d" % seconds), replace(LARGE, batch=64), FAST
+        )
+
+    often = every(30)
+    rare = every(int(re.search(r"checkpoint_every_s = (\d+)", often.advice[0])[1]))
+    assert rare.checkpoint_share <= 0.03 < often.checkpoint_share
+    assert rare.goodput_mb_s > often.goodput_mb_s and rare.checkpoint_mb_s < often.checkpoint_mb_s == 400
+    assert not any("checkpoint" in text for text in rare.advice)
+    assert often.checkpoint_s > 12e9 / FAST.link_bytes_s

@@ -102,9 +102,12 @@ def plan(
     ready_cut: Annotated[
         bool, Option("--ready-cut", help="Ranks put samples, and declare no cut or target.")
     ] = False,
-    trainers: Annotated[int, Option(min=1, max=16384, help="Each on a node with its own stager.")] = 512,
+    trainers: Annotated[int, Option(min=1, max=16384, help="A team counts as one.")] = 512,
+    trainers_per_node: Annotated[int, Option(min=1, help="They share a stager.")] = 1,
+    team: Annotated[int, Option(min=1, help="Make each trainer a team of this many processes.")] = 1,
+    gpu: Annotated[bool, Option("--gpu", help="Each process has its weights on a GPU of its own.")] = False,
     parameters: Annotated[int, Option(min=1, max=10**10)] = 1_000_000,
-    batch: Annotated[int, Option(min=1)] = 128,
+    batch: Annotated[int, Option(min=1, help="For each process; a team divides its rows among all.")] = 128,
     compute_ms: Annotated[float, Option(min=0, help="For one batch.")] = 50,
     layers: Annotated[int, Option(min=1, help="Of equal size; their gradients leave one by one.")] = 24,
     step_ahead: Annotated[bool, Option("--step-ahead", help="As in Trainer(step_ahead=True).")] = False,
@@ -119,16 +122,20 @@ def plan(
     """Predict a job's sockets, memory, round time and drop rate, under this run's settings."""
     import msgspec
 
-    from headrace.cli.plan import Job, Network, describe, predict
+    from headrace.cli.plan import describe, predict
+    from headrace.cli.plan_round import Job, Network
 
     if ready_cut and target_after:
         raise HeadraceError("Leave out --ready-cut: a kind that has targets is copied whole.")
     if (targets > 1 or match_id) and not target_after:
         raise HeadraceError("Give --target-after with --targets or --match-id.")
+    if step_ahead and (gpu or team > 1):
+        raise HeadraceError("Leave out --step-ahead: a trainer on a GPU or in a team cannot step ahead.")
     stream = feeders, ranks, step_mb * 1e6, step_s, sample_kb * 1e3
     job = Job(*stream, trainers, parameters, batch, compute_ms / 1e3, layers, step_ahead, node_gb * 1e9)
     pairing = {"targets": targets, "target_after": target_after} if target_after else {}
     job = msgspec.structs.replace(job, is_whole=not ready_cut, matches_ids=match_id, **pairing)
+    job = msgspec.structs.replace(job, trainers_per_node=trainers_per_node, team=team, on_gpus=gpu)
     network = Network(link_gbit_s * 1e9 / 8, latency_ms / 1e3, slowest_link_gbit_s * 1e9 / 8)
     prediction = predict(Run.open(run_dir).config, job, network)
     print(msgspec.json.encode(prediction).decode() if as_json else describe(prediction, job))

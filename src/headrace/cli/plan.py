@@ -1,10 +1,7 @@
 """What a job will need, on paper: a pure model over the real layout and its routes.
 
-Gradients are summed during the backward pass, in four stages (along the rows, down the columns, and back),
-each as long as its busiest node needs. What is left afterwards is the *tail*: the slices that have not got
-through, the trainer's checks, the control messages' hops, the swap and the optimizer. Goodput is the least of
-several ceilings. The model knows of no faults, no slow trainers, no accelerator and no switch that is shared.
-journal/planning.md has its errors.
+plan_round.py has the time for a version. Goodput is the least of several ceilings. The model knows of no
+faults, no slow trainers and no switch that is shared. journal/planning.md has its errors.
 """
 
 import math
@@ -14,9 +11,10 @@ from collections import defaultdict
 from msgspec import Struct
 from msgspec.structs import replace
 
+from headrace.cli.plan_round import Job, Network, Stage, busiest, checkpoint_cost, stages_of, tail_s
 from headrace.core import int8
 from headrace.core.config import LEAST_MEMORY_MB, MB, Config
-from headrace.core.layout import MAX_SLICE_BYTES, Layout, Member, ModelSpec, Routes, arrange
+from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
 from headrace.core.memory_budget import Budget, Models, divide_trainer_node, ring_bytes
 from headrace.feeder.sender import LINKS_A_STAGER
 from headrace.feeder.uplink import FANOUT as FEEDER_FANOUT
@@ -27,16 +25,6 @@ from headrace.producer.rank import MIN_CAPACITY_BYTES, STEPS_OF_ROOM
 from headrace.protocol.log.checkpoint_history import MOST_KEPT
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
 
-# Costs on one core, as measured on loopback.
-MESSAGE_S = 0.0002
-SWAP_S = 0.005
-SLICE_BYTES_S = 2e9  # a stager's slices, each way, however fast its link is
-WRITE_BYTES_S = 5e9  # a hook scales a gradient into its slot, and hashes it
-STAGE_S, STAGE_BYTES_S = 0.0013, 700e6  # for one slice to be sent, checked, summed and handed between threads
-CHECK_BYTES_S, DIGEST_BYTES_S = 10e9, 24e9  # hashing the gradient again; and the state, on several threads
-ADOPT_BYTES_S = 5e9  # of weights: what is left after the decision for a trainer that steps ahead
-ADAM_BYTES_S = 2e9  # of weights
-LOOP_S = 0.003  # a trainer's own Python, from an update to its next forward pass
 STAGER_BYTES_S = 600e6  # samples, from the socket into a batch
 COPY_BYTES_S = 5e9
 PYTHON_BYTES, PYTORCH_BYTES, ETCD_BYTES = 30e6, 250e6, 40e6
@@ -44,42 +32,10 @@ LOOP_SOCKETS = 2  # an event loop wakes itself through a pair
 
 ELEMENTS_A_VALUE = {"float32": 1, "bfloat16": 1 / 2, "int8": int8.ELEMENTS / int8.VALUES}
 WORTH_ROUNDING = 0.8  # int8 is advised if a version would then take less than this share of the time
-CONTROL_HOPS = 4  # through a relay each time: offered or held, and decided
-BACKWARD_SHARE = 2 / 3  # of the compute
-STATE_COPIES = 3  # of the weights: themselves and Adam's two moments
+FAIR_CHECKPOINT_SHARE = 0.03  # of the time
 BATCH_COPIES = 4  # on a trainer node
 CHUNKS_BYTES, COMPACTOR_BYTES = 25e6, 400e6  # on a keeper: of a checkpoint; and on the leader alone
-CALM_VECTORS = 3  # between pauses, joins and checkpoints: a slot, the mean that is arriving, and slices
-
-
-class Job(Struct, frozen=True):
-    feeders: int
-    ranks: int  # for each feeder
-    step_bytes: float  # for each feeder
-    step_s: float
-    sample_bytes: float
-    trainers: int  # each with a stager
-    parameters: int
-    batch: int
-    compute_s: float
-    layers: int = 24
-    step_ahead: bool = False
-    node_bytes: float = 256e9
-    is_whole: bool = True  # ranks put whole arrays, and the feeder cuts them
-    targets: int = 0
-    target_after: int = 1  # in steps that are put
-    matches_ids: bool = False
-
-    @property
-    def waiting_steps(self) -> int:
-        """In a ring, beside the latest. Ids are matched only once the step after the target has begun."""
-        return self.targets * self.target_after + self.matches_ids
-
-
-class Network(Struct, frozen=True):
-    link_bytes_s: float
-    round_trip_s: float
-    slowest_link_bytes_s: float = math.inf  # of any trainer node, if that is less
+CALM_VECTORS = 2  # beside each trainer's slot, when no trainer is behind: the arriving mean, and slices
 
 
 class Prediction(Struct):
@@ -88,7 +44,12 @@ class Prediction(Struct):
     slices: int
     sockets: dict[str, int]
     memory_mb: dict[str, int]
+    peak_trainer_mb: int  # a trainer node's memory while it gives a snapshot or loads one
+    gpu_mb: int  # on each, without activations
     checkpoints_mb: int
+    checkpoint_s: float
+    checkpoint_mb_s: float  # to all keepers, on average
+    checkpoint_share: float  # of the time, for which checkpoints hold versions up
     carry_over_mb: int  # that all stagers together save at a close, once their buffers are full
     model_copies: float
     peak_model_copies: float
@@ -99,9 +60,6 @@ class Prediction(Struct):
     limit: str
     warnings: list[str]
     advice: list[str] = []
-
-
-Stage = dict[tuple[int, int], float]  # how long the slices take that go from one stager to another
 
 
 def predict(config: Config, job: Job, network: Network) -> Prediction:
@@ -117,32 +75,35 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
 
 def _predict(config: Config, job: Job, network: Network) -> Prediction:
     elements = math.ceil(job.parameters * ELEMENTS_A_VALUE[config.training.wire_dtype])
-    members = [Member(number + 1, "", "", "") for number in range(job.trainers)]
+    members = [Member(number + 1, "", "", "") for number in range(job.nodes)]
     layout = Layout(1, arrange((), members, config.staging.group_size), ModelSpec(elements, "float32", 0))
     routes = Routes(layout, ())
-    stages = _stages(routes, network)
-    exchange_s = 2 * sum(map(_busiest, stages))  # the mean comes back the way that the gradients went
-    round_s = _tail_s(job, routes.model.nbytes, exchange_s, 2 * sum(map(bool, stages)), network)
+    stages = stages_of(routes, network)
+    exchange_s = 2 * sum(map(busiest, stages))  # the mean comes back the way that the gradients went
+    round_s = tail_s(job, routes.model.nbytes, exchange_s, 2 * sum(map(bool, stages)), network)
     cycle_s = job.compute_s + round_s
-    models = Models(routes.model.nbytes, STATE_COPIES * 4 * job.parameters, 1, job.step_ahead)
+    checkpoint = checkpoint_cost(config, job, network, exchange_s / cycle_s)
+    every_s = max(config.training.checkpoint_every_s, checkpoint.takes_s)
+    held_up = checkpoint.delays_s / every_s
+    models = Models(routes.model.nbytes, job.state_bytes, job.on_a_node, job.on_a_node * job.step_ahead)
     budget = divide_trainer_node(config, job.node_bytes, models)
     ring = ring_bytes(config, job.node_bytes, job.ranks)
 
     # All in bytes a step, over the whole run.
     offered = job.feeders * job.step_bytes * (1 + job.targets)
-    trained = job.trainers * job.batch * (1 - config.training.replay_share) * job.sample_bytes
+    trained = job.trainers * job.team * job.batch * (1 - config.training.replay_share) * job.sample_bytes
     intake_bytes_s = min(network.link_bytes_s * (1 - exchange_s / cycle_s), STAGER_BYTES_S)
     rates = {
         "what the simulation offers": offered,
-        "what the trainers take": trained / cycle_s * job.step_s,
-        "the stagers' links and cores": job.trainers * intake_bytes_s * job.step_s,
+        "what the trainers take": trained / cycle_s * (1 - held_up) * job.step_s,
+        "the stagers' links and cores": job.nodes * intake_bytes_s * job.step_s,
         "the feeders' links": job.feeders * network.link_bytes_s * job.step_s,
     }
     wanted, ranks = min(rates.values()), job.feeders * job.ranks
     # Training goes on while a burst arrives, so only part of it is ever waiting.
-    burst_s = wanted / min(job.trainers * intake_bytes_s, job.feeders * network.link_bytes_s)
+    burst_s = wanted / min(job.nodes * intake_bytes_s, job.feeders * network.link_bytes_s)
     waiting_share = max(1 - burst_s / job.step_s, 0.01)
-    buffered = job.trainers * budget.unseen_bytes * TARGET_FILL / waiting_share
+    buffered = job.nodes * budget.unseen_bytes * TARGET_FILL / waiting_share
     # A rank copies whole arrays however few samples are kept, and holds them until their last target.
     copied = job.step_bytes / job.ranks if job.is_whole else wanted / ranks
     held_steps = 1 + job.waiting_steps
@@ -153,16 +114,22 @@ def _predict(config: Config, job: Job, network: Network) -> Prediction:
     limit, kept = min(ceilings.items(), key=lambda ceiling: ceiling[1])
     # One step more is in the ring while the feeder still sends the last.
     used = (held_steps + 1) * copied if job.is_whole else STEPS_OF_ROOM * kept / ranks
+    memory_mb = _memory_mb(config, job, models, budget, min(ring, max(MIN_CAPACITY_BYTES, used)))
     return Prediction(
         groups=len(layout.groups),
         width=max(map(len, layout.groups)),
         slices=routes.slices,
         sockets=_sockets(config, job, routes, stages),
-        carry_over_mb=round(job.trainers * _saved_bytes(config, budget) / 1e6),
-        memory_mb=_memory_mb(config, job, models, budget, min(ring, max(MIN_CAPACITY_BYTES, used))),
+        carry_over_mb=round(job.nodes * _saved_bytes(config, budget) / 1e6),
+        memory_mb=memory_mb,
+        peak_trainer_mb=memory_mb["trainer"] + round(_snapshot_bytes(job) / 1e6),
+        gpu_mb=round(job.on_gpus * _replica_bytes(job) / job.team / 1e6),
+        checkpoint_s=round(checkpoint.takes_s, 1),
+        checkpoint_mb_s=round(len(config.run.keepers) * job.state_bytes / every_s / 1e6, 1),
+        checkpoint_share=round(held_up, 3),
         checkpoints_mb=math.ceil(_checkpoints_bytes(config, models.state_bytes) / 1e6),
-        model_copies=round(_calm_bytes(models) / (4 * job.parameters), 1),
-        peak_model_copies=round(models.nbytes / (4 * job.parameters), 1),
+        model_copies=round(_calm_bytes(job, models) / job.model_bytes, 1),
+        peak_model_copies=round(models.nbytes / job.model_bytes, 1),
         round_ms=round(1000 * round_s, 1),
         cycle_ms=round(1000 * cycle_s, 1),
         goodput_mb_s=round(kept / job.step_s / 1e6, 1),
@@ -175,6 +142,12 @@ def _predict(config: Config, job: Job, network: Network) -> Prediction:
             for section, room in rooms.items()
             if room < wanted
         ],
+        advice=[
+            f"Checkpoints hold versions up for {held_up:.0%} of the time: training.checkpoint_every_s = "
+            f"{math.ceil(checkpoint.delays_s / FAIR_CHECKPOINT_SHARE)} would make that "
+            f"{FAIR_CHECKPOINT_SHARE:.0%}."
+        ]
+        * (held_up > 2 * FAIR_CHECKPOINT_SHARE),
     )
 
 
@@ -184,76 +157,28 @@ def describe(prediction: Prediction, job: Job) -> str:
         "layout": f"{p.groups} group(s) of up to {p.width}; {p.slices} slice(s)",
         "sockets": ", ".join(f"{role} {count}" for role, count in p.sockets.items()),
         "memory": ", ".join(f"{node} node {mb:,} MB" for node, mb in p.memory_mb.items()),
+        "peak": f"trainer node {p.peak_trainer_mb:,} MB, around a checkpoint or a join"
+        + f"; each GPU {p.gpu_mb:,} MB and its activations" * job.on_gpus,
         "carry-over": f"up to {p.carry_over_mb:,} MB of samples saved at a close (staging.carry_over_mb)",
         "rings": f"hold {job.waiting_steps} step(s) that wait for their targets"
         + ("" if job.targets else ": if a kind has targets, give --target-after and --targets"),
         "model": f"{p.model_copies:g} copies on a trainer node beside the plain loop's and the log; "
         f"up to {p.peak_model_copies:g} around a checkpoint",
         "disk": f"up to {p.checkpoints_mb:,} MB of checkpoints on each keeper",
+        "saving": f"{p.checkpoint_s:,.1f} s a checkpoint, {p.checkpoint_mb_s:,.0f} MB/s to the keepers; "
+        f"it holds versions up for {p.checkpoint_share:.1%} of the time",
         "round": f"{p.round_ms:,.0f} ms after the backward pass, so a version every {p.cycle_ms:,.0f} ms",
         "goodput": f"{p.goodput_mb_s:,.0f} MB/s, set by {p.limit}",
         "dropped": f"{p.drop_rate:.1%}",
     }
     return "\n".join(
-        ["Predicted, not measured:", *(f"  {k:9}{v}" for k, v in rows.items()), *p.warnings, *p.advice]
+        ["Predicted, not measured:", *(f"  {k:11}{v}" for k, v in rows.items()), *p.warnings, *p.advice]
     )
 
 
 def _checkpoints_bytes(config: Config, each: float) -> float:
     """The history, the latest, and one that is being stored."""
     return min(config.training.history_bytes(each) // each + 2, MOST_KEPT + 1) * each
-
-
-def _tail_s(job: Job, wire_bytes: int, exchange_s: float, stages: int, network: Network) -> float:
-    """What a version takes beyond the compute."""
-    model_bytes, hop_s = 4 * job.parameters, network.round_trip_s / 2 + MESSAGE_S
-    digest_s = STATE_COPIES * model_bytes / DIGEST_BYTES_S
-    optimizer_s = model_bytes / ADAM_BYTES_S + digest_s
-    stage_s = hop_s + STAGE_S + min(wire_bytes / job.layers, MAX_SLICE_BYTES) / STAGE_BYTES_S
-
-    def left_over(work_s: float) -> float:
-        """Of work that is done layer by layer, and can begin once the first layer's gradient is there."""
-        return max(work_s / job.layers, work_s - BACKWARD_SHARE * job.compute_s * (1 - 1 / job.layers))
-
-    written_s = left_over(model_bytes / WRITE_BYTES_S)
-    summed_s = max(written_s + exchange_s / job.layers, left_over(exchange_s)) + stages * stage_s
-    # A trainer that steps ahead checks only its weights.
-    offered_s = written_s + model_bytes / CHECK_BYTES_S + digest_s / (STATE_COPIES if job.step_ahead else 1)
-    decided_s = max(summed_s, offered_s) + CONTROL_HOPS * hop_s + SWAP_S + network.round_trip_s
-    if job.step_ahead:
-        stepped_s = max(summed_s + optimizer_s / job.layers, left_over(optimizer_s))
-        return max(decided_s, stepped_s) + model_bytes / ADOPT_BYTES_S + LOOP_S
-    return decided_s + optimizer_s + LOOP_S
-
-
-def _stages(routes: Routes, network: Network) -> tuple[Stage, Stage]:
-    """From members to owners, and from owners to roots.
-
-    Every node sends to its row, so that stage waits for the slowest link. Roots have usual ones.
-    """
-    itemsize = routes.model.nbytes / routes.model.elements
-    slices_bytes = [(hi - lo) * itemsize for lo, hi in map(routes.bounds, range(routes.slices))]
-    usual_bytes_s = min(network.link_bytes_s, SLICE_BYTES_S)
-    slowest_bytes_s = min(network.slowest_link_bytes_s, usual_bytes_s)
-    rows: Stage = defaultdict(float)
-    columns: Stage = defaultdict(float)
-    for group in routes.groups:
-        owned_s: dict[int, float] = defaultdict(float)
-        for piece, nbytes in enumerate(slices_bytes):
-            owned_s[owner := routes.owner(group, piece)] += nbytes / slowest_bytes_s + MESSAGE_S
-            if owner != (root := routes.root(piece)):
-                columns[owner, root] += nbytes / usual_bytes_s + MESSAGE_S
-        rows |= {(m, owner): s for owner, s in owned_s.items() for m in routes.present[group] if m != owner}
-    return rows, columns
-
-
-def _busiest(stage: Stage) -> float:
-    """The longest that one stager sends, or receives."""
-    busy_s: dict[tuple[str, int], float] = defaultdict(float)
-    for (sender, receiver), seconds in stage.items():
-        busy_s["sends", sender] += seconds
-        busy_s["receives", receiver] += seconds
-    return max(busy_s.values(), default=0.0)
 
 
 def _setting(config: Config, section: str) -> str:
@@ -286,8 +211,8 @@ def _sockets(config: Config, job: Job, routes: Routes, stages: tuple[Stage, Stag
         peers[other].add(one)
     width, keepers = max(map(len, routes.present)), len(config.run.keepers)
     relays = min(RELAYS, width)
-    fair = max(2, LINKS_A_STAGER * job.trainers // job.feeders)
-    lanes = min(config.staging.feeder_links, fair, job.trainers)
+    fair = max(2, LINKS_A_STAGER * job.nodes // job.feeders)
+    lanes = min(config.staging.feeder_links, fair, job.nodes)
     children = min(FEEDER_FANOUT, math.ceil(max(0, job.feeders - KEEPER_FANOUT) / KEEPER_FANOUT))
     links = {
         "feeder": {"stagers": lanes, "tree": children + 1, "ranks": job.ranks, "listeners": 2},
@@ -296,7 +221,7 @@ def _sockets(config: Config, job: Job, routes: Routes, stages: tuple[Stage, Stag
             "shuffle": 2 * (width - 1),
             "as a relay": width + relays - 1,
             "feeders": min(MAX_FEEDER_LINKS, job.feeders),
-            "trainer": 1,
+            "trainers": job.on_a_node,
             "listeners": 3,
         },
         "keeper": {
@@ -308,7 +233,7 @@ def _sockets(config: Config, job: Job, routes: Routes, stages: tuple[Stage, Stag
         },
     }
     looped = {role: LOOP_SOCKETS + sum(own.values()) for role, own in links.items()}
-    return {"rank": 1, "trainer": 1, "etcd": 2 + 10 * (keepers - 1) + 2 * keepers} | looped
+    return {"rank": 1, "trainer": 2 * job.team - 1, "etcd": 2 + 10 * (keepers - 1) + 2 * keepers} | looped
 
 
 def _saved_bytes(config: Config, budget: Budget) -> float:
@@ -317,20 +242,32 @@ def _saved_bytes(config: Config, budget: Budget) -> float:
     return min(config.staging.carry_over_mb * MB, kept)
 
 
-def _calm_bytes(models: Models) -> float:
-    return CALM_VECTORS * models.vector_bytes + models.stepping_ahead * models.state_bytes
+def _calm_bytes(job: Job, models: Models) -> float:
+    """A small run's copy of the state counts on the host even with GPUs, which may have no room for it."""
+    states = models.stepping_ahead + job.keeps_copy * models.trainers
+    return (CALM_VECTORS + models.trainers) * models.vector_bytes + states * models.state_bytes
+
+
+def _replica_bytes(job: Job) -> float:
+    """The plain loop's state and gradient."""
+    return job.state_bytes + job.model_bytes
+
+
+def _snapshot_bytes(job: Job) -> float:
+    """The stager has one. A team loads it where it lies, and any other trainer copies it first."""
+    return job.state_bytes * (1 + job.on_a_node * (job.team == 1))
 
 
 def _memory_mb(config: Config, job: Job, models: Models, budget: Budget, ring: float) -> dict[str, int]:
-    """With full buffers and a full log. A trainer node's includes the plain loop's state and gradient."""
-    model_bytes = 4 * job.parameters
-    loop = PYTORCH_BYTES + models.state_bytes + model_bytes + BATCH_COPIES * job.batch * job.sample_bytes
+    """With full buffers and a full log. A trainer node's includes the plain loop's, but for its GPUs'."""
+    processes = job.team * (PYTORCH_BYTES + BATCH_COPIES * job.batch * job.sample_bytes)
+    loop = job.on_a_node * (processes + (not job.on_gpus) * _replica_bytes(job))
     buffers = budget.unseen_bytes + budget.reservoir_bytes * (config.training.replay_share > 0)
     buffers += budget.held_out_bytes * config.training.holds_out
     log = budget.log_updates * models.vector_bytes
     nodes = {
         "simulation": PYTHON_BYTES + job.ranks * ring,
-        "trainer": PYTHON_BYTES + loop + buffers + log + _calm_bytes(models),
+        "trainer": PYTHON_BYTES + loop + buffers + log + _calm_bytes(job, models),
         "keeper": PYTHON_BYTES + ETCD_BYTES + min(models.state_bytes, CHUNKS_BYTES) + COMPACTOR_BYTES,
     }
     return {node: round(nbytes / 1e6) for node, nbytes in nodes.items()}
