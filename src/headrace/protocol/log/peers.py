@@ -200,14 +200,14 @@ class Peers:
             own.progress,
             own.reach,
             self._accused,
-            self.sync_s if len(self._notes_s) == self._notes_s.maxlen else 0.0,
+            (min(self._notes_s) / 2, self.sync_s) if len(self._notes_s) == self._notes_s.maxlen else None,
         )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:
         match event:
             case PeersTicked():
                 self._delays.fade(0.5 ** (HEARTBEAT_S / DELAY_HALF_LIFE_S))
-                syncs_s = {keeper: self._heard[keeper][0].sync_s for keeper in self.fresh(now)}
+                syncs_s = {keeper: self._heard[keeper][0].syncs_s for keeper in self.fresh(now)}
                 self._accused = self._stumbles.accused(syncs_s, now)
                 return [*self._note(), SendHeartbeats()]
             case HeartbeatHeard(heartbeat, same_link):
@@ -236,9 +236,8 @@ class Peers:
             last, heard_at = self._heard[heartbeat.keeper]
             if (delay_s := now - heard_at - (heartbeat.sent_at - last.sent_at)) < LONGEST_DELAY_S:
                 self._delays.note(delay_s, now)
-            self._stumbles.note(
-                heartbeat.keeper, heartbeat.sent_at - last.sent_at - HEARTBEAT_S, delay_s, now
-            )
+            sent_late_s = heartbeat.sent_at - last.sent_at - HEARTBEAT_S - heartbeat.reach.busy_s
+            self._stumbles.note(heartbeat.keeper, sent_late_s, delay_s, now)
         self._heard[heartbeat.keeper] = heartbeat, now
         self._progress[heartbeat.keeper] = max(heartbeat.progress, self._progress.get(heartbeat.keeper, 0))
         effects: list[PeersEffect] = []
