@@ -4,7 +4,18 @@
 
 `python -m benchmarks control` runs three real keepers with etcd, and puppets on the real relay trees. **The aim is missed by far.**
 
-On four shared cores, which starve the puppets too, 512 stagers made 1.4 to 3.5 versions a second, and the leader's thread was 0.43 to 0.76 busy. A start of 1,024 stagers and 4,096 feeders did not end there in 60 s.
+These are single runs on 32 quiet cores. The two commits also differ by other work on the round.
+
+| Stagers; feeders | Commit | The start, s | Versions a second: just after it; later | The leader's ms a version, likewise | Busiest thread | Most sockets |
+|---|---|---|---|---|---|---|
+| 512; 4,096 | d1389dd7, before | 33, with six terms | 4.3 | 205 | 0.94 | 177 |
+| | 55f43d67 | 15 | 5.7; 7.0 | 150; 123 | **0.91** | 181 |
+| 2,048; 8,192 | 55f43d67 | **Not over in 60,** with 21 terms | | | | |
+
+In the second run, all were back 5 s after the leader's death, and the keeper had 158 sockets then. With a row dead, 6.2 versions came a second. A whole row, with both relays, took at most 0.2 of a core, and etcd's busiest thread 0.04.
+
+**At full size the keepers keep replacing their leader.** When the third run gave up, 94 versions had been made, but only 1,690 stagers and 49 feeders were being heard. We did not trace which rule replaced it.
+Twelve processes played each role, so the puppets' own delays may have a part.
 
 ## What it showed, and what was changed
 
