@@ -17,7 +17,8 @@ Links have 200 Gbit/s, and a gradient takes 500 ms, varying by 5%. *One of each*
 So 512 calm nodes keep 0.95 of the pace of 8, and the target of 0.9 is missed with faults. Most rounds then take their usual 0.56 s, and the loss is in a few that take 0.4 to 0.8 s more.
 That is about what a pause takes to be noticed, by heartbeats that come every 0.16 s and a patience that grows by 0.4 s at 100 M. Rows now [find pauses themselves](strikes.md), which these figures are too early for.
 
-With that, 512 nodes at 1 M kept 0.83 with one of each. At 1.3 B and 1 s of compute, 8 nodes kept 0.85 in calm and 0.27 with one of each, over 6 rounds.
+With that, 512 nodes at 1 M kept 0.83 with one of each. At 1.3 B and 1 s of compute, 8 nodes kept 0.85 in calm and 0.27 with one of each, and 512 calm nodes 0.82, over 6 rounds each.
+No case of 2,048 nodes was finished.
 
 **Why it is coarse.** A real large model has thousands of slices, and a round of 512 nodes would be millions of messages. So each owner has at most four. A round still takes 15 to 60 s of a core at 512 nodes.
 
