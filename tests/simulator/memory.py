@@ -35,6 +35,9 @@ class Memory:
 
     slot = scratch = take
 
+    def file(self, nbytes: int, warm: bool = False) -> Bytes:
+        return self.take(nbytes)
+
     def locate(self, array: np.ndarray[Any, Any]) -> int:
         offset = array.ctypes.data - self._start
         if not 0 <= offset < CAPACITY_BYTES:
