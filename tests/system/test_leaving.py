@@ -148,18 +148,25 @@ def test_another_thread_that_closes_leaves_the_model_to_the_loop(site):
     assert trainer.step(loss).status == "missed" and list(batches) == []
 
 
-def test_a_write_to_the_gradient_during_an_update_never_reaches_the_stagers_mean(site, monkeypatch):
+@pytest.mark.parametrize("has_hook", [False, True])
+def test_a_write_to_the_gradient_during_an_update_never_reaches_the_stagers_mean(site, monkeypatch, has_hook):
     def install_and_meddle(self, *arguments):
         install(self, *arguments)
         if (grad := self.parameters[0].grad) is not None:
+            written.append(grad.clone())
             grad.fill_(1234.5)  # as a backward pass on another thread would
         seen.append(trainer._driver._memory[: 64 << 20].tobytes().count(marks))
+        if grad is not None:
+            grad.copy_(written[-1])  # or the repeat would differ, and the step would raise
 
-    (model, _, trainer), install, seen = site.join(), Gradients._hand_out, []
+    (model, optimizer, trainer), install, written, seen = site.join(), Gradients._hand_out, [], []
+    if has_hook:  # without one, the mean never becomes a parameter's own `.grad`
+        optimizer.register_step_pre_hook(lambda *_: None)
     marks = torch.full([2], 1234.5).numpy().tobytes()
     monkeypatch.setattr(Gradients, "_hand_out", install_and_meddle)
     train(model, trainer, 1)
     assert seen == [0, 0]  # the update, and its repeat
+    assert bool(written) == has_hook
 
 
 def test_close_raises_if_the_last_replica_was_changed_and_saves_it_as_it_was(site):
