@@ -58,3 +58,15 @@ a pause in mid-transfer. In the last run a pause fell inside a `put`, which the 
 - **`BeginStep` with a timeout of 1 s never returned** from a stopped writer. `silence_s` is an alarm instead.
 - **`import adios2` imports PyTorch** if it is installed. The bridge hides it.
 - The bindings fail on `long double` attributes, which is how openPMD-api's Python writes `position`. Those are read [through its C bindings](bugs/bug-417-long-double-attributes.md).
+
+## Pauses under each of the writer's settings
+
+`python -m benchmarks bridge` pauses a bridge for 2 s, six times, under a writer of 64 MB every 0.4 s. In one run at commit c02ffbe:
+
+| The writer | Its usual step | Its longest step in a pause | Pauses that stalled it | Steps skipped, of 76 |
+|---|---|---|---|---|
+| `Discard`, `QueueLimit = 2` | 40 ms | 1,623 ms | 3 of 6 | 9 |
+| `Block`, `QueueLimit = 2` | 37 ms | 1,624 ms | 6 of 6 | 0 |
+| No `QueueLimit`, which is the default | 34 ms | 1,622 ms | 2 of 6 | 0 |
+
+Those stalls lasted until the pause ended. The bridge's own longest `put` was 7 ms, but for one that a pause fell into. So give bridges cores of their own.

@@ -118,3 +118,43 @@ another, as an ensemble's do, made each fate and each compaction read every earl
   That has not been timed at such a size.
 - A compactor that hangs without dying is noticed only when the term ends.
 - `headrace run` and the Slurm job's first process still ask for the overview at the end, for the verdict. That reads at most a small ledger, or the last 10 s or so of a large one.
+
+## How it runs
+
+Each time that 32 MB of segments have been filed (`ledger.compact_after_mb`), or 512 segments, the leader has them
+*compacted* into one more **part** of the archive. A process of its own does that, at low priority unless it has fallen behind, and no round waits for it.
+
+| File | Holds |
+|---|---|
+| A part's claims (Parquet) | A row for each put, with every range of its priorities that a row or a receipt names |
+| A part's events | Its versions with their contributions, commits, scores, trainers' events and so on |
+| The summary | What a fate rests on besides its put's claims: who was lost, which versions were restores, each incarnation |
+| The manifest | The names of all these. The commit pointer names it. |
+
+The archive holds what the records say, not fates, so a restore, a loss or a late event batch changes fates as it always did. Of the
+segments it leaves out only what was there for watchers and for the keeper's own log state.
+
+1. The compactor writes new files, which nothing names yet.
+2. The keeper stores each on a majority of the keepers, as it does a segment.
+3. One swap of the commit pointer names the new manifest.
+4. Each keeper fetches what it lacks. It deletes the segments and replaced files 10 s or more later, and only if it has read a good copy of the whole
+   archive on its own disk, its own `head.json` names it, and etcd has confirmed the commit pointer.
+
+A crash before step 3 leaves some files that the next keeper's clean-up deletes, and the segments are compacted again. If
+compaction fails, the keeper's log says why, the segments stay, and it tries again in 30 s. Step 1 of the next generation may
+overlap steps 2 and 3 of this one, but generations are named strictly in order.
+
+**What the compactor needs.** At the target's rate it keeps a little under one core busy, in bursts on up to 6 threads, and holds about 0.6 GB.
+A backlog takes no more memory than that of its largest part: the compactor works off at most 8 parts in a generation, one at a time, each of at most
+twice `compact_after_mb` or 16 million ranges. Shrinking takes about as much as an audit. If it ever holds over 4 GiB, the keeper ends it and logs that.
+It needs the native decoder to keep up with the target, and says so in the keeper's log if that was not built (it takes a C compiler and zlib's headers).
+
+**Shrinking.** By default all detail is kept. With `ledger.shrink_after_s`, parts older than that keep each sample's state and
+reason, and lose its version: `Fate.version` is `None`, the tables have a null, and `--versions` does not find it. Totals, bias, open
+ranges, the process that a crash loss names, and the list of versions with their contributions stay as they were. Parts shrink up to 16 at a
+time, in the course of a compaction, and only once a commit has put their versions beyond any restore. It cannot be undone.
+
+**Checking the copies.** Every keeper reads its copy over and over at `ledger.scrub_mb_s`, with a minute's rest between passes, and
+replaces a damaged file with another keeper's. If none has it, the log names it, and it stays where it is. `mark.json` says up to which segment the
+copy was whole and where the scrubber is, so a restart reads only what was filed since. Files that have gone missing are
+seen from the directory's listing, and fetched at once.

@@ -120,3 +120,10 @@ No setting was changed. `--snapshot-count` is already 500, so it governs a tenth
 50,000 swaps, but crept no less (1.5 to 4.1 MiB from 10,000 on, against about 3), and took a tenth more CPU.
 
 Soaks later failed on this, and [two settings now keep it level](high-water-marks.md#the-cure). One of them does lower the 5,000 entries, to 1,000.
+
+## What a keeper believes, and when it exits
+
+**Reading etcd** (`storage/etcd/checked_store.py`). The pointer is stored with a checksum, and carries the checksum of all other keys. A keeper that has just started believes only what a majority of members say alike.
+Later, one member's answer will do if it is sound and no older than the pointer that the keeper knows. The swap that begins a term counts only once a majority are seen to have it. A member that answers wrongly is passed over, and its own keeper has it replaced by a copy of the others.
+
+**Exiting.** Once the run has closed, each keeper checks its copy afresh, and its heartbeats say whether that is whole. Keepers stay until all are, or until none is getting any further.

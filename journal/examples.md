@@ -65,3 +65,22 @@ The `examples` extra adds about 580 MB and 27 s to an environment that has PyTor
 of CUDA. neuraloperator requires wandb, and wandb 0.32 requires opentelemetry 1.43 or later, while torchft needs 1.39.1.
 Installing the `peers` extra afterwards left both importable, but `pip check` failing. wandb 0.28.1 needs no opentelemetry, so
 `constraints.txt` stops there. The extra itself has no cap, since only the benchmarks need torchft.
+
+## The scan's figures for each held-out member
+
+The table has the mean squared error of the three fields, as *model / persistence*, over eight rollouts of each held-out member. Those are for `SEED=0`, as is the picture.
+In brackets is how many times better than persistence the model was: the least and the most for seeds 0, 1 and 2.
+
+| Held-out c<sub>1</sub> | t = 0.5, one step | t = 2, as trained | t = 4 | t = 12 |
+|---|---|---|---|---|
+| 0.13 | 0.154 / 4.38 (25-29) | 0.95 / 16.4 (14-18) | 4.06 / 22.1 (4.6-5.4) | 22.3 / 29.0 (1.2-1.3) |
+| 0.35 | 0.048 / 2.08 (39-43) | 0.25 / 10.6 (38-43) | 1.02 / 14.3 (12-14) | 13.5 / 16.8 (1.2) |
+| 0.62 | 0.026 / 1.22 (39-56) | 0.15 / 7.49 (41-62) | 0.68 / 11.2 (14-20) | 10.2 / 13.8 (1.3-1.4) |
+
+- **It beats persistence at every step, but has no skill beyond t = 7 to 10.** From there, predicting zero everywhere has the smaller error.
+  Persistence is itself worse than that from about t = 1.5, so the last column shows only that the rollouts stay bounded.
+- **It uses c<sub>1</sub>.** Told one that is wrong by a factor of 4, its error at t = 2 is 3 to 10 times larger.
+- **This is interpolation.** Each held-out c<sub>1</sub> lies between others that were trained on. Nothing here tests one beyond the scan.
+
+A run took 160 to 190 s on a busy machine, made about 2,000 versions, and blocked no rank for more than 30 ms. Of 2,904 windows, 2,457 were used and
+351 held out. The other 96 are each member's last four, which are dropped as `no_target`. Every audit passed.

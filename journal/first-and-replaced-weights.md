@@ -37,3 +37,21 @@ and would empty the reservoirs (I13), which are the only way to learn those step
 A command that goes back to one of the run's own checkpoints would know better.
 
 A wrong guess: I took a `VersionRun` with no `restores` for the sign of training. Updates extend the run of the restore before them, and the simulator's P2 check caught it.
+
+## The rules, as the leader applies them
+
+A new trainer whose fingerprint is not the run's is refused, unless none with the run's is attached, or has held a version on a live stager. Then it waits,
+and the leader takes its fingerprint once the current version is a commit's state, after a restore if need be. Its replica loads that state as it is, and
+changes the settings as part of the next update. No replica applies an update that names another fingerprint than its own (I3). See [the journal](habits.md#other-hyperparameters).
+
+*First weights* are a script's own. They are stored like version 0's, and one swap makes them the next version, which restores itself, with its commit and its model.
+No round is planned while that swap is on its way, and until it lands the run is as it was. They are taken only at a saved version, while no trainer is active,
+and no absent trainer or unreached node is waited for (I20). Every commit says which first weights it was trained from, so the choice rests on nothing that a crash forgets (`protocol/replica/first_weights.py`):
+
+| A new trainer | Then |
+|---|---|
+| has a higher `replace_weights` than the commit | Its weights are taken, also in a trained run (C4). |
+| comes to a trained run, or has the run's weights and settings | It loads. |
+| has another model, or the same weights with other settings; or the run has closed since it took its own | Its weights are taken. |
+| has the commit's `HEADRACE_JOB`, or `HEADRACE_JOIN=1`; was attached when the run took its own; or finds a live holder | It loads. |
+| is any other | It is refused. |

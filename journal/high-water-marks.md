@@ -136,3 +136,9 @@ the heap with more free pages between the used ones, which the goal does not cou
 
 What Go holds is etcd's own report, and not the kernel's. If a member never answers, the soak falls back on resident memory. Wider allowances for etcd, or a slope fitted to the
 last third, were not tried: the first would hide a leak of that size, and the queues are first used in steps, at faults, which can come at any time.
+
+## Where it stands
+
+**An etcd member's resident memory rises from about 45 MiB to about 60, and was not seen above 67.** It allocates fixed queues as it starts, and first touches them at
+elections and lost links. So for etcd the soak counts [what Go's runtime holds](high-water-marks.md#the-padding-is-gone-and-the-rule-counts-what-go-holds), touched or not. That finds a planted
+leak as early as resident memory did. No whole soak has yet been run under this rule.

@@ -45,3 +45,20 @@ on a shared machine: 9.8, 10.7 and 7.3 s before, and 10.8, 9.3 and 9.2 s after. 
 
 `keeper/broadcast.py` chooses relays and fills in assignments, and `keeper/flow/admission.py` declares feeders lost and steers the keep
 rate. Both use a `Host`. One guard, for I12, is in the first. `LogWriter.submit` keeps a callback for each change, in the shell.
+
+## When a leader that is heard is replaced
+
+A leader that is heard is replaced in the same way if a standby is better placed:
+
+| The leader | How a standby knows |
+|---|---|
+| hears no stager with a trainer, or no feeder | Its heartbeats say so, and such a stager or feeder keeps calling the standby. A feeder is sent on to another feeder instead, if the leader hears one. |
+| hears no replica of the current version, while a node that may hold it is silent | Its heartbeats name the latest version that it has, and a stager with a later one keeps calling the standby. |
+| hears too few keepers, or has twice failed to call each stager that could give a checkpoint | Its heartbeats say for a second that it cannot commit, and the standby hears a majority. |
+| has led for a minute with a hung disk, on which it cannot compact the ledger | In the same way. |
+| is slow | A majority find its heartbeats held up or sent late over six times as much as another keeper's, or its syncs that much slower and over 10 ms (`protocol/log/slow_keepers.py`). A large run's leader may be later, by 0.5 ms for each stager. If such a keeper's member leads etcd, the leader's own takes over. Each such change puts the next off twice as long, up to an hour. |
+| takes no new calls | Callers come only to the standby, which then calls the other keepers (`keeper/knocking.py`). Twice in a row a majority answer, and the leader does not. |
+
+Neither such a stager nor feeders are a reason to take over for a keeper that led without reaching the trainers in the last two minutes (for the stager, plus `wait_for_node_s`). Feeders are none for any from 15 s before a stop's deadline, or once the last commit is due.
+
+A feeder with no place asks every keeper in about a second, without waiting for a silent keeper or feeder. Meanwhile it keeps its silent link and its overdue calls open, as the network may only be slow. Its silence counts only while the leader serves and its swaps get through.

@@ -78,3 +78,29 @@ It shared one set-up with `make test`. Now each has its own extra and its own st
 
 `headrace demo` must work from an installed wheel, and a second copy under `examples/` would drift. So its one home is
 `src/headrace/examples/turbulence/`, and it uses only `import headrace`.
+
+## What each file in a run's directory is for
+
+| | |
+|---|---|
+| `keeper-N/` | That keeper's etcd data, checkpoints, and the ledger's segments and archive. It holds no samples. |
+| `carry-over/` | The samples that were [saved at the last close](../docs/guides/long-runs.md), unless `carry_over_dir` names another place. |
+| `trace.json` | A few rounds' timeline, if `headrace trace` has been run. |
+| `lightning/` | Under Lightning, the list of the best checkpoints, and an empty lock file for each trainer that is in its `fit` or was killed there. |
+| `tensorboard/` | Scalars, if `headrace tensorboard` has been run. |
+| `reached-N.json` | How far that keeper saw the run get. It lies outside `keeper-N/`, so that the run starts neither afresh nor from a backup if that is lost. |
+| `former-keepers.json`, `begun` | For the next move: every address that the keepers have had, and that they have something to lose. |
+| `job.sbatch`, `jobs/`, `task-ends/` | The batch script; what each Slurm job told its nodes; a line for each task of the simulation's latest start that has exited. |
+| `finished-members` | A line for each member of an ensemble that exited with 0. The next launch strikes out those that the ledger shows a reason to run again. |
+| `exits.json`, `launcher.lock` | The record of the latest launch: how the user's programs exited, and whether the close is only a pause between two Slurm jobs. And the lock that a launcher holds. |
+| `retraining/` | The command that `headrace retrain` has given the launchers. A requeued job goes on with it, and a new launch runs its own. |
+| `starts.json`, `simulation.lock` | How often the simulation has been started and, if it has a job of its own, how that ended. And the lock of whoever runs it. |
+| `stop-asked` | `headrace stop` has been run since the latest launch, so a requeued job does not go on. |
+| `logs/NAME.names` | The names that a trainer chose for itself, by which its launcher knows that it took part. |
+| `logs/NAME.log` | Under `headrace run` or Slurm, each process's output. At 4 MB its end moves to `NAME.log.1`. |
+| `logs/bridge-RANK.attributes` | The attributes of the ADIOS2 stream that a bridge reads, [for its successor](../docs/guides/adios2-and-openpmd.md#units). It goes as the stream closes. |
+| `logs/overruns` | Only if a step broke the 500 ms: a line from each such rank, for the audit. At most 1 MB. |
+| `logs/NODE.feeder` | The id of that node's last feeder, so that the next, or a reader of the ledger, can [report one that was never heard of](../docs/ledger.md#open-ranges). |
+| `logs/headrace-*.starts` | A line for each rank that found no feeder on its node, so that it has an [open range](../docs/ledger.md#open-ranges) if none ever took its ring. At most 1 MiB a node. |
+| `logs/headrace-*.ends` | A line for each rank whose ending is not yet in the ledger. If the node's feeder is down or dies, the next reports them. Whichever has them filed removes the file. At most 1 MiB a node. |
+| `logs/headrace-*.left` | In an ensemble, the size of each ring that a finished member left with a paused feeder. The feeder removes the file as it wakes. At most 1 MiB a node. |

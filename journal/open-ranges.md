@@ -102,3 +102,36 @@ past the kill, it was none of 127 if the lost feeder had ranks on record, 21 of 
 A feeder with nothing to say writes no page, so an empty page now and then would narrow the second kind.
 
 Seed 305's kept records, judged again with the first of these readers, show no violation: 16 open ranges, and nothing unaccounted for.
+
+## The rules in full
+
+An **open range** is `(rank, incarnation, from_step)`: records from there on may never have left their node. There is one
+for each incarnation that did not close before its feeder ended, or that has a put with no `Offered` row. It starts at the
+last step on record, since that step may have had more kinds. One with a `Missed` row has a range from that step.
+
+`(rank, 0, 0)` says that the rank **may have had incarnations that the ledger never heard of**, at any steps. It says nothing about
+those that the ledger names. Where the ledger cannot know, it gives this range:
+
+| When | Who has it |
+|---|---|
+| An incarnation's last records are missing, as when it runs on past the close | That rank, which may have gone back to an earlier step since |
+| A rank found no feeder, and ended before one took its ring; or its ring was of another version | That rank |
+| A rank ended in an outage of the keepers, after some 250 rewinds in it | That rank |
+| The run has ended, or a feeder has without signing off | Each declared rank that was never heard of |
+
+With `simulation.ranks` left at 0, the ledger cannot list the ranks that it never heard of. It then has the single range `(-1, 0, 0)`,
+which stands for **every rank that it names nowhere**. Even a run with no fault has it, since a node that was cut off throughout looks
+the same as no node at all. Declare the ranks to be rid of it, as `headrace run` does.
+
+A feeder that never reached a keeper is known only by `logs/NODE.feeder`. Its successor reports it. If it had none, whoever reads a run that has closed
+or crashed finds that file, and puts that node in doubt, unless that feeder exited in order with no rank served. That goes for one started after the close too. 
+
+A rank that finds no feeder as it opens, or whose number is beyond `simulation.ranks`, appends a line to `logs/headrace-*.starts`, its node's notes. The node's
+next feeder files them in the ledger, and whoever reads a run that has ended looks at them too. If a node never has a feeder that reaches a keeper, these two files are all that shows
+that it ran. Read the ledger where they are, or copy them into `logs/`.
+
+Where numbers are equal or missing, a start is the later if it was alive after the last news of the other: on the same node, or once that news was in the ledger.
+Otherwise the worse counts: failed before running, and running before finished. `headrace status` then says that the rank is *in doubt*. Run it again to settle that, or use `headrace stop`.
+
+A rank's ending is noted in `logs/headrace-*.ends` until the ledger has it: by its feeder, or by the rank if no feeder answers as it closes. If the feeder is down or dies, the next one there reports the note. The rank has then ended, and keeps its open range.
+If no feeder had read it at all, whatever it put is lost, and `headrace status` says *a rank never read*.

@@ -261,3 +261,28 @@ The fixes since then have brought these, each to keep data from being lost:
 | P4 | A commit may be half an interval late while one replica alone has computed it. The waits for a replica have ends, after which its training is undone. | C4, V11 |
 | P4 | With no stager, or no leader for 8 s, a trainer whose version is committed leaves with only a warning. | C12 |
 | P1, 500 ms | A freeze of the rank is inferred, and does not count towards `deadline_ms`. | B1 |
+
+## Which test checks which promise
+
+| Promise | Simulator | Judge | Tests |
+|---|---|---|---|
+| P1 | `p1` | `pace` | `producer/test_ring`, `test_faults`, `test_conformance`; `system/test_stream` |
+| P2 | `p2` | `ledger`, `reasons`, `buffers` | `ledger/test_fates`; `stager/test_replay_buffer` |
+| P3 | `p3` | `versions` | `trainer/test_replica` (refusing an optimizer); `protocol/test_vote`; `system/test_accidents` |
+| P4 | `p4` | `commits` | `ledger/test_reading`; `check/test_planted` (no good copy); `etcd/`; `slurm/` (a requeue on other hosts) |
+| P5 | `p5` | `gradients` | `system/test_membership` |
+| Held out | `held_out` | `held_out` | `system/test_held_out`; `ledger/test_held_out`; `trainer/test_evaluation` |
+| It remembers | `test_carry_over` | `remembering` | `protocol/test_remembering`; `stager/test_whole_run`; `system/test_carry_over` |
+| No disk, nothing left | | `check/cluster/gauges.py` | |
+| Exact bytes | | `samples` | `producer/test_conformance`; `trainer/test_batch` |
+| Tiles, bunches and pairs | | `samples`, `reasons` | `meshes/`; `producer/test_declared` |
+| Windows | `test_windows` | | `windows/`; `producer/test_chains` |
+| The Parquet tables | | `tables` | `ledger/test_export`; `system/test_export` |
+| It lasts; compaction loses nothing | `test_compaction` | | `ledger/test_archive`; `storage/test_ledger_repair`; `system/test_compaction`; `python -m benchmarks ledger` |
+| Flat over time | | `python -m benchmarks soak` | |
+| Few sockets, bounded | | `processes`, at up to 16 nodes | Growth with scale is only measured, by `python -m benchmarks topology` |
+| The secret; no pickles | | | `hostile/`; `transport/test_hostile` |
+| It recovers | Progress after healing | `check/story.py` | `simulator/test_cuts` |
+
+`python -m benchmarks chaos` deals the check's aimed faults one by one, and times each recovery. Each is aimed at one moment drawn by chance,
+so most pairs of fault and moment are left to the simulator. Neither cuts between the processes of one node, loses data on more than one keeper, or moves etcd's wall clock.

@@ -60,3 +60,19 @@ batch, the keeper waits for it once in twelve rounds, so that it still contribut
 
 The plan now comes before the gradients, and sitting out and shrinking work otherwise: see [streamed-round.md](streamed-round.md) and
 [finishing-together.md](finishing-together.md).
+
+## What ends each wait
+
+| Who waits | For what | It ends when |
+|---|---|---|
+| A plan | a stager's slices | that stager is suspected, for as long as the round has wasted, or is quarantined. It is owed no slices itself then. |
+| A trainer with diverged weights | its verdict | the state goes on record, which the leader sees to if no partial sum can count |
+| A share | its version's digest | that is on record, as it is with the next version at the latest |
+| A joiner | a snapshot | its donor has no replica that can reach that version, and the leader names another |
+| A trainer that is leaving | a commit | at once if it is blank, or with the leader's answer, and otherwise after `leave_timeout_s`. It raises unless its version is saved. If all donors are leaving, they are asked for the version that they hold. |
+| One whose version is committed | `LeaveAnswer` | its stager is gone, or no leader has answered in 8 s and the time to read the file. If it has heard that the checkpoint is damaged, it waits as for a commit. |
+| A drain or the close | a stager that joins and cannot be called | it dies. Its successors are not waited for. |
+| A vote, a restore or a drain | an absent trainer | it answers or dies, or `wait_for_trainer_s` has passed |
+| A trainer that sits out a round | the next version | that comes, or its stager lifts the deadline because the round needs a gradient, also if its first one has missed |
+| A run | a sample that kills its trainers | three have died with it, and it is dropped as `fatal` (`stager/samples/deaths.py`). A death while its batch is copied counts too (`stager/training/marks.py`) |
+| A drain | the last fresh samples | they are taken back from a trainer that leaves a `Probe` unanswered and handed to a stager with an active one, and a loop that holds them gets replays to fill its batches, also if it has just missed, which gives it its turn back |

@@ -104,3 +104,16 @@ They were not built. These measurements bear on them.
 - What strikes would add is quick notice in a large grid, where the leader cannot afford quick heartbeats. A row's relay could send those pulses and only report,
   which needs no change to what is safe. Try that first.
 - Any rule of lateness needs the three guards above against false alarms: a known culprit first, the others' lateness, and queues that differ by design. A row sees too little for the second.
+
+## The steps and their thresholds
+
+Each slice carries the time at which it was queued, and its receiver works out its *transit* (`protocol/round/transits.py`). A transit is late if it takes over twice the usual time, or eight times where that is over a quarter of a gradient's.
+Of its two ends, the one that is late with more peers is blamed, if those are two or all that it has, so a link that is bad only one way is found too. If all links are slow, none is late.
+Late transits and silences add to a stager's *debt*, as do waits for its gradients once it is relieved, less an allowance and less what the others are late by. Whenever that reaches 0.2 s, or a quarter of a round if that is more, the stager goes down a step (`protocol/round/slow_nodes.py`).
+
+| Step | Allowance | What it means | For how long, at first |
+|---|---|---|---|
+| *relieved* | 3% of the time | It owns no slices, and is no relay and no checkpoint's donor, unless there is nobody else. Its gradients count. | 8 s, or 200 rounds |
+| *sidelined* | its share of the nodes, if that is more | It is sent no samples, and hands on those that it has if the stream ends. No plan names its partial sums, and no round waits for it, unless nobody else has a gradient or a drain needs its samples. | until it has kept up for 1.5 s, or 4 rounds |
+
+A round counts here for at most twice a gradient's time. One that is overdue is judged before it ends, and a stager that is late twice in it goes down both steps at once. A sidelined stager still sends its slices and is sent the mean, which shows when it has mended. Each relapse doubles a step's time, up to 64 times. Fewer than half of the stagers are ever slow.
