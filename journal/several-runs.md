@@ -22,7 +22,7 @@ Only the last was built. The others were rejected on paper, so they have no figu
 ## The rules, and why each is there
 
 - **Half the ring.** A ring has room for three steps, or 64 MB. Above half of that, the oldest entries are taken from whoever still holds them, but only if another run has finished with them.
-  So runs that are all behind keep the whole ring, as one does alone. Nothing is taken within half a step of its put, or in a tight ring the first run to finish would cut the others short.
+  So runs that are all behind keep the whole ring, as one does alone. Nothing is taken until a while after another run has finished with it, or the first run to finish would cut the others short.
   The feeder does not know the limit that a rank has set itself, so a put that was cut as `ring_full` also counts as pressure.
 - **Slots are taken too.** Data comes back when it is dropped, but a slot only when its rows are durable, which never happens under paused keepers. After 4,096 slots the others would starve.
   So those go back early, and two words in the ring say from which step. Only if the feeder then dies does that become an open range.
@@ -47,6 +47,24 @@ The rank runs the same code and copies the same bytes either way. So I suspect t
 - A put that a run had passed over kept its slot for another run's sake, while its data went back to the rank. An heir would have sent those bytes. I found that by reading; the put is now marked.
 - The first benchmark had batches of 64, and its "fast" runs used only 1,512 to 1,660 of the stream's 2,048 samples a second. It measured the time of a version on shared cores and one disk:
   0.925 to 0.939 with four runs and no fault at all, and a `goodput_kept` of 0.899, 0.934 and 0.950. With batches of 256, those runs use the whole stream, so a lost sample shows.
+
+## What a second tester found
+
+Real ranks noted every put, and each run's trainer checked every byte, while processes were killed and paused. The seeded test had seen none of these, since it plays neither `Outlets` nor the launchers.
+
+| What happened | Why | Now |
+|---|---|---|
+| The first run trained on 282 samples of zeros, and its audit passed. Its stager had been paused for the stream's last 1.5 s. | The other run had finished with the ring and left. A ring that was no longer shared was wiped as soon as *any* run was done with it. | It is wiped when it holds no data, or every run is done. |
+| A slow run lost its last samples as `lagged`, though the simulation had ended. | The ring of a rank that had gone was taken after 5 s, which is meant for ensembles. | Only once another rank has come since. |
+| After `headrace stop` on the first run, the other had 56 samples `unaccounted`. | Its outlet signed off while its own run was open, with pairs still waiting for targets. | They are dropped as `run_ended`. |
+| Pauses and kills of the feeder cost two healthy runs a sixth of their samples each, as `lagged`. | The grace counted from the put, so a backlog had none. | It counts from when another run finished with the entry. |
+| An eighth run that started with the others was never fed, and a deleted run kept its place. | Places were counted only once keepers answered, and `detach` needs the directory. | A place is taken at the start, and attaching clears those of deleted runs. |
+| A run whose launcher was killed was still linked when it got a simulation of its own. One whose first run was deleted and made again waited in vain. | Nothing looked. | The link is withdrawn; the stream ends as failed. |
+
+The grace was tried once each way, side by side on a loaded machine: a ring of 2 MB, five pauses and three kills of the feeder. Before, the first run used 26,794 samples and lost 6,826 as `lagged` and 2,731 as `ring_full`.
+After, it was 31,637, 1,012 and 4,105, of a stream 3% longer. So some of the loss only moves to the rank.
+
+Fortran ranks, the ADIOS2 plugin and the bridge each gave both runs the same samples, in one run each with no faults.
 
 ## Not done
 

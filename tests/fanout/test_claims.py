@@ -200,6 +200,26 @@ def test_a_run_that_lags_costs_the_others_nothing_and_its_own_records_say_so(lag
         assert all(step in fates for step in range(65, node.step))  # the heir records all that it is left
 
 
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_after_an_outage_of_the_feeder_the_first_run_to_catch_up_does_not_cut_the_other_short(is_killed):
+    node = Node(7)
+    runs = [node.attach(), node.attach()]
+    node.advance(3)
+    node.runs, claims, node.claims = [], node.claims, None
+    node.advance(12)
+    assert node.receipts[-1].dropped == {"ring_full": SAMPLES}
+    node.runs, node.claims = runs, claims
+    if is_killed:
+        node.restart_feeder()
+    for run in runs * 2:
+        run.work()
+        share_out(node.claims, {run.feeder: run.source for run in runs}, node.now, False)
+        node.now += 0.1
+    node.advance(3)
+    one, other = node.finish()
+    assert one == other and not total(one)["lagged"]
+
+
 def test_an_heir_never_sends_a_put_that_its_run_passed_over():
     node = Node(6, slots=512)
     unfiled, full = node.attach(), node.attach()

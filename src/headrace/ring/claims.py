@@ -5,9 +5,10 @@ to the rank once no run has a *claim* on it. The rank copies at the highest keep
 nest, each run takes a prefix of that.
 
 No run may hold up another. So once the ring is half full, a run loses its claim on the oldest entries that
-some other run has finished with. Samples that it had not sent are dropped as `lagged`. If only its rows are
-not durable, the slots go back all the same, and its marks say from which step: should the feeder die before
-those rows arrive, its heir gives that run an open range. journal/several-runs.md has the other designs.
+some other run finished with a while ago. Samples that it had not sent are dropped as `lagged`. If only its
+rows are not durable, the slots go back all the same, and its marks say from which step: should the feeder die
+before those rows arrive, its heir gives that run an open range. journal/several-runs.md has the other
+designs.
 """
 
 from dataclasses import dataclass, field
@@ -22,6 +23,7 @@ from headrace.ring.layout import AttachedMarks, ChunkEntry, Entry, PutEntry, Rel
 from headrace.ring.reader import Place, RingReader
 
 FIRST_STEP_S = 2.0  # until the time between steps is known
+GRACE_S = 1.0  # for which a run may be behind another in a ring that fills slowly
 LEFT_S = 5.0  # for which a run may keep from the others the ring of a rank that has been replaced
 
 Chunks = list[tuple[int, ChunkEntry]]
@@ -36,6 +38,7 @@ class ClaimedEntry:
     slots: int = 1
     chunks: dict[int, tuple[int, set[RingReader]]] = field(default_factory=dict)  # bytes, and who needs them
     staged: bool = False
+    overtaken_at: float = inf  # when some run was first seen to need none of its data
 
     @property
     def holders(self) -> set[RingReader]:
@@ -56,7 +59,8 @@ class RingClaims:
         self._step: tuple[int, int] | None = None
         self._step_bytes = self._most_step_bytes = 0
         self._step_began_at, self._step_s, self._put_at = inf, FIRST_STEP_S, 0.0
-        self._was_full = False  # the rank has lately found no room
+        self._was_full, self._full_until = False, -inf  # the rank has lately found no room
+        self._touched: dict[int, ClaimedEntry] = {}  # since the last look for laggards
         self._known = max(0, first.last_published)
         for place in first.unsettled(self._known):
             self._enter(place)
@@ -80,6 +84,7 @@ class RingClaims:
         header[ring.BESIDE] = self._ring.header[ring.FEEDER]
         reader.use_marks(marks)
         reader.sharing, self._readers[reader] = self, marks
+        self._touched |= self._entries
         for entry in self._entries.values():
             if entry.place.serial > reader.joined:
                 entry.waiting.add(reader)
@@ -162,6 +167,7 @@ class RingClaims:
         if entry := self._by_chunk.get(chunk_slot):
             nbytes, holders = entry.chunks[chunk_slot]
             holders.discard(reader)
+            self._touched[entry.place.serial] = entry
             if not holders:
                 del entry.chunks[chunk_slot], self._by_chunk[chunk_slot]
                 self.held_bytes -= nbytes
@@ -177,8 +183,9 @@ class RingClaims:
             self.free(reader, slot)
         entry.waiting.remove(reader)
         entry.staged |= staged
+        self._touched[serial] = entry
         if not entry.waiting:
-            del self._entries[serial]
+            del self._entries[serial], self._touched[serial]
             self._held_slots -= entry.slots
             if 0 <= entry.place.slot < self._ring.slots:
                 self._first.give_back_entry(entry.place, entry.staged)
@@ -188,22 +195,31 @@ class RingClaims:
         self.catch_up()
         first, found = self._first, dict[RingReader, float]()
         room = max(ring.LEAST_ROOM_MB * MB, first.reserved_bytes, ring.STEPS_OF_ROOM * self._most_step_bytes)
-        allowed = 0 if is_replaced or self._was_full else min(room, first.capacity_bytes) // 2
-        self._was_full = False
+        half = min(room, first.capacity_bytes) // 2
+        # After a pause of the feeder all runs are behind, and the first to catch up must not cut the others
+        # short. They get a third of the time in which the other half fills.
+        grace_s = max(self._step_s / 2, min(GRACE_S, self._step_s * half / max(1, 3 * self._most_step_bytes)))
+        while self._touched:
+            if len((entry := self._touched.popitem()[1]).holders) < len(self._readers):
+                entry.overtaken_at = min(entry.overtaken_at, now)
+        if self._was_full:
+            self._was_full, self._full_until = False, now + 2 * grace_s
+        allowed = 0 if is_replaced or now <= self._full_until else half
         nbytes, slots = self.held_bytes - allowed, self._held_slots - self._ring.slots // 2
         due_at = now - (LEFT_S if is_replaced else self._step_s / 2)
         for entry in self._with_data.values():
             if nbytes <= 0 or entry.put_at > due_at:
                 break
             if len(holders := entry.holders) < len(self._readers):
-                found |= dict.fromkeys(holders, nextafter(entry.put_at, inf))
+                if entry.overtaken_at <= now - grace_s:
+                    found |= dict.fromkeys(holders, nextafter(entry.put_at, inf))
                 nbytes -= sum(size for size, _ in entry.chunks.values())
         for entry in self._entries.values():
             if slots <= 0 or entry.put_at > due_at:
                 break
             if len(entry.waiting) < len(self._readers):
                 slots -= entry.slots
-                for reader in entry.waiting:
+                for reader in entry.waiting if entry.overtaken_at <= now - grace_s else ():
                     found[reader] = max(found.get(reader, 0.0), nextafter(entry.put_at, inf))
         return found
 
