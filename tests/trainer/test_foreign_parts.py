@@ -137,7 +137,23 @@ def in_a_generator(slow):
     return lambda: next(values)
 
 
+def under_a_key(slow):
+    store = {"inner": {"kept": slow}}
+    return lambda: store["inner"].get("kept")
+
+
+def under_a_computed_key(slow):
+    kept = {"rate": 1, "ab": slow}
+    return lambda first="a": kept["rate"] and kept[first + "b"]
+
+
+def in_a_log_that_is_read(slow):
+    store = types.SimpleNamespace(kept=[slow])
+    return lambda: store.kept.append(0) or store.kept[0]
+
+
 KEEPERS = [
+    *(under_a_key, under_a_computed_key, in_a_log_that_is_read),
     *(in_a_closure, in_a_global, in_a_module, in_a_class, in_a_slot, in_a_generator),
     lambda slow: lambda kept=slow: kept,
     lambda slow: functools.partial(lambda kept: kept, slow),
@@ -201,6 +217,32 @@ def beside_an_average():
     run.warmup, run.data = 5, np.broadcast_to(0.0, 1 << 40)
     script.scheduler = schedules.LambdaLR(script.optimizer, lambda n: min(1, n / run.warmup, len(run.data)))
     return script
+
+
+def test_what_else_a_script_keeps_among_its_settings_or_only_logs_is_no_state():
+    script, log = Script(), types.SimpleNamespace(steps=[])
+    shared = {"schedule": {"warmup": 5, "mean": torch.zeros_like(script.model.weight)}, "rates": []}
+    shared["average"] = copy.deepcopy(script.model)
+
+    def factor(step):
+        log.steps.append(step)
+        shared["rates"].append(step / shared["schedule"]["warmup"])
+        return min(1, step / shared["schedule"].get("warmup", 1))
+
+    script.scheduler = schedules.LambdaLR(script.optimizer, factor)
+    script.train(range(2), replica := script.replica())
+    shared["best"] = copy.deepcopy(script.model.state_dict())
+    script.train(range(2, 4), replica)
+    assert script.scheduler.last_epoch == log.steps[-1] == 4
+
+
+def test_nor_is_an_array_that_holds_no_numbers():
+    script = Script()
+    others = [np.array([None]), np.zeros(1, "M8[D]"), np.zeros(1, [("a", "f4")]), nn.LazyLinear(3)]
+    others.append(script.model.weight.detach().to("meta"))
+    script.scheduler = schedules.LambdaLR(script.optimizer, lambda step: step / len(others))
+    script.train(range(2), script.replica())
+    assert script.scheduler.last_epoch == 2
 
 
 def test_so_is_a_schedulers():

@@ -93,7 +93,9 @@ class UnsavedState:
 
     def _is_data(self, value: Any) -> bool:
         """Not a flag, as PyTorch's own load adds some."""
-        if isinstance(value, Tensor | np.ndarray):
+        if isinstance(value, Tensor) and (nn.parameter.is_lazy(value) or value.is_meta or value.is_nested):
+            return False
+        if isinstance(value, Tensor) or (isinstance(value, np.ndarray) and value.dtype.kind in "biufc"):
             return math.prod(value.shape) <= self._most_elements
         return isinstance(value, int | float | np.number) and not isinstance(value, bool)
 
@@ -116,7 +118,8 @@ class UnsavedState:
         return is_own or isinstance(value, SimpleNamespace)
 
     def _weights_like(self, value: Any) -> list[Tensor]:
-        is_real = isinstance(value, Tensor) and (value.is_floating_point() or value.is_complex())
+        is_tensor = isinstance(value, Tensor) and self._is_data(value)
+        is_real = is_tensor and (value.is_floating_point() or value.is_complex())
         if not (is_real and value.dim() and value.layout is torch.strided):
             return []
         return [each for each in self._stepping.gradients.parameters if each.shape == value.shape]
@@ -138,5 +141,6 @@ def _unsaved(holder: Any, name: str) -> HeadraceError:
     who = "The optimizer" if isinstance(holder, Tensor) else type(holder).__name__
     return HeadraceError(
         f"{who} is not reproducible, as it keeps `{name}` outside its state_dict, where a trainer that joins "
-        "or resumes would lack it: save it in state_dict, and restore it in load_state_dict."
+        "or resumes would lack it: save it in state_dict, and restore it in load_state_dict. If it only "
+        "serves a log, keep it in the loop, or append to a list."
     )

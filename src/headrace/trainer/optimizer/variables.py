@@ -2,19 +2,20 @@
 
 They are closures, globals, default arguments, a generator's locals, and attributes of classes, modules and
 other objects. The script shares many of those, and keeps other things there, such as an average of the model.
-So only names that the step's code mentions are followed, and the code of other libraries is not read.
+So only the names and keys that the step's code mentions are followed, and the code of other libraries is not
+read. A list that is only appended to is a log, which cannot act on a step.
 """
 
 import dis
 import sys
 import sysconfig
 from collections import ChainMap, deque
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from functools import cache, partial
-from itertools import count, pairwise
+from itertools import count
 from types import CodeType, FunctionType, GeneratorType, MemberDescriptorType, MethodType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 from torch import nn
 
@@ -26,6 +27,7 @@ _LIBRARIES = tuple(sysconfig.get_path(each) for each in ("stdlib", "purelib", "p
 Path = tuple[
     Any, ...
 ]  # a holder's `id`, and the names that lead from it: a load may replace what lies between
+Use = Literal["whole", "by key", "appended to"]
 
 
 class Variable(NamedTuple):
@@ -40,12 +42,13 @@ class Variables:
         self._packages = {package_of(type(each)) for each in holders} - {"torch", "headrace"}
         self._longest = 1024 + 4 * len(parameters)  # a longer list is the script's data, and is not read
         self._names = set(ENTRIES)
+        self._uses: set[tuple[str, Use]] = set()
 
     def find(self) -> list[Variable]:
         while True:
-            known = len(self._names)
+            known = len(self._names), len(self._uses)
             found = self._walk()
-            if len(self._names) == known:  # or an object may have been passed before its attribute was named
+            if (len(self._names), len(self._uses)) == known:  # or something was passed before it was named
                 return found
 
     def _walk(self) -> list[Variable]:
@@ -53,8 +56,8 @@ class Variables:
         owners: list[tuple[Any, Path, Any]] = [(each, (id(each),), each) for each in self._holders]
         entered = {*map(id, self._holders)}
         for holder, way, owner in owners:
-            for name, value in self._entries(owner).items():
-                path, values = (*way, name), self._contents(value)
+            for path, value in self._read_of(way, self._entries(owner)):
+                values = self._contents(value)
                 for each in values:
                     if id(each) not in entered and not isinstance(each, _PLAIN):
                         entered.add(id(each))
@@ -62,6 +65,19 @@ class Variables:
                 if owner is not holder:
                     found.setdefault(path, Variable(holder, path, [])).values.extend(values)
         return [*found.values()]
+
+    def _read_of(self, way: Path, entries: dict[str, Any]) -> Iterator[tuple[Path, Any]]:
+        """Of a dictionary that is only ever given literal keys, such as the settings, only those entries."""
+        for name, value in entries.items():
+            is_whole = (name, "whole") in self._uses
+            if (name, "by key") in self._uses:
+                if is_whole or not isinstance(value, dict) or name in way:
+                    yield (*way, name), value
+                else:
+                    named = {key: each for key, each in [*value.items()] if key in self._names}
+                    yield from self._read_of((*way, name), named)
+            elif is_whole or (name, "appended to") not in self._uses:
+                yield (*way, name), value
 
     def _contents(self, value: Any) -> list[Any]:
         found, entered = [value], set()
@@ -121,8 +137,9 @@ class Variables:
         return found
 
     def _named_in(self, code: CodeType, namespace: Mapping[str, Any]) -> dict[str, Any]:
-        names, variables = _names_in(code)
+        names, variables, uses = _names_in(code)
         self._names |= names
+        self._uses |= uses
         return {name: namespace[name] for name in variables if name in namespace}
 
     def _is_own(self, module: str) -> bool:
@@ -135,6 +152,7 @@ class Variables:
         return not (getattr(sys.modules.get(module), "__file__", None) or "").startswith(_LIBRARIES)
 
 
+_NO_USES = ("EXTENDED_ARG", "MAKE_CELL", "LOAD_CLOSURE")
 _CONTAINERS = (dict, list, tuple, deque, set)
 _PLAIN = (*_CONTAINERS, int, float, str, bytes, type(None))
 
@@ -144,19 +162,39 @@ def package_of(kind: type) -> str:
 
 
 @cache
-def _names_in(code: CodeType) -> tuple[frozenset[str], tuple[str, ...]]:
-    """The attributes that it and the functions inside it mention, also as for `getattr`; and the variables.
-
-    A variable that is only appended to is a log, which cannot act on a step.
-    """
+def _names_in(code: CodeType) -> tuple[frozenset[str], tuple[str, ...], frozenset[tuple[str, Use]]]:
+    """What it and the functions inside it mention: attributes and strings, variables, and their uses."""
     names = {*code.co_names, *(each for each in code.co_consts if isinstance(each, str))}
-    variables = [
-        each.argval
-        for each, following in pairwise(i for i in dis.get_instructions(code) if i.opname != "EXTENDED_ARG")
-        if each.opname.endswith(("_GLOBAL", "_DEREF")) and following.argval != "append"
-    ]
+    steps = [each for each in dis.get_instructions(code) if each.opname not in _NO_USES]
+    variables = [each.argval for each in steps if each.opname.endswith(("_GLOBAL", "_DEREF"))]
+    uses: set[tuple[str, Use]] = set()
+    for at, each in enumerate(steps):
+        if isinstance(each.argval, str):
+            after = at + 1 + _is_subscript(steps[at : at + 2])
+            uses.add((each.argval, _use_by(steps[after : after + 2])))
+        elif isinstance(each.argval, tuple):
+            uses.update((name, "whole") for name in each.argval if isinstance(name, str))
     for inner in code.co_consts:
         if isinstance(inner, CodeType):
             names |= _names_in(inner)[0]
             variables += _names_in(inner)[1]
-    return frozenset(names), tuple(variables)
+            uses |= _names_in(inner)[2]
+    return frozenset(names), tuple(variables), frozenset(uses)
+
+
+def _use_by(steps: list[dis.Instruction]) -> Use:
+    """What these two instructions do with the value that was loaded just before them."""
+    method = steps[0].argval if steps and steps[0].opname in ("LOAD_METHOD", "LOAD_ATTR") else None
+    if _is_subscript(steps) or (method == "get" and _is_literal(steps[-1])):
+        return "by key"
+    return "appended to" if method == "append" else "whole"
+
+
+def _is_subscript(steps: list[dis.Instruction]) -> bool:
+    if len(steps) < 2 or not _is_literal(steps[0]):
+        return False
+    return steps[1].opname.endswith("_SUBSCR") or steps[1].argrepr == "[]"  # the latter from Python 3.14
+
+
+def _is_literal(step: dis.Instruction) -> bool:
+    return step.opname == "LOAD_CONST" and isinstance(step.argval, str)
