@@ -54,12 +54,25 @@ A round now waits for a silent stager as long as it has already summed in vain.
 | Waiting as long as was wasted | Simulated: 8 nodes, 25 M at 0.8 Gbit/s, the same faults. The longest gap; 3.7 s in calm | over 250 s | 11 s |
 | Counting waits for a relieved node's gradients | Simulated: a stager stopped for 45 ms in 50; for 90 in 100; for 18 in 20 | 0.83; 0.88; 0.83 | 0.98; 0.96; **0.83** |
 
+All of it together was timed once more, old beside new, on a host that withheld half as much processor time as it gave. So these compare the two, and are no figures of record.
+`grey` had faults of 10 s, and three runs at a time on ten cores each.
+
+| Of the calm rate | Before | After |
+|---|---|---|
+| `always_paused_briefly` | 0.25, 0.69, 0.66 | 0.82, **0.58**, 0.89 |
+| `leader_throttled`, which nothing here was aimed at | 0.87, 0.80, 0.86 | 1.02, 0.98, **0.87** |
+| `fleet`, as a share of the ceiling; 0.58 and 0.66 in calm | 0.660 | 0.672 |
+
+On a quiet host and before pulses, two runs gave `always_paused_briefly` 0.88 without slips and **0.78** with them, and `leader_throttled` 0.96 and 0.95.
+With pulses the simulator gives 0.99. They have not been timed on a quiet host, and the peers were not run again.
+
 ## Wrong guesses
 
 - **That a relieved node's transits would show when it has mended.** Its slices are too small and few to look late, so it was tried and failed as before.
 - **That an accusation should name the last status heard,** so that an overtaken one could be ignored. Statuses go out between pulses and by the other relay, so many true ones were ignored too.
 - **That all vain accusations should count against being alert.** One lossy link would then end it for everybody. A stager that is often accused in vain is no longer suspected on a relay's word.
 - **That a keeper's median sync could be held against the others'.** When all disks slowed together, the first to notice lost the lead. Now its quickest of nine must be six times another's median.
+- **That one pause is counted once.** Its late slices relieved a node, and its silence then sidelined it, so that it missed three rounds (`test_lockout.py`).
 - **That any second late link is a witness.** Half a millisecond of jitter was, beside a lossy peer's 0.2 s, and a healthy node was relieved. It must now be a twentieth of the worst.
 
 ## What is left

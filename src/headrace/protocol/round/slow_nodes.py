@@ -121,7 +121,8 @@ class SlowNodes:
 
         If the round `is_held_up` instead, a stager that is late twice in it goes down both steps at once.
         """
-        elapsed_s, self._judged_at = now - self._judged_at, now
+        judged_before, self._judged_at = self._judged_at, now
+        elapsed_s = now - judged_before
         reports = {
             status.stager: status.sums.transits for status in statuses if status.stager not in self._silent_in
         }
@@ -141,6 +142,8 @@ class SlowNodes:
             record.others_s += (others_s - record.others_s) / AVERAGED_ROUNDS
             allowance = max(ALLOWANCE, 1 / len(members)) if stager in self.relieved else ALLOWANCE
             cost_s = max(late_s.get(stager, 0.0), waited_s.get(stager, 0.0)) + lost_s.get(stager, 0.0)
+            if stager in self._silent_in and record.relieved.began_at == judged_before:
+                cost_s = 0.0  # the pause that has just relieved it does not sideline it too
             cost_s -= allowance * elapsed_s + record.others_s
             if stager in self.sidelined and stager in self._silent:
                 cost_s = elapsed_s
