@@ -78,3 +78,7 @@ Now it also closes the stream before it ends: none in 400.
 ## A test of turns timed the machine
 
 In `test_crowds.py` a Python rank makes 12,000 puts a step. On busy cores the deadline left three parts of 24 with nothing. Its clock now runs at a tenth; `test_late.py` has turns under the deadline, by a counted clock.
+
+## The ledger's benchmark lost its leader
+
+On starved cores its keepers changed leader three times in 5 s, and its stand-in for the stagers cannot follow that, so no round was filed. Its standbys now never bid, and it waits for its last segment in place of 2.5 s.

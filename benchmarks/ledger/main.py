@@ -168,6 +168,8 @@ def keep(run: Run, index: int, traffic: Traffic, busy_s: Any, versions: Any, com
     keeper = compactor.keeper = Keeper(
         host, store, disk, run.config, index, None, host.stop, compactor=compactor
     )
+    if index:  # the clerk cannot follow a change of leader, which a starved machine would bring
+        keeper._election._is_time_to_read = lambda now: False
     host.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     clerk = Clerk(host, keeper, traffic.stagers, busy_s, versions)
     host.listen(run.local_address("clerk", str(index)), clerk, limit=WRITERS)

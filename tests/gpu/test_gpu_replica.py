@@ -153,4 +153,4 @@ def test_an_evaluation_leaves_the_devices_random_numbers_as_they_were(device):
 
     model = mlp().to(device)
     torch.manual_seed(7)
-    assert score(model, draw, None) == draw().item() != draw().item()
+    assert score(model, draw, [])[0] == draw().item() != draw().item()
