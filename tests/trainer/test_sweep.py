@@ -106,6 +106,21 @@ def test_any_wire_and_clipping_give_the_bits_of_the_whole_step(wire, clip_norm, 
     assert [*digests()] == swept and not parcels
 
 
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.complex64], ids=str)
+def test_large_weights_of_other_types_are_stepped_ahead_as_plain_pytorch_steps_them(dtype):
+    first = torch.randn(sweep.LEAST_BYTES // dtype.itemsize + 1, dtype=dtype)
+    own, plain = (nn.ParameterList([first.clone()]) for _ in range(2))
+    replica = TorchReplica(own, optim.Adam(own.parameters(), 0.1, foreach=True), step_ahead=True)
+    optimizer = optim.Adam(plain.parameters(), 0.1, foreach=True)
+    for _ in range(3):
+        own[0].grad = plain[0].grad = torch.randn_like(first)
+        optimizer.step()
+        replica.write_gradient(mean := np.zeros(replica.spec.elements, "f4"), 1)
+        replica.apply(mean, 1.0)
+        assert torch.equal(own[0], plain[0])
+    replica.close()
+
+
 def transposed(model):
     model[0].data = model[0].data.T
 

@@ -21,6 +21,7 @@ from headrace.trainer.threads import side_by_side
 LEAST_BYTES = 2 << 20  # of weights: a smaller state stays in the cache anyway
 # For the average tensor. With less, a piece's Python costs more than it saves.
 LEAST_FUSED_BYTES, LEAST_UNFUSED_BYTES = 128 << 10, 512 << 10
+DTYPES = (torch.float32, torch.float64)  # NumPy has no bfloat16, and complex values take another kernel
 PARCELS_PER_THREAD = 2
 MOMENTS = ("exp_avg", "exp_avg_sq", "max_exp_avg_sq")
 
@@ -51,7 +52,7 @@ class Sweep:
     @classmethod
     def plan(cls, optimizer: Optimizer, used: Collection[Tensor], dtype: torch.dtype) -> "Sweep | None":
         """Only if all that is `used` is plain, has been stepped before, and lies apart from the rest."""
-        if type(optimizer) not in (Adam, AdamW) or torch.get_num_threads() != 1:
+        if type(optimizer) not in (Adam, AdamW) or dtype not in DTYPES or torch.get_num_threads() != 1:
             return None
         groups, swept = optimizer.param_groups, []
         least = len(used) * (LEAST_FUSED_BYTES if all(g["fused"] for g in groups) else LEAST_UNFUSED_BYTES)
