@@ -18,6 +18,7 @@ from headrace.core import hashing
 from headrace.trainer.threads import side_by_side
 
 LEAST_BYTES = 2 << 20  # of weights: a smaller state stays in the cache anyway
+DTYPES = (torch.float32, torch.float64)  # NumPy has no bfloat16, and complex values take another kernel
 LEAST_TENSOR_BYTES = 128 << 10  # on average: with less, a piece's Python costs more than it saves
 PARCELS_PER_THREAD = 2
 MOMENTS = ("exp_avg", "exp_avg_sq", "max_exp_avg_sq")
@@ -49,7 +50,7 @@ class Sweep:
     @classmethod
     def plan(cls, optimizer: Optimizer, used: Collection[Tensor], dtype: torch.dtype) -> "Sweep | None":
         """Only if all that is `used` is plain, has been stepped before, and lies apart from the rest."""
-        if type(optimizer) not in (Adam, AdamW) or torch.get_num_threads() != 1:
+        if type(optimizer) not in (Adam, AdamW) or dtype not in DTYPES or torch.get_num_threads() != 1:
             return None
         groups, swept = optimizer.param_groups, []
         least = max(LEAST_BYTES, LEAST_TENSOR_BYTES * len(used))
