@@ -95,15 +95,14 @@ def _share(ev: Evidence) -> None:
     """A step that was shed whole before it reached a stager shows neither side."""
     training = ev.mix["settings"]["training"]
     held = {step for _, step in ev.held_out_steps}
-    shown = held | {
-        key[2]
-        for key, fate in ev.fates.items()
-        if (fate.reason or fate.state) in FOR_TRAINING
-        or (fate.reason == "lost" and (fate.process or "").startswith("t"))
-    }
+    for_training = {key[2] for key, fate in ev.fates.items() if (fate.reason or fate.state) in FOR_TRAINING}
+    lost = {k[2] for k, f in ev.fates.items() if f.reason == "lost" and (f.process or "").startswith("t")}
+    shown = held | for_training | lost
     share = ev.figures["held_out_share"] = round(len(held) / len(shown), 3)
     ours, others = ({step // training["held_out_steps"] for step in side} for side in (held, shown - held))
-    ev.check("H5", not ours & others, f"only a part of the stretches {sorted(ours & others)[:5]} is held out")
+    # The record of a held-out sample may die with its stager, so a lost one does not split a stretch.
+    split = ours & {step // training["held_out_steps"] for step in for_training - held}
+    ev.check("H5", not split, f"only a part of the stretches {sorted(split)[:5]} is held out")
     stretches = max(ours | others) + 1  # one that no step shows may be on either side
     slack = 1.25 + 0.75 * math.log10(stretches)  # the most that an even draw is off: journal/one-check.md
     fair = len(ours) - slack <= training["held_out_share"] * stretches <= stretches - len(others) + slack
