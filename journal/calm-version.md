@@ -63,6 +63,15 @@ Two guesses were wrong. One was that a piece's Python costs what it does in a ti
 The other was that four threads would share the work. A piece gives up the interpreter lock about ten times, for tens of µs each, and the threads doubled the processor time for no gain.
 Large pieces won only on the benchmark's own model. A sweep would have to be native code, and so could not have PyTorch's bits. The code is `patches/one-sweep.patch`, against 75995393.
 
+## What random models found
+
+Random Adams were held against plain PyTorch, in one process with one thread and the native modules, and in another with three and none. Three cases differed.
+
+- With `step_ahead`, bfloat16 and complex weights were stepped in pieces too, and the trial then refused a stock Adam. Only float32 and float64 are now.
+- An Adam that is not fused was taken to give the same bits on any number of threads. With a first beta of 0 it does not: `lerp` gives a zero one sign in vectors and the other in a part's tail.
+  Of 368 settings of Adam and SGD on awkward values, 52 differed, all with that beta. Such a step now takes one thread.
+- So does any step while denormals are flushed, since PyTorch's threads keep the mode that they began with.
+
 ## Not built
 
 - **Hashing the new moments during the next pass** would take two model sizes off the path, about 14 ms here. But `Reached` and `Begin` name the digest, and a stager sums only gradients of one digest.

@@ -1,6 +1,7 @@
 """Steps and restores the user's optimizer and scheduler so that every replica gets the same bits."""
 
 import inspect
+import sys
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -123,14 +124,23 @@ def add_missing_moments(optimizer: Optimizer) -> bool:
 
 
 def is_thread_proof(optimizer: Optimizer) -> bool:
-    """Whether the step is known to give the same bits however its elements are split among threads."""
-    if not any(p.is_cpu for p in parameters_of(optimizer)):
+    """Whether the next step is known to give the same bits however its elements are split among threads."""
+    parameters, groups = parameters_of(optimizer), optimizer.param_groups
+    if not any(p.is_cpu for p in parameters):
         return True
-    plain = all(
-        p.dtype in (torch.float32, torch.float64) and p.is_contiguous() for p in parameters_of(optimizer)
-    )
-    fused = any(group.get("fused") for group in optimizer.param_groups)
-    return type(optimizer) in (SGD, Adam, AdamW) and plain and not fused
+    if type(optimizer) not in (SGD, Adam, AdamW) or any(group.get("fused") for group in groups):
+        return False
+    if flushes_denormals():  # PyTorch's threads keep the mode that they began with
+        return False
+    # With no momentum, `lerp` gives a zero one sign in vectors, and the other at the end of a thread's part.
+    if any(group["betas"][0] < 1e-6 for group in groups if "betas" in group):
+        return False
+    return all(p.dtype in (torch.float32, torch.float64) and p.is_contiguous() for p in parameters)
+
+
+def flushes_denormals() -> bool:
+    """Whether `torch.set_flush_denormal` is in force on this thread."""
+    return sys.float_info.min / 2 == 0
 
 
 def only_reads_gradients(optimizer: Optimizer) -> bool:

@@ -6,7 +6,6 @@ last it is flipped: its tensors and the live ones exchange their memory. `ahead.
 """
 
 import copy
-import sys
 import threading
 import weakref
 from collections import defaultdict
@@ -98,7 +97,7 @@ class StepSettings:
         # A scheduler gives the instance a `step` of its own, which would step the live parameters.
         self.attributes = {name: value for name, value in vars(optimizer).items() if name != "step"}
         self.attributes.update(_optimizer_step_pre_hooks={}, _optimizer_step_post_hooks={})
-        self.flushes_denormals = _flushes_denormals()
+        self.flushes_denormals = optimizing.flushes_denormals()
         self._groups = [_copied(group) for group in optimizer.param_groups]
         self._places = {
             id(parameter): (number, position)
@@ -147,7 +146,7 @@ class Shadow:
 
     def step(self, gradient: Tensor, settings: StepSettings) -> None:
         self.is_stepped = True
-        if settings.flushes_denormals != _flushes_denormals():  # each thread has its own mode
+        if settings.flushes_denormals != optimizing.flushes_denormals():  # each thread has its own mode
             torch.set_flush_denormal(settings.flushes_denormals)
         self._entries, known = self._stepped(gradient, settings)
         del gradient
@@ -254,11 +253,6 @@ def _unchanged(before: dict[str, Any], after: dict[str, Any]) -> bool:
         after[name] is value or snapshot.digest(after[name]) == snapshot.digest(value)
         for name, value in before.items()
     )
-
-
-def _flushes_denormals() -> bool:
-    """Whether `torch.set_flush_denormal` is in force on this thread."""
-    return sys.float_info.min / 2 == 0
 
 
 def _note_allocated(values: Iterable[Any]) -> None:

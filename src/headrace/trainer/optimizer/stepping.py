@@ -3,6 +3,7 @@
 from contextlib import nullcontext
 from typing import Any
 
+import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -31,7 +32,6 @@ class Stepping:
         """`parameters` are the model's, and any others that the optimizer has."""
         self._model, self.optimizer, self.scheduler = model, optimizer, scheduler
         self.parameters, self.gradients, self._clip_norm = parameters, gradients, clip_norm
-        self._thread_proof = optimizing.is_thread_proof(optimizer)
         self.hides_mean = type(gradients) is Gradients  # it never becomes a `.grad` that the script can reach
         self.scheduling = Scheduling(scheduler, self._loaded_apart)
         self.hyperparameters = Hyperparameters(
@@ -51,7 +51,8 @@ class Stepping:
         optimizer, gradients = self.optimizer, self.gradients
         try:
             read_only = not hooks and optimizing.only_reads_gradients(optimizer)
-            with optimizing.as_written(), nullcontext() if self._thread_proof else optimizing.on_one_thread():
+            may_split = torch.get_num_threads() > 1 and optimizing.is_thread_proof(optimizer)
+            with optimizing.as_written(), nullcontext() if may_split else optimizing.on_one_thread():
                 if not (read_only and self.hides_mean):  # any thread could write to a parameter's own `.grad`
                     gradients.install(vector, self._clip_norm, read_only)
                     hooks.step(optimizer)
