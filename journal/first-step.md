@@ -25,6 +25,8 @@ Python's `mmap` takes no address, so the rank fills a larger gap but for an alig
 
 Nobody knows a step's size before the first put. The feeder takes the rank's own anonymous memory for it, since the arrays are there, and follows that as it grows.
 That can be far too much, so all of a node's rings together get at most a 32nd of its free memory, and each rank gives the excess back from its second step on, 32 MB a put.
+The first version divided that limit among the rings that were unused just then, so ranks that opened in turn got a whole, a half, a third and so on of it, and together could pass `memory_mb`.
+It now counts all that it has touched for ranks that still live, and one that opens much later than the rest may get nothing. A rank that never puts a second step keeps its part until it closes.
 Ranks under 96 MB, ranks that reserve, and an ensemble's members are left alone.
 
 In `first_step` the ratio went from 7.9 to **1.02** (on four shared cores). A second run gave 0.51, since other work slowed its later steps.

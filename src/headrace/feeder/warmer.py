@@ -9,6 +9,7 @@ that is refused, and only half is gained. See journal/first-step.md.
 """
 
 import mmap
+from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -42,6 +43,7 @@ class Warmer:
         self._host, self._config, self._node_bytes = host, config, node_bytes()
         self._rings: list[_ColdRing] = []
         self._is_running = False
+        self._touched: Counter[int] = Counter()  # bytes, by the process: one that has put may still hold them
 
     def add(self, pid: int, memory: mmap.mmap, reader: RingReader) -> None:
         if self._config.simulation.ranks_per_member:  # what members leave behind is bounded by what they put
@@ -53,32 +55,32 @@ class Warmer:
             self._host.after(LOOK_S, self._look)
 
     def _look(self) -> None:
-        own = [(ring, _read_bytes(f"/proc/{ring.pid}/status", "RssAnon:")) for ring in self._rings]
+        own = [(ring, _own_bytes(ring.pid)) for ring in self._rings]
         own = [(ring, nbytes) for ring, nbytes in own if nbytes and ring.reader.is_unused]
         self._rings, self._is_running = [ring for ring, _ in own], bool(own)
-        if own:
-            free = min(
-                _read_bytes("/proc/meminfo", "MemAvailable:"), self._node_bytes - sum(n for _, n in own)
-            )
-            share = share_bytes(
-                self._config, self._node_bytes, len(own), self._rings[0].reader.geometry.attached_at
-            )
-            most = int(min(FREE_SHARE * free / len(own), share))
-            self._touch([(ring, min(nbytes, most)) for ring, nbytes in own if nbytes >= LEAST_BYTES])
+        if not own:
+            return
+        for pid in [pid for pid in self._touched if not _own_bytes(pid)]:
+            del self._touched[pid]
+        free = min(_read_bytes("/proc/meminfo", "MemAvailable:"), self._node_bytes - sum(n for _, n in own))
+        tables_bytes = sum(ring.reader.geometry.attached_at for ring in self._rings)
+        most = int(min(FREE_SHARE * free, share_bytes(self._config, self._node_bytes, 1, tables_bytes)))
+        wanted = [(ring, min(nbytes, most // len(own))) for ring, nbytes in own if nbytes >= LEAST_BYTES]
+        self._touch(wanted, most)
 
-    def _touch(self, wanted: list[tuple[_ColdRing, int]]) -> None:
-        """A little of the first that lacks any, which then goes last."""
+    def _touch(self, wanted: list[tuple[_ColdRing, int]], most: int) -> None:
+        """A little of the first that lacks any, which then goes last. `most` is for all rings together."""
         while wanted:
             ring, nbytes = wanted.pop(0)
             data_at = ring.reader.geometry.data_at
-            pages = min(
-                PAGES_AT_ONCE, (min(data_at + nbytes, len(ring.memory)) - ring.stop) // HUGE_PAGE_BYTES
-            )
+            lacking = min(data_at + nbytes, len(ring.memory)) - ring.stop
+            pages = min(PAGES_AT_ONCE, min(lacking, most - self._touched.total()) // HUGE_PAGE_BYTES)
             if pages > 0 and ring.reader.is_unused:
                 start, ring.stop = ring.stop, ring.stop + pages * HUGE_PAGE_BYTES
+                self._touched[ring.pid] += ring.stop - start
                 ring.reader.note_warmed(ring.stop - data_at)
                 _populate(ring.memory, range(start, ring.stop, HUGE_PAGE_BYTES))
-                self._host.after(PAUSE_S, partial(self._touch, [*wanted, (ring, nbytes)]))
+                self._host.after(PAUSE_S, partial(self._touch, [*wanted, (ring, nbytes)], most))
                 return
         self._host.after(LOOK_S, self._look)
 
@@ -91,6 +93,10 @@ def _populate(memory: mmap.mmap, starts: range) -> None:
             memory.madvise(MADV_COLLAPSE, start, HUGE_PAGE_BYTES)
         with suppress(OSError):
             memory.madvise(MADV_POPULATE_WRITE, start, HUGE_PAGE_BYTES)
+
+
+def _own_bytes(pid: int) -> int:
+    return _read_bytes(f"/proc/{pid}/status", "RssAnon:")
 
 
 def _read_bytes(path: str, label: str) -> int:
