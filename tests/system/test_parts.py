@@ -33,6 +33,17 @@ def loss_of(model, batch) -> torch.Tensor:
     return model(torch.cat(rows)).square().mean()
 
 
+def failing_second(model):
+    calls = itertools.count()
+
+    def of_part(part):
+        if next(calls):
+            raise MemoryError
+        return loss_of(model, part)
+
+    return of_part
+
+
 def ids_in(batch, only_fresh: bool = False) -> list[tuple]:
     every = [tuple(each) for of_kind in batch.kinds.values() for each in of_kind.ids]
     return [each for each, is_fresh in zip(every, batch.fresh, strict=True) if is_fresh or not only_fresh]
@@ -69,6 +80,11 @@ def test_a_gradient_that_stops_by_the_clock_is_plain_pytorchs_on_the_parts_that_
                 with pytest.raises(headrace.HeadraceError, match="has a gradient already"):
                     trainer.accumulate(batch, of_part, 4)
                 model.zero_grad()
+            if number % 3 == 1 and served > 4:
+                with pytest.raises(MemoryError):
+                    trainer.accumulate(batch, failing_second(model), 2)
+                with pytest.raises(headrace.HeadraceError, match="backward"):
+                    trainer.step(0.0)
             loss = trainer.accumulate(batch, of_part, 4, seconds=None if number % 7 == 6 else 4.0)
             assert sorted(computed) == sorted(ids_in(batch))
             (expected := loss_of(plain, batch)).backward()

@@ -40,8 +40,16 @@ class Accumulator:
     ) -> float:
         """Returns the mean loss."""
         self._check(size, seconds)
-        whole, size = len(batch), min(int(size), len(batch))
-        until, total = monotonic() + (inf if seconds is None else seconds), 0.0
+        until = monotonic() + (inf if seconds is None else seconds)
+        try:
+            return self._go_through(batch, loss_of, min(int(size), len(batch)), until)
+        except BaseException:  # or a step would credit the first parts' gradient to the whole batch (P2)
+            for parameter in parameters_of(self._optimizer):
+                parameter.grad = None
+            raise
+
+    def _go_through(self, batch: Batch, loss_of: Callable[[Batch], Tensor], size: int, until: float) -> float:
+        whole, total = len(batch), 0.0
         self._driver.hold_gradient()
         for done in range(size, whole + 1, size):
             began_at = monotonic()
