@@ -126,3 +126,47 @@ def test_a_named_score_keeps_its_best_checkpoint_whether_it_comes_before_the_com
         best = best_first(pointer.history)[0]
         assert best.version == (max if "-" in best_by else min)(skills, key=skills.get)
         assert best.scores["skill"].value == pytest.approx(skills[best.version])
+
+
+@pytest.mark.parametrize("best_by", ["", "skill"])
+@pytest.mark.parametrize("when", ["before the restore", "after it", "to a new leader", "after two"])
+def test_the_score_of_an_undone_version_picks_no_checkpoint(best_by, when):
+    settings = TrainingSettings(evaluate_every=10, best_by=best_by)
+    history = CheckpointHistory(CommitPointer(), 0, [], settings)
+
+    def score(version, value):
+        history.note_score(Evaluated(version, 8, value))
+        history.note_named_score("skill", MeanScore(version, value, 1))
+
+    history.add(commit_of(5), 0)
+    score(5, 2.0)
+    history.add(commit_of(20), 0)
+    if when in ("before the restore", "to a new leader"):
+        score(22, 1.0)
+    if when == "to a new leader":
+        history = CheckpointHistory(CommitPointer(history=history.kept()), 0, [], settings, (40, 20))
+    else:
+        history.note_version(Decision(40, restores=20))
+    if when == "after two":
+        history.add(commit_of(60), 0)
+        history.note_version(Decision(70, restores=60))
+    score(22, 1.0)
+    assert [each.version for each in best_first(history.kept())] == [5]
+    score(20 if when == "after two" else 49, 1.5)
+    assert [each.version for each in best_first(history.kept())] == [20, 5]
+
+
+def test_the_score_that_decides_is_kept_beside_any_number_of_others():
+    history = new_history(best_by="-skill")
+    history.add(commit_of(5), 0)
+    for name in "skill", *map(str, range(40)):
+        history.note_named_score(name, MeanScore(5, 1.0, 1))
+    assert best_first(history.kept()) and len(history.kept()[0].scores) == 16
+
+
+def test_a_misspelt_best_by_does_not_lose_the_checkpoint_with_the_best_loss():
+    history = new_history(checkpoint_history_mb=3, best_by="skil")
+    for version in range(50, 3000, 50):
+        history.add(commit_of(version), 0)
+        history.note_score(Evaluated(version, 8, abs(version - 400)))
+    assert 400 in [each.version for each in history.kept()] and not best_first(history.kept())

@@ -14,9 +14,9 @@ def kept_by(pointer: CommitPointer | None) -> tuple[KeptCheckpoint, ...]:
     return pointer.history or (KeptCheckpoint(pointer.commit),)
 
 
-def best_first(history: Sequence[KeptCheckpoint]) -> list[KeptCheckpoint]:
+def best_first(history: Sequence[KeptCheckpoint], by_loss: bool = False) -> list[KeptCheckpoint]:
     """The later of two that are equal comes first. Any that is unscored, untrained or undone is left out."""
-    best_by = history[-1].best_by if history else ""
+    best_by = history[-1].best_by if history and not by_loss else ""
     name, sign = best_by.removeprefix("-"), -1 if best_by.startswith("-") else 1
     if best_by:
         scored = [

@@ -25,34 +25,62 @@ MOST_LOSSES, MOST_SCORES = 4096, 256  # enough for the versions that pass while 
 
 class CheckpointHistory:
     def __init__(
-        self, pointer: CommitPointer, used: int, scores: Iterable[Evaluated], settings: TrainingSettings
+        self,
+        pointer: CommitPointer,
+        used: int,
+        scores: Iterable[Evaluated],
+        settings: TrainingSettings,
+        restore: tuple[int, int] = (0, 0),
     ) -> None:
-        """`used` is as in `KeptCheckpoint`, for the pointer's commit. `scores` are the latest evaluations."""
+        """`used` is as in `KeptCheckpoint`, for the pointer's commit. `scores` are the latest evaluations.
+
+        `restore` is the latest one's version and checkpoint.
+        """
         self._settings, self._kept = settings, list(pointer.history)
         if pointer.commit and not self._kept:  # an earlier release kept no history
             self._kept = [KeptCheckpoint(pointer.commit, 1, used)]
         self.wanted: int | None = None  # a version that the next commit must leave
         self._losses: OrderedDict[int, float] = OrderedDict()  # of this term's latest updates
         self._scores = {each.version: each for each in [*(k.score for k in self._kept if k.score), *scores]}
-        self._named: deque[tuple[str, MeanScore]] = deque(
-            maxlen=MOST_LOSSES
-        )  # for a commit that is on its way
+        self._named = deque[tuple[str, MeanScore]](maxlen=MOST_LOSSES)  # for a commit that is on its way
+        self._note_restore(*restore)
 
     def note_version(self, decision: Decision) -> None:
         if decision.restores is not None:
             self._losses.clear()
-            return
+            return self._note_restore(decision.version, decision.restores)
         self._losses[decision.version] = decision.loss
         if len(self._losses) > MOST_LOSSES:
             self._losses.popitem(last=False)
 
+    def _note_restore(self, version: int, checkpoint: int) -> None:
+        """What it undid vouches for no checkpoint. A retrain takes no score, or going back would cost one."""
+        self._restore, undone = (version, checkpoint), range(checkpoint + 1, version)
+        self._scores = {v: score for v, score in self._scores.items() if v not in undone}
+        self._kept = [
+            replace(
+                kept,
+                score=None if kept.score and kept.score.version in undone else kept.score,
+                scores={name: score for name, score in kept.scores.items() if score.version not in undone},
+            )
+            for kept in self._kept
+        ]
+
+    def _may_be_undone(self, version: int) -> bool:
+        """For a score that comes late. Of the restores, only the latest is known."""
+        return version < self._restore[0] and all(each.version != version for each in self._kept)
+
     def note_score(self, score: Evaluated) -> None:
         earlier = self._scores.get(score.version)
+        if not earlier and self._may_be_undone(score.version):
+            return
         self._scores[score.version] = earlier.pooled(score) if earlier else score
         if len(self._scores) > MOST_SCORES:
             del self._scores[min(self._scores)]
 
     def note_named_score(self, name: str, score: MeanScore) -> None:
+        if self._may_be_undone(score.version):
+            return
         self._named.append((name, score))
         for place in range(len(self._kept)):
             self._attach(place, name, score)
@@ -61,7 +89,9 @@ class CheckpointHistory:
         kept = self._kept[place]
         known = kept.scores.get(name)
         if kept.version <= score.version < self._end_of(place, known.version if known else None):
-            scores = dict(kept.scores)
+            scores, decisive = dict(kept.scores), self._settings.best_by.removeprefix("-")
+            if decisive in scores:  # so that it is not the one to make room
+                keep_latest(scores, [(decisive, scores[decisive])])
             keep_latest(
                 scores, [(name, known.pooled(score) if known and known.version == score.version else score)]
             )
@@ -69,8 +99,9 @@ class CheckpointHistory:
 
     def _end_of(self, place: int, scored_at: int | None) -> int:
         """The first version whose score does not count for that checkpoint."""
-        kept = self._kept[place]
-        end = kept.version + self._settings.evaluate_every if scored_at is None else scored_at + 1
+        kept, (restored_at, checkpoint) = self._kept[place], self._restore
+        since = restored_at if kept.version == checkpoint else kept.version
+        end = since + self._settings.evaluate_every if scored_at is None else scored_at + 1
         others = (
             each for each in self._kept[place + 1 :] if each.commit.first_weights != kept.commit.first_weights
         )
@@ -107,7 +138,8 @@ class CheckpointHistory:
     def _thin(self) -> None:
         kept = list(self.kept())
         room = self._settings.history_bytes(max(each.commit.file.nbytes for each in kept))
-        best = best_first(kept)[:BEST_FEW]
+        # If `best_by` is misspelt, or nobody gives that score, the held-out loss still keeps its best.
+        best = (best_first(kept) or best_first(kept, by_loss=True))[:BEST_FEW]
         abandoned = kept[-1].commit.retraining.abandoned
         needed, self.wanted = (self.wanted, *abandoned[-1:]), None  # these stay, even beyond the bound
 

@@ -130,8 +130,8 @@ class CommitLog:
         self._revision, keys = contents
         self.pointer = migrations.decode(keys[POINTER_KEY], CommitPointer)
         self.log_state = LogState.unpack(keys)
-        scores = self.log_state.scores.values()
-        self.history = CheckpointHistory(self.pointer, self.log_state.used_by_commit, scores, settings)
+        used, scores = self.log_state.used_by_commit, self.log_state.scores.values()
+        self.history = CheckpointHistory(self.pointer, used, scores, settings, self.log_state.restore)
         self._rank_order = RankOrder(self.log_state)
         self.published: PublishedState | None = None
         self.phase, self.swapped_at, self.timing = SwapPhase.IDLE, now, SwapTiming()
