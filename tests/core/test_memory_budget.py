@@ -10,6 +10,7 @@ from headrace.core.memory_budget import (
     Models,
     batch_room_bytes,
     divide_trainer_node,
+    fits_followers,
     ring_bytes,
 )
 
@@ -72,3 +73,19 @@ def test_batches_that_have_room_fit_the_setting_too(memory_mb, unseen_mb, reserv
     budget = divide_trainer_node(config, 256 * GB, models)
     if not budget.error:
         assert total_bytes(budget._replace(held_out_bytes=0), models) + models.batch_bytes <= memory_mb * MB
+
+
+@given(st.integers(128, 10_000), st.sampled_from([0, 20]), st.floats(0, 1), st.floats(0, 1))
+def test_followers_fit_the_setting_and_cost_no_batch_and_no_trainer(memory_mb, unseen_mb, batches, followed):
+    config = Config(staging=StagingSettings(unseen_mb=unseen_mb, memory_mb=memory_mb))
+    alone = Models(1024, 3072, trainers=2)
+    room = batch_room_bytes(config, 256 * GB, alone)
+    alone = alone._replace(batch_bytes=int(batches * room))
+    models = alone._replace(followed_bytes=int(followed * memory_mb * MB))
+    budget = divide_trainer_node(config, 256 * GB, models)
+    assert batch_room_bytes(config, 256 * GB, models) == room
+    assert budget.error == divide_trainer_node(config, 256 * GB, alone).error
+    assert fits_followers(Config(), GB, models)
+    if fits_followers(config, 256 * GB, models) and not budget.error:
+        taken = total_bytes(budget._replace(held_out_bytes=0), models) + models.batch_bytes
+        assert taken + models.followed_bytes <= memory_mb * MB

@@ -14,7 +14,9 @@ from headrace.core.records import FileRef
 from headrace.core.weight_tree import BEAT_S, SPARE_PLACES, Branch, WeightsFile
 from headrace.follower.member import PLACES, TreeMember
 from headrace.follower.service import MAX_LINKS
+from headrace.stager.training import followers
 from headrace.stager.training.followers import FollowerLinks
+from tests.protocol import script
 from tests.simulator import story
 from tests.simulator.model import digest_of
 from tests.simulator.network import Network
@@ -133,6 +135,22 @@ def test_weights_that_are_given_out_unconfirmed_are_caught(monkeypatch):
 
     monkeypatch.setattr(FollowerLinks, "_confirm", trust)
     assert any(what == "wrong weights" for seed in range(1, 100) for what, _ in follow(seed, monkeypatch)[0])
+
+
+@pytest.mark.parametrize("fits", [True, False])
+def test_the_stagers_copies_come_out_of_its_buffers_or_else_it_makes_none(fits, monkeypatch, capsys):
+    monkeypatch.setattr(followers, "MOST_COPIES", 3 if fits else 10**6)
+    with script.story(homes=(0,), staging={"memory_mb": 256, "reservoir_mb": 0}) as run:
+        view, keepers = run.site.posts["stager-0"].program.view, run.site.scenario.config.run.keepers
+        before = view.budget.reservoir_bytes
+        watcher = Watcher(run.site.network, "desk", lambda each, failed: each.ask_keepers(keepers, failed))
+        run.wait(6.0)
+        run.train(2)
+        assert bool(watcher.got) == (view.budget.reservoir_bytes < before) == fits
+        assert capsys.readouterr().out.count("Followers get only checkpoints") == (not fits)
+        watcher.process.pause()
+        run.wait(5.0)
+        assert view.budget.reservoir_bytes == before
 
 
 class Root(Receiver):

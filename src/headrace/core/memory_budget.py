@@ -5,6 +5,7 @@ the rest. A buffer whose size is set in run.toml keeps that size. Everything her
 touched only when the load needs it.
 
 Large batches take their room from the buffers, down to a quarter of those. Beyond that a limit cuts them.
+So do the weights for followers, but they come last: where they do not fit, there are none.
 """
 
 import math
@@ -45,6 +46,7 @@ class Models(NamedTuple):
     trainers: int = 0
     stepping_ahead: int = 0  # how many of them
     batch_bytes: int = 0  # all that their batches take: see batch_copies
+    followed_bytes: int = 0  # the stager's copies of their weights, for followers
 
     @property
     def nbytes(self) -> int:
@@ -76,7 +78,13 @@ def batch_room_bytes(config: Config, node_bytes: float, models: Models) -> float
     return _divide(config, node_bytes, models)[1] if config.staging.memory_mb else math.inf
 
 
-def _divide(config: Config, node_bytes: float, models: Models) -> tuple[Budget, float]:
+def fits_followers(config: Config, node_bytes: float, models: Models) -> bool:
+    """Whether `Models.followed_bytes` leaves the buffers their least share, and the batches whole."""
+    return models.followed_bytes <= _divide(config, node_bytes, models)[2] or not config.staging.memory_mb
+
+
+def _divide(config: Config, node_bytes: float, models: Models) -> tuple[Budget, float, float]:
+    """With the room for batches, and for followers."""
     staging, vector = config.staging, max(1, models.vector_bytes)
     limit = staging.memory_mb * MB or node_bytes
     aim = staging.memory_mb * MB or TRAINER_NODE_SHARE * node_bytes
@@ -97,12 +105,14 @@ def _divide(config: Config, node_bytes: float, models: Models) -> tuple[Budget, 
     backlog = min(max(log, JOINING_UPDATES), affordable)
     left = aim - taken - settled - models.trainers * backlog * models.vector_bytes
     kept = max(SAMPLE_OVERHEAD * LEAST_SAMPLE_BYTES, LEAST_BUFFER_SHARE * left) if open_buffers else 0.0
-    batch_room = max(LEAST_BATCH_ROOM_BYTES, left + settled - (1 - BATCH_SHARE) * (kept + settled))
-    beside_batches = (left + settled - models.batch_bytes) / (1 - BATCH_SHARE) - settled
-    left = max(min(left, kept), min(left, beside_batches))
+    spare = left + settled - (1 - BATCH_SHARE) * (kept + settled)
+    rooms = max(LEAST_BATCH_ROOM_BYTES, spare), min(left - kept, spare - models.batch_bytes)
+    beside_followers = left - models.followed_bytes
+    beside_batches = (beside_followers + settled - models.batch_bytes) / (1 - BATCH_SHARE) - settled
+    left = max(min(left, kept), min(beside_followers, beside_batches))
     each = max(LEAST_SAMPLE_BYTES, left / SAMPLE_OVERHEAD) / max(1, open_buffers)
     error = _too_large(config, least, limit, models) if least > limit else ""
-    return Budget(unseen or each, reservoir or each, held_out, log, backlog, error), batch_room
+    return Budget(unseen or each, reservoir or each, held_out, log, backlog, error), *rooms
 
 
 def batch_copies(outstanding: int) -> int:

@@ -79,6 +79,11 @@ class Branch(Receiver):
     def followers(self) -> int:
         return min(sum(child.followers for child in self._children.values()), 1 << 30)
 
+    @property
+    def files(self) -> int:
+        """How many it keeps in memory."""
+        return len({self.newest, *(child.sending for child in self._children.values())} - {None})
+
     def stand(self, standing: Standing | None) -> None:
         """With None it has lost its own source, and drops its children."""
         is_news, self.standing = standing != self.standing, standing

@@ -17,6 +17,7 @@ from headrace.core.memory_budget import (
     batch_copies,
     batch_room_bytes,
     divide_trainer_node,
+    fits_followers,
 )
 from headrace.core.messages import Assignment, Hello, Lane
 from headrace.core.records import Phase
@@ -82,6 +83,13 @@ class View:
             self._divide_memory(models)
             self.facts = replace(self.facts, budget=budget)
         return budget.error
+
+    def make_room_for_followers(self, nbytes: int) -> bool:
+        """In place of what they had. If that much does not fit, they have none."""
+        fits = fits_followers(self.config, self._node_bytes, self._models._replace(followed_bytes=nbytes))
+        if nbytes * fits != self._models.followed_bytes:
+            self._divide_memory(self._models._replace(followed_bytes=nbytes * fits))
+        return fits
 
     def release_room(self) -> None:
         self._models = Models()

@@ -6,6 +6,7 @@ of that trainer's time and of this node's link, whatever the number of followers
 With no follower, nothing here runs.
 """
 
+import logging
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -35,10 +36,14 @@ from headrace.stager.samples.eval_buffer import NO_BATCH, EvalBuffer
 from headrace.stager.training.trainers import Trainers
 from headrace.stager.view import TICK_S, View
 
+log = logging.getLogger(__name__)
+
+MOST_COPIES = 3  # of one kind: the newest, one that is still being sent, and the next
 LEAST_GAP_S, COPIED_BYTES_PER_S = 0.25, 100 * MB  # between two copies
 LINK_SHARE = 0.2  # of the time, in which weights are leaving the node
 BEHIND_VERSIONS = 2  # a trainer that lags by more has no weights worth following
 OUT_OF_TOUCH_S = 3.0
+NO_ROOM_S = 30.0  # it is remembered for so long after the last follower asked, since each try delays them
 MOST_HELD_OUT_BYTES, HELD_OUT_BYTES_PER_S, HELD_OUT_GAP_S = 64 * MB, 50 * MB, 0.02
 MOST_READERS = 4  # of held-out samples
 
@@ -48,10 +53,11 @@ class _Feed:
     """Of one kind of weights."""
 
     branch: Branch
-    wanted_at: float
+    wanted_at: float = 0.0
     file_bytes: int = 0  # as far as is known
     asked_at: float = float("-inf")
     unconfirmed: tuple[WeightsFile, int] | None = None  # with its replica's digest
+    fits: bool = True  # in the node's memory
 
     @property
     def due_at(self) -> float:
@@ -71,10 +77,10 @@ class FollowerLinks(Receiver):
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if isinstance(message, Follow):
             # One child, since this node's link is the training's.
-            new = _Feed(Branch(self._view.clock, places=1), self._view.clock())
-            branch = self._feeds.setdefault(message.kind, new).branch
+            feed = self._feeds.setdefault(message.kind, _Feed(Branch(self._view.clock, places=1)))
+            feed.wanted_at = self._view.clock()
             self._review()
-            branch.on_message(link, message, payload)
+            feed.branch.on_message(link, message, payload)
         elif isinstance(message, WantHeldOut):
             self._give_held_out(link, message.size)
             link.finish()
@@ -97,8 +103,9 @@ class FollowerLinks(Receiver):
         for kind, feed in list(self._feeds.items()):
             feed.branch.tick()
             feed.wanted_at = now if feed.branch.followers else feed.wanted_at
-            if now > max(feed.wanted_at + KEEP_S, feed.due_at):
+            if now > max(feed.wanted_at + (KEEP_S if feed.fits else NO_ROOM_S), feed.due_at):
                 del self._feeds[kind]
+        self._make_room()
         self._review()
         # No update has come that a copy could follow, and perhaps none will.
         idle_s = now - self._view.opened_at - TICK_S
@@ -109,12 +116,30 @@ class FollowerLinks(Receiver):
         if (feed := self._feeds.get(kind)) is None or saved.version < 0:
             return
         feed.file_bytes = saved.nbytes
+        self._make_room()
         if saved.nbytes > event.room_bytes:
             feed.asked_at = float("-inf")
-        elif saved.checksum is not None:
+        elif saved.checksum is not None and feed.fits:
             file = FileRef("checkpoint", saved.version, saved.checksum, saved.nbytes)
             feed.unconfirmed = WeightsFile(file, event.room[: file.nbytes], file.nbytes), saved.state
             self._confirm(feed)
+
+    def _make_room(self) -> None:
+        """Followers for whom there is none are sent away, and then read checkpoints."""
+        reserved = 0
+        for feed in self._feeds.values():
+            nbytes = MOST_COPIES * (feed.file_bytes + HEADER_BYTES)
+            if feed.fits and self._view.make_room_for_followers(reserved + nbytes):
+                reserved += nbytes
+            elif feed.fits:
+                log.warning(
+                    "Followers get only checkpoints, since %.0f MB more do not fit: raise staging.memory_mb",
+                    nbytes / MB,
+                )
+                feed.fits, feed.unconfirmed = False, None
+                feed.branch.stand(None)
+                feed.branch.offer(None)
+        self._view.make_room_for_followers(reserved)
 
     def _review(self) -> None:
         """Followers are sent away once another stager is likely to have later weights."""
@@ -127,7 +152,7 @@ class FollowerLinks(Receiver):
             recovery = view.assignment.recovery
             standing = Standing(recovery.committed, recovery.restore, view.assignment.phase is Phase.CLOSED)
         for feed in self._feeds.values():
-            feed.branch.stand(standing)
+            feed.branch.stand(standing if feed.fits else None)
             self._confirm(feed)
 
     def _confirm(self, feed: _Feed) -> None:
@@ -148,6 +173,8 @@ class FollowerLinks(Receiver):
         for kind, feed in sorted(self._feeds.items(), key=lambda item: item[1].asked_at):
             has = feed.branch.newest.version if feed.branch.newest else -1
             if now < feed.due_at or has >= view.version or feed.unconfirmed or not feed.branch.followers:
+                continue
+            if feed.branch.files >= MOST_COPIES:
                 continue
             able = (
                 each
