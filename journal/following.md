@@ -75,6 +75,28 @@ A follower's report goes straight to the leader, as a `Scored` entry. Going thro
 Which checkpoint is best is a setting and not an option of `export`, since the history is thinned by it: a checkpoint that was best only in hindsight would be gone.
 The leader writes the setting into the commit pointer, so that readers rank as it does.
 
+## What a second pair of eyes found
+
+No follower ever had other bits than the training loop held: with tied, complex, bfloat16, float64, frozen and channels-last weights and extra state; compiled, stepping ahead, under Lightning and Accelerate;
+with int8 and bfloat16 on the wire, and TLS everywhere. The outside check now has followers (W1 to W3). What was wrong lay around the weights:
+
+| Found | Now |
+|---|---|
+| A checkpoint takes the first score from its version on, and kept it when a crash undid that version. So an undone version could pick the best, by a named score or by the held-out loss. | A restore takes such scores away, and the checkpoint that it restores takes the next. A late score from before the latest restore counts only for a checkpoint of its own version. |
+| With 16 scores from `evaluate` and one from a follower, the one that `best_by` names could be the one to go. | It never is. |
+| With a misspelt `best_by`, thinning kept no best checkpoint at all. | It keeps that by held-out loss. |
+| If a run's directory was made anew, a follower took the new run's commits for the old one's. | It ends with an error, unless it has given no weights yet. |
+| `poll()` raised into the simulation if the follower's process had failed, and any `OSError` from the run's directory failed it. | `poll()` logs it, and only a loop raises. Such an error is retried. |
+| A forked child took deliveries from its parent's socket. | It starts a process of its own. |
+| `export --follow` could leave the run's last weights marked as not committed. | It writes them again. |
+| A wrong secret was reported as "no keeper is in charge". | The refusal is shown. |
+| The stager's copies were outside `memory_mb`, and its spare places could make them seven. | They are three at most, and come out of the buffers. |
+
+I first meant a retrain to take scores away too. But `retrain --from best` undoes the very version that scored the best checkpoint, so a second retrain would have chosen another.
+
+For the memory, reserving room in every run would cost those with no follower, and counting it with the model would let a follower get a trainer refused. So it comes last, after large batches, and where it does not fit followers read checkpoints.
+The first version forgot that verdict after 2 s. Each new try gave the followers a place for a moment, so they never waited the 3 s after which they read a checkpoint.
+
 ## What is left
 
 - A slow follower slows those below it, and if it is the stager's child, the pace of all. Only silence costs it its place.

@@ -181,6 +181,7 @@ def test_scores_are_shown_and_choose_the_best_checkpoint_and_a_retrain_is_follow
             each.model for each in crowd.notes.read("version") if each.version == version
         }
     assert version == ledger.committed
+    assert safetensors.safe_open(path, "pt").metadata()["committed"] == "true"
 
     ((version, weights),) = late = list(follower := headrace.follow(run.directory))
     assert (version, len(late), weights["0.bias"].shape) == (ledger.committed, 1, (12,))

@@ -24,11 +24,19 @@ def keep_current(run_dir: Path, path: Path, ema: bool) -> None:
 
     if not os.access(path.parent, os.W_OK):  # and not only once the first weights have come
         raise HeadraceError(f"Cannot write in {path.parent}: choose another --output.")
+
+    def write(version: int, weights: dict[str, Any]) -> bool:
+        committed = follower.committed
+        write_weights(weights, path, {"version": str(version), "committed": json.dumps(committed)})
+        print(f"Wrote version {version}{', which is committed,' * committed} to {path}.", flush=True)
+        return committed
+
     with follow(run_dir, ema=ema) as follower:
-        for version, weights in follower:
-            committed = follower.committed
-            write_weights(weights, path, {"version": str(version), "committed": json.dumps(committed)})
-            print(f"Wrote version {version}{', which is committed,' * committed} to {path}.", flush=True)
+        uncommitted = None
+        for news in follower:
+            uncommitted = None if write(*news) else news
+        if uncommitted and follower.committed:  # the close has committed it since
+            write(*uncommitted)
     if follower.version < 0:
         raise HeadraceError("The run has closed with no weights: see `headrace status` for why.")
 

@@ -70,6 +70,7 @@ class Follower:
         self.version, self._is_committed = -1, False
         self._delivery = Delivery()
         self._unread: list[int] = []  # the descriptor of that delivery's file, until it is given out
+        self._failure = ""
         self._start()
 
     def __iter__(self) -> Iterator[tuple[int, Weights]]:
@@ -81,9 +82,14 @@ class Follower:
                 waiting = select.poll()
                 waiting.register(self._socket, select.POLLIN)
                 waiting.poll()
+        if self._failure:
+            raise HeadraceError(self._failure)
 
     def poll(self) -> tuple[int, Weights] | None:
-        """The newest `(version, weights)`, or `None` if nothing new has arrived. It never waits."""
+        """The newest `(version, weights)`, or `None` if nothing new has arrived. It never waits.
+
+        So that a simulation goes on, a follower that has failed only logs why, and has then `ended`.
+        """
         self._collect()
         if not self._unread:
             return None
@@ -116,7 +122,7 @@ class Follower:
             raise HeadraceError("This run holds nothing out: set held_out_share in a new run's run.toml.")
         give_up_at, empty = time.monotonic() + PATIENCE_S, 0
         while time.monotonic() < give_up_at and empty < MOST_EMPTY_STAGERS:
-            run = Run.open(self._run.directory)
+            run = self._reopened()
             replies = ask(run, WantDonor("held_out"), REPLY_S)
             if not replies.alive or (replies.answer and replies.answer.pointer.phase is Phase.CLOSED):
                 break
@@ -129,9 +135,7 @@ class Follower:
                         if message.ref.parts:
                             return Batch(message.ref, payload, run.config)
                         empty += 1
-            time.sleep(
-                random.Random().uniform(0, RETRY_S)
-            )  # the program's own random numbers stay as they are
+            time.sleep(random.Random().uniform(0, RETRY_S))  # not by the program's own random numbers
         return None
 
     def report(self, scores: Mapping[str, Any], version: int | None = None) -> bool:
@@ -144,7 +148,7 @@ class Follower:
         if not 0 <= version <= self.version:
             raise ValueError("Report the scores of a version that this follower has given.")
         report = ReportScores(version, named_numbers(scores, 1, "report()", "score"))
-        return ask(Run.open(self._run.directory), report, REPLY_S).answer is not None
+        return ask(self._reopened(), report, REPLY_S).answer is not None
 
     def close(self) -> None:
         """Ends its process. The weights that it gave stay valid."""
@@ -169,15 +173,18 @@ class Follower:
                 env=os.environ | SAFE_PATH | {"OPENBLAS_NUM_THREADS": "1"},
                 process_group=0,  # Ctrl-C is for the program, which may go on
             )
-        self._stop = weakref.finalize(self, _end, os.getpid(), self._process, self._socket, self._unread)
+        self._owner = os.getpid()
+        self._stop = weakref.finalize(self, _end, self._owner, self._process, self._socket, self._unread)
 
     def _collect(self) -> None:
         if not self._stop.alive or self._delivery.has_ended:
             return
+        if os.getpid() != self._owner:  # a forked child, which would take its parent's weights from it
+            return self._start_again(0)
         try:
             collected = collect(self._socket)
         except EOFError:
-            return self._start_again()
+            return self._start_again(self._process.wait())
         if collected is None:
             return
         delivery, fd = collected
@@ -190,13 +197,24 @@ class Follower:
         if fd is not None:
             self._unread.append(fd) if delivery.version > self.version else os.close(fd)
 
-    def _start_again(self) -> None:
+    def _start_again(self, exit_code: int) -> None:
         """If its process was killed. One that has failed would only fail again."""
-        code = self._process.wait()
         self._stop()
-        if 0 < code < 128:
-            raise HeadraceError("The follower's process has failed: see what it printed, and follow again.")
-        self._start()
+        try:
+            if 0 < exit_code < 128:
+                raise HeadraceError("Its process has failed: see what that printed, and follow again.")
+            self._run = self._reopened()
+            self._start()
+        except (HeadraceError, OSError) as error:
+            self._failure = f"This follower has ended. {error}"
+            log.warning("%s", self._failure)
+
+    def _reopened(self) -> Run:
+        """Each Slurm job moves the keepers. Another run's versions and commits are not this one's."""
+        run = Run.open(self._run.directory)
+        if run.fingerprint != self._run.fingerprint and self.version >= 0:
+            raise HeadraceError(f"{run.directory} has another run now: follow again.")
+        return run
 
 
 def _end(owner: int, process: subprocess.Popen[bytes], own: socket.socket, unread: list[int]) -> None:

@@ -33,6 +33,7 @@ MAX_LINKS = PLACES + SPARE_PLACES + 10  # the rest are newcomers, on their way f
 REPLY_S, LOOK_EVERY_S = 1.5, 0.5
 CHECKPOINT_AFTER_S = 3.0  # with no stager. Sooner, a crowd would compete with the trainers that restore it.
 WARN_AFTER_S = 10.0
+NO_STAGER = "no stager that has a trainer, and memory for followers, can be reached"
 NICENESS = 10  # a simulation or a trainer on the same cores goes first
 
 
@@ -43,6 +44,7 @@ class KeepersWord(NamedTuple):
     standing: Standing | None = None
     checkpoint: tuple[int, Bytes] | None = None  # with its version, if that is news
     is_over: bool = False
+    is_other_run: bool = False  # the directory has one now, or its links are made otherwise
     trouble: str = ""
     own_host: str = ""  # as others reach this machine
 
@@ -89,7 +91,10 @@ class FollowerService:
     def _find(self, failed: int) -> KeepersWord:
         """On a thread."""
         with suppress(HeadraceError):  # each Slurm job moves the keepers, and the file may be half written
-            self._run = Run.open(self._run.directory)
+            run = Run.open(self._run.directory)
+            if (run.fingerprint, run.config.run.tls) != (self._run.fingerprint, self._run.config.run.tls):
+                return KeepersWord(is_other_run=True)
+            self._run = run
         replies = ask(self._run, WantDonor("weights", failed), REPLY_S)
         is_due = self._only_checkpoints or self._unserved_s > CHECKPOINT_AFTER_S
         answer = replies.answer
@@ -97,8 +102,10 @@ class FollowerService:
         try:
             if donor and not (self._only_checkpoints or (failed and is_due)):
                 return KeepersWord(donor, own_host=own_address(self._run, None))
+            if replies.refusal and not replies.alive:
+                return KeepersWord(trouble=replies.refusal)
             return self._read_records(Source(self._run, replies), is_due)
-        except HeadraceError as error:
+        except (HeadraceError, OSError) as error:
             return KeepersWord(trouble=str(error))
 
     def _read_records(self, source: Source, is_due: bool) -> KeepersWord:
@@ -108,7 +115,7 @@ class FollowerService:
         if doubts := source.doubts():
             return KeepersWord(trouble=doubts[0])
         is_over = pointer.phase is Phase.CLOSED and not is_being_reopened(self._run)
-        trouble = "no stager that has a trainer can be reached" if source.is_leaders else "no keeper is up"
+        trouble = NO_STAGER if source.is_leaders else "no keeper is up"
         found = KeepersWord(
             is_over=is_over, trouble="" if self._only_checkpoints and source.is_leaders else trouble
         )
@@ -126,6 +133,8 @@ class FollowerService:
 
     def _on_found(self, found: KeepersWord) -> None:
         member, self._is_looking = self._member, False
+        if found.is_other_run:
+            return self.host.stop()  # the program starts another process, if it may
         if found.donor:
             member.address = member.address or self.host.listen(
                 f"{found.own_host}:0", member, limit=MAX_LINKS

@@ -1,0 +1,78 @@
+"""What can go wrong around a follower's program, with a closed run on disk as the source of weights."""
+
+import os
+import select
+import shutil
+import signal
+import sys
+
+import pytest
+
+import headrace
+from headrace.core.run import Run
+from headrace.launch.rundir import create_run, free_keepers
+from tests.stored.test_runs import unpack
+from tests.system.rig import until
+
+pytestmark = pytest.mark.long
+
+
+@pytest.fixture
+def address():
+    with free_keepers(1) as (address,):
+        yield address
+
+
+@pytest.fixture
+def unbegun(tmp_path, address):
+    (directory := tmp_path / "unbegun").mkdir()
+    create_run(directory, {"run": {"keepers": [address]}})
+    return directory
+
+
+def test_a_forked_child_follows_by_itself_and_takes_nothing_from_its_parent(unbegun):
+    with headrace.follow(unbegun) as follower:
+        parents = follower._process.pid
+        if not (child := os.fork()):
+            try:
+                follower.poll()
+                is_its_own = follower._process.pid != parents
+                follower.close()
+                os._exit(0 if is_its_own else 1)
+            finally:
+                os._exit(2)
+        assert os.waitpid(child, 0)[1] == 0
+        assert (follower.poll(), follower._process.poll(), follower._process.pid) == (None, None, parents)
+
+
+def test_one_that_fails_never_raises_into_a_simulation_but_a_loop_is_told(unbegun, monkeypatch, caplog):
+    with headrace.follow(unbegun) as follower:
+        monkeypatch.setattr(sys, "executable", shutil.which("false"))
+        follower._process.send_signal(signal.SIGKILL)
+        until(lambda: follower.poll() or follower.ended)
+        assert follower.poll() is None and "Its process has failed" in caplog.text
+        with pytest.raises(headrace.HeadraceError, match="Its process has failed"):
+            list(follower)
+
+
+@pytest.mark.parametrize("has_weights", [False, True])
+def test_another_run_in_the_same_directory_is_followed_only_from_the_start(
+    tmp_path, unbegun, address, has_weights
+):
+    other, _ = unpack("format-5-closed", tmp_path)
+    (former,) = Run.open(other).config.run.keepers
+    (other / "run.toml").write_text((other / "run.toml").read_text().replace(former, address))
+    (link := tmp_path / "link").symlink_to(unbegun)
+    with headrace.follow(link) as follower:
+        follower.version = 0 if has_weights else -1
+        until(lambda: select.select([follower._socket], [], [], 0)[0], "for its process to have begun")
+        (new := tmp_path / "new").symlink_to(other)
+        new.replace(link)
+        if has_weights:
+            with pytest.raises(headrace.HeadraceError, match="has another run now"):
+                list(follower)
+            assert not follower.committed
+            with pytest.raises(headrace.HeadraceError, match="has another run now"):
+                follower.report({"skill": 1.0})
+        else:
+            assert [version for version, _ in follower] == [headrace.Ledger.open(other).committed]
