@@ -17,7 +17,7 @@ PLAIN: Mix = dict.fromkeys((
     "ghosts", "progress",
 ), False) | {
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
-    "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
+    "followers": 0, "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
 }  # fmt: skip
 RARE_SETTINGS = [
     ("simulation.ring_mb", 0.1),
@@ -127,6 +127,7 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
             [node, r.choice(["plain", "hooked", "rewrite"]) if style == "plain" else style, batch]
             for node, style, batch in mix["trainers"]
         ],
+        "followers": 4 * (seed % 10 in (1, 2, 6, 7, 8)),
         "burst": 0,
         "columns": 1 << 15,  # of the model, which is the most gradients that the run can have
         "env": {},  # for every process

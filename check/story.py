@@ -37,6 +37,11 @@ def settle(c: Cluster) -> None:
     """Once faults have ended, every trainer contributes, and commits come."""
     c.expect("G9", c.in_step(45), "45 s after the last fault, some trainer has had nothing applied")
     c.expect("C4", c.commits(), f"no commit after version {c.seen.committed}, long after the last fault")
+    if c.mix["followers"]:
+        due = c.seen.version
+        c.expect(
+            "W3", until(lambda: c.followers.have(due), 90, 0.2), f"a follower never got to version {due}"
+        )
 
 
 def close(

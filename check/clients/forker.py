@@ -1,4 +1,4 @@
-"""Starts trainers by forking, since importing PyTorch takes seconds.
+"""Starts trainers and followers by forking, since importing PyTorch takes seconds.
 
 Each is moved to its node's network and clocks, and orphaned, so that it becomes the cluster's child.
 """
@@ -13,7 +13,7 @@ from typing import Any
 import torch
 import torch._dynamo  # an optimizer imports it at its first step
 
-from check.clients import frameworks, loop
+from check.clients import follower, frameworks, loop
 
 CLONE_NEWTIME = 0x80
 
@@ -48,4 +48,4 @@ def fork_trainers() -> dict[str, Any]:
 
 if __name__ == "__main__":
     ours = fork_trainers()
-    (frameworks if ours["mix"]["framework"] else loop).run(ours)
+    (follower if "follows" in ours else frameworks if ours["mix"]["framework"] else loop).run(ours)

@@ -22,6 +22,7 @@ import psutil
 from check.clients import native
 from check.clients.orders import Bell
 from check.cluster import gauges
+from check.cluster.followers import Followers
 from check.cluster.progress import Progress
 from check.cluster.roles import Adopted, Role
 from check.cluster.site import Site, sh
@@ -60,6 +61,7 @@ class Cluster:
         self.afterwards = contextlib.ExitStack()  # what is undone only once a fault's recovery is over
         self.services = self.keepers + self.feeders + self.stagers
         self.nodes = [role.node for role in self.services]
+        self.followers = Followers(mix, self.nodes[len(self.keepers) :], self.records)
         self.running = True
         self.ending = False  # the run has been told to end, so a process that exits with 0 stays away
         self.closes = 0
@@ -134,6 +136,8 @@ class Cluster:
         with (self.root / "logs" / "watch").open("a") as log:
             self._watcher = subprocess.Popen([*CLAIMS, self.run, self.records / "watch", "watch"], stderr=log)
         assert self._forker.stdout and self._forker.stdout.readline()
+        environment, logs = {"HEADRACE_RUN": str(self.run)}, self.root / "logs"
+        self.followers.start(lambda role: self._fork(role, environment, str(logs / role.name)))
         for work in (self._supervise, self._gauge):
             threading.Thread(target=work, daemon=True).start()
 
@@ -141,6 +145,7 @@ class Cluster:
         """Kills what is left. Their children must follow by themselves."""
         with self.down(self.roles):
             self.kill(self.roles, children=False)
+            self.followers.stop()
             self._watcher.kill()
             self._forker.kill()
             self.await_exits(self.roles)

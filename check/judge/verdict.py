@@ -7,6 +7,7 @@ from check.judge import (
     buffers,
     commits,
     fairness,
+    following,
     gradients,
     held_out,
     ledger,
@@ -34,6 +35,7 @@ PARTS = (
     held_out,
     remembering,
     fairness,
+    following,
 )
 SHOWN = 3  # of each promise's violations
 

@@ -48,6 +48,15 @@ def a_restore(c):
     story.close(c)
 
 
+def a_followed_restore(c):
+    story.begin(c)
+    story.settle(c)
+    c.kill(c.trainers + c.stagers)
+    story.recover(c, "the death of every replica")
+    story.settle(c)
+    story.close(c)
+
+
 def wrong_steps(c):
     story.begin(c)
     for others in ("busy", "paused", "dead"):

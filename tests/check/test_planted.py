@@ -75,6 +75,15 @@ def test_no_wrong_step_is_kept_whoever_else_answers_and_a_change_outside_step_ra
     assert len(ev.events["glitched"]) == 3 and ev.checked["V15"] == 1
 
 
+def test_one_follower_with_a_wrong_bit_is_caught_and_so_is_one_that_is_told_of_a_false_commit(tmp_path):
+    record = rig.record(tmp_path, rig.a_followed_restore, "followed bit", followers=4, ema=True)
+    ev = examine(record)
+    assert set(ev.found) == {"W1"} and {text.split()[0] for text in ev.found["W1"]} == {"follower-2.1"}
+    assert ev.checked["W1"] > len(ev.found["W1"])
+    record.claims["final"]["versions"][ev.events["followed commit"][-1]["v"]]["survives"] = False
+    assert caught(examine(record).found, "W2", "and it was undone")
+
+
 def test_a_commit_that_the_disk_forgot_is_caught(tmp_path):
     assert caught(examine(rig.record(tmp_path, rig.a_lone_keeper_forgets)).found, "C1", "shown as committed")
 

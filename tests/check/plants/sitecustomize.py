@@ -174,7 +174,18 @@ def a_shadow_is_stepped_with_half_the_mean():
         return original(self, token, halves[token], ranges)
 
 
+def a_follower_of_checkpoints_gets_another_bit():
+    import headrace
+
+    @around(headrace.Follower, "poll")
+    def poll(original, self):
+        if (news := original(self)) and self._only_checkpoints:
+            news[1]["dense"].numpy().view("u4")[0] ^= 1
+        return news
+
+
 INSIDE = {
+    "followed bit": (TRAINER, a_follower_of_checkpoints_gets_another_bit),
     "stale gradient": (TRAINER, a_changed_gradient_is_not_sent_again),
     "wrong shadow": (TRAINER, a_shadow_is_stepped_with_half_the_mean),
     "ignored strides": (RANK, a_c_put_ignores_strides),

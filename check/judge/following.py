@@ -1,0 +1,17 @@
+"""A follower's weights are those that a trainer held at that version, and what it calls committed stays."""
+
+from check.judge.evidence import Evidence
+
+
+def judge(ev: Evidence) -> None:
+    for e in ev.events["followed"]:
+        life, v = e["by"], e["v"]
+        ev.check("W2", v > e["before"], f"{life} was given version {v} after {e['before']}")
+        restores = ev.listed.get(v, {}).get("restores", v)
+        if held := ev.held.get(v) or ev.held.get(restores):  # a trainer may die before it writes one down
+            due = held["ema"] if e["ema"] else int(held["bits"].split()[0], 16)
+            ev.check("W1", e["bits"] == due, f"{life} was given other weights than those of version {v}")
+    for e in ev.events["followed commit"] if ev.fates else ():
+        v = e["v"]
+        stays = v in ev.listed and (ev.listed[v]["survives"] or ev.was_abandoned(v))
+        ev.check("W2", stays, f"{e['by']} was told that version {v} is committed, and it was undone")
