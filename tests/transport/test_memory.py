@@ -140,6 +140,18 @@ def test_a_queue_that_a_burst_pushed_up_comes_down_to_what_was_warmed():
     assert 10 * MIB <= resident(arena) <= 10 * MIB + GRAIN_BYTES and lasting.all()
 
 
+def test_slots_that_a_burst_pushed_up_do_not_keep_the_room_that_was_warmed_for_them():
+    arena = Arena()
+    arena.warm(10 * MIB)
+    arena._warmer.join()
+    held, log = [filled(arena, MIB) for _ in range(16)], [arena.slot(MIB) for _ in range(8)]
+    for slot in log:
+        slot[:] = 7
+    held.clear()
+    pass_time(arena, IDLE_AGES + 3)
+    assert resident(arena) == 10 * MIB and all((slot == 7).all() for slot in log)
+
+
 def test_what_was_warmed_for_a_burst_goes_back_though_nobody_took_it():
     arena = Arena()
     arena.warm(12 * MIB)
@@ -173,3 +185,27 @@ def test_no_piece_ever_loses_a_byte_and_in_the_end_every_page_goes():
     held.clear()
     pass_time(arena, IDLE_AGES + 1)
     assert resident(arena) == 0
+
+
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_a_files_pages_go_back_as_soon_as_its_last_view_is_gone(is_pinned):
+    def settle():
+        for thread in set(threading.enumerate()) - others:
+            thread.join()
+        arena.shed()
+        for thread in set(threading.enumerate()) - others:
+            thread.join()
+
+    arena, others = Arena(), set(threading.enumerate())
+    before, file, after = filled(arena, 100), arena.file(64 * MIB, warm=True), filled(arena, 100)
+    file[:] = 7
+    view = file[MIB:]
+    del file
+    settle()
+    assert (view == 7).all()
+    if is_pinned:
+        arena.keep_pages()
+    del view
+    settle()
+    assert (os.fstat(arena.fd).st_blocks * 512 > 32 * MIB) == is_pinned
+    assert before.all() and after.all() and arena.in_use < MIB
