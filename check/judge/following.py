@@ -7,7 +7,7 @@ def judge(ev: Evidence) -> None:
     for e in ev.events["followed"]:
         life, v = e["by"], e["v"]
         ev.check("W2", v > e["before"], f"{life} was given version {v} after {e['before']}")
-        restores = ev.listed.get(v, {}).get("restores", v)
+        restores = ev.listed[v]["restores"] if v in ev.listed else v
         if held := ev.held.get(v) or ev.held.get(restores):  # a trainer may die before it writes one down
             due = held["ema"] if e["ema"] else int(held["bits"].split()[0], 16)
             ev.check("W1", e["bits"] == due, f"{life} was given other weights than those of version {v}")
