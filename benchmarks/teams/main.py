@@ -17,7 +17,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -185,7 +185,8 @@ def measure(name: str, wanted: list[str], links: list[int]) -> dict[str, Any]:
     }
     print(name, runs, figures, flush=True)
     if "cost" in wanted:
-        runs["alone"] = run_headrace(case, 1, "alone")
+        # With passes as long as the team's, since a stager also spends time on heartbeats and samples.
+        runs["alone"] = run_headrace(replace(case, compute_s=ours["passes_s"]), 1, "alone")
         figures["team_cost_ratio"] = ours["stager_s"] / runs["alone"]["stager_s"]
     if "commits" in wanted:
         runs["committing"] = run_headrace(case, peer["links"], commit_every_s=60)

@@ -15,10 +15,13 @@ from headrace.trainer.cuda.gpu import Digester
 from headrace.trainer.team.tensors import whole
 
 
-def digests_of(state: Any) -> Iterator[int]:
-    """For as long as this takes, each trainer has the whole state on its host."""
+def digests_of(state: Any, gathers: bool = True) -> Iterator[int]:
+    """One trainer `gathers` the whole state on its host. Its teammates only give theirs, and yield none."""
     text, tensors = snapshot.flatten(state, canonical=False)
-    state = snapshot.unflatten(text, [whole(each.detach()).cpu() for each in tensors], state)
+    wholes = [each.cpu() for each in (whole(tensor.detach()) for tensor in tensors) if gathers]
+    if not gathers:
+        return
+    state = snapshot.unflatten(text, wholes, state)
     yield device.digest(state)
     yield Digester(torch.device("cpu")).digest(state)
     if torch.distributed.is_available():

@@ -138,10 +138,13 @@ class TorchReplica:
 
     def goes_by(self, digest: int) -> bool:
         """Whether a trainer of another kind has that digest for this state. If so, this one now has too."""
-        if is_same := digest in digests_of(self.state.digested()):
+        if is_same := self._has_digest(digest):
             self._aliases = {}
             self._aliases = {self.digest(): digest}
         return is_same
+
+    def _has_digest(self, digest: int) -> bool:
+        return digest in digests_of(self.state.digested())
 
     def _named(self, digest: int) -> int:
         return self._aliases.get(digest, digest) or 1

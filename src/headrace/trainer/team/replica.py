@@ -21,6 +21,7 @@ from headrace.trainer.device import Device
 from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.gradients.writer import GradientWriter
 from headrace.trainer.interfaces import Saving
+from headrace.trainer.state.other_digests import digests_of
 from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.team.boxes import box_of, distributed_like, distributed_moments
 from headrace.trainer.team.channel import Channel
@@ -102,6 +103,11 @@ class TeamReplica(TorchReplica):
 
     def _saving_of(self, tree: dict[str, Any], share: Share, room: Bytes) -> Saving:
         return TeamSaving(self._lockstep, self._saves, tree, share, room)
+
+    def _has_digest(self, digest: int) -> bool:
+        """By the captain's word. If a teammate's copy of a box differs, `team_digest` passes no check."""
+        own = digests_of(self.state.digested(), gathers=not self._lockstep.channel.number)
+        return any(self._lockstep.exchange("another digest", digest in own))
 
     def _find_device(self) -> Device:
         check_division(self._model, self._optimizer, self._mesh, self._lockstep)
