@@ -68,6 +68,26 @@ which took half of the window at 508 nodes and 10 M parameters.
 
 The keeper's memory was refitted. It no longer holds whole checkpoints, and the leader has a compactor, which a small run does not start within such a window.
 
+## Teams, GPUs and checkpoints
+
+Each kind of process has rates of its own, for its shard. A run of up to four nodes also copies its state, and a trainer that is alone steps twice. No rate was fitted to these runs of [the teams' benchmark](teams.md),
+one each, on four busy cores. The measured passes were given as the compute, and they are most of a version, so the part beyond them is the real test. The model fails that where processes outnumber cores.
+
+| Case | A version, s: predicted | Measured | Error | Error of the part beyond the passes |
+|---|---|---|---|---|
+| 30 M, two lone trainers | 0.65 | 0.71 | -9% | -30% |
+| The same, with passes of 4 s | 4.15 | 4.30 | -3% | -50% |
+| 30 M, two teams of eight | 3.10 | 3.70 | -16% | -91% |
+| 0.9 B, one team of four | 34.1 | 41.8 | -18% | -63% |
+| 101 M on [one H200](gpu.md#what-has-been-run), with that day's code | 0.283 | 0.281 | +1% | +5% |
+
+| A trainer node, GB | Predicted | Measured | At its peak: predicted | Measured |
+|---|---|---|---|---|
+| 100 M, two teams of two, freed memory given back at once | 4.3 | 4.2 | 5.5 | 5.6 |
+| 0.9 B, one team of four, tcmalloc | 35.2 | 44.2 | 46.0 | Over 49.7 |
+
+The rates for GPUs are from bandwidths. Those for a team on GPUs, for several trainers on a node and for checkpoints have been held against no run.
+
 ## The rings of whole arrays
 
 `plan` gave 138 MB for a simulation node whose ring took 1,007. It assumed that a rank copies only what is kept, which holds only for samples that are put ready cut.

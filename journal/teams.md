@@ -42,15 +42,15 @@ A signal comes to each trainer between two other collectives. So handlers are he
 | Option | Extra memory on the node |
 |---|---|
 | Gather the state in the captain, or in shared memory, as the prototype did | One whole state |
-| Write the boxes straight into the stager's room | None, but that room may hold only every eighth chunk, and the file's checksum needs them all |
-| Pass the tensors twice through a shared window, on threads (chosen) | 32 MB, or the largest tensor |
+| Write the boxes straight into the stager's room | None, but that room may hold only every eighth chunk, and the file's checksum needs them all. Chosen for a whole file. |
+| Pass the tensors twice through a shared window, on threads (chosen for a share) | 32 MB, or the largest tensor |
 
 The file is the one that a lone trainer would write, so `export` did not change.
 
 ## Results
 
-97 random mixes of layout, optimizer, schedule and uneven batches gave plain PyTorch's weights to within 2e-13, in float64, through a kill, a resume at another size and an export. That was all of those that were run
-(`HEADRACE_TEAM_MIXES=200 pytest tests/team/test_differential.py`, stopped for lack of time).
+97 random mixes of layout, optimizer, schedule and uneven batches gave plain PyTorch's weights to within 2e-13, in float64, through a kill, a resume at another size and an export. Seeds 199 to 141 passed later, about half of them with the save in one pass.
+The rest of `HEADRACE_TEAM_MIXES=200 pytest tests/team/test_differential.py` has not been run.
 
 `python -m benchmarks teams --only 25m --links 1` was run once, with its eight trainers on four cores of a busy machine, so it shows little more than that the benchmark works.
 The aims are for 100 M and 1 B parameters, where fixed costs weigh less.
@@ -65,6 +65,49 @@ The aims are for 100 M and 1 B parameters, where fixed costs weigh less.
 `--only 100m --short` was then run twice, on 32 cores that ran nothing else. [The second run](../docs/performance.md#teams) is the published one, and in it a stager spent 1.2 s of processor time on a version.
 In the first, a version took 4.14 s against hybrid sharding's 4.77, joining took 26 s, and two links were the peer's better setting. We do not count its ratio of 0.87: its cores waited
 388 s in all for their host, against 1 s in the second. Our limit of 270 s also ended it before the final check of the weights.
+
+## Where the memory goes
+
+We sampled each process's private memory and each arena's resident pages every 0.3 s, with two teams of two, 100 M parameters and a bfloat16 wire, on four busy cores.
+For this table `malloc` gave freed memory back at once. The figures are float32 copies of the model, from one run.
+
+| | The donor's node | The joiner's |
+|---|---|---|
+| What hybrid sharding has too: weights, moments, gradient, PyTorch | 5.2 (5.7 for the peer) | 5.2 |
+| A small run's copy of the state | 3 | 3 |
+| Four vectors, and a fifth for a round after the join | 2 to 2.5 | 2 to 2.9 |
+| The stager's process and its slices | 0.36 | 0.36 |
+| The snapshot | 3 | 3, but gone before its first gradient |
+| The peak, less the peer's and the copy | 5.4 | 4.3 at most |
+
+**Our wrong guess was that the trainers hid further copies.** They have the small run's and no other. The rest of what the benchmark shows is the allocator's: told to keep freed memory,
+glibc gave the peer 11.3 copies and our trainers 15.9. The benchmark also took the mean of the two nodes, and now takes the worse.
+
+| Change | What it removes |
+|---|---|
+| `Memory.file`: a joiner's snapshot and the first weights go back once they are free | 3 copies that stayed on the joiner, and 1 on the first node, for tens of versions |
+| A load reads the file where it lies | 3, for a trainer that is in no team. Counted, not measured. |
+| A load lets go of the old moments before it copies the new | 2, in each load and in the trial. Counted, not measured. |
+| Only the captain gathers the state to check another kind of digest | 3 for each other teammate. Counted, not measured. |
+| A whole file is written in one pass, straight into the room | The save took 4.1 s, and then under 2. The header is padded, so that its checksum's digits do not move the tensors. |
+| The copy of the state is not made anew after the first gradient, on a CPU | About 0.8 s of page faults in a joiner's second update |
+
+**2.5 copies cannot be reached this way.** The donor's state moves on at each version, so it must hold all 3 copies of a snapshot while that travels, beside at least 2 of vectors.
+Fetching shares from several donors, as checkpoints do, would divide the 3. With one donor, the run would have to stand still. A checkpoint's room still stays for the next one, since giving it back lowers no peak.
+
+A join takes up to a round until the donor saves, one more until it says so, which is at its next `step`, and one or two until a gradient counts. We did not make the saving thread answer by itself:
+on GPUs a large save outlasts the passes, so nothing would be gained.
+
+## The stager's cost was its idle time
+
+At 30 M parameters, in one run each, a stager spent 181 ms on a lone trainer's version of 0.7 s, 338 ms on one of 4.3 s, and 261 ms on a team of eight's of 3.5 s. So it spends 4% of a core on heartbeats and samples,
+and the ratio of 1.32 mostly said that the team's passes are slower on CPUs. Between the lone trainer's two figures, at equal times, it is 0.9. The benchmark now gives both the same time for their passes.
+
+## Near a billion parameters
+
+One team of four trained 0.9 B parameters for four versions on four busy cores, with tcmalloc, at 42 s a version, of which the passes took 30. Its node peaked at 44.2 GB, and at 34.6 in the trial.
+We ended it in the closing save, when it passed the 49.5 GB that it was allowed, so its weights were not checked.
+On 32 quiet cores, hybrid sharding took 18.2 s a version and 20.3 GB a node in the case `1b`, also with tcmalloc. Our limit of 290 s ended that run before the teams had a result.
 
 ## What failed on the way
 

@@ -2,7 +2,8 @@
 
 Both shard the same model inside each node, on the same cores, and its layers sleep where a GPU would compute.
 The peer gets the faster of one and two links for each pair of processes, and Headrace then gets the same. The
-second team joins a run that is under way. The case `1b` needs 120 GB of memory and 30 GB of disk.
+second team joins a run that is under way. The case `1b` needs about 130 GB of memory and 30 GB of disk, with
+LD_PRELOAD=libtcmalloc_minimal.so.4: glibc's heap, which is told to keep what is freed, grows much further.
 """
 
 import argparse
