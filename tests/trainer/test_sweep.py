@@ -1,4 +1,4 @@
-"""Adam that is stepped and hashed in pieces gives plain PyTorch's bits, and the digest of a whole reading."""
+"""A fused Adam that is stepped and hashed in pieces gives plain PyTorch's bits, and the same digest."""
 
 import numpy as np
 import pytest
@@ -17,7 +17,6 @@ def parcels(monkeypatch):
     """Those that have been stepped."""
     stepped, step = [], sweep._step
     monkeypatch.setattr(sweep, "_step", lambda *given: (stepped.append(1), step(*given)))
-    monkeypatch.setattr(sweep, "LEAST_UNFUSED_BYTES", 0)
     with optimizing.on_one_thread():
         yield stepped
 
@@ -66,7 +65,6 @@ class Pair:
 
 
 @pytest.mark.parametrize("ahead", [False, True])
-@pytest.mark.parametrize("how", [{"fused": True}, {"foreach": True}, {}], ids=str)
 @pytest.mark.parametrize(
     "options",
     [
@@ -76,8 +74,8 @@ class Pair:
     ],
     ids=["Adam", "AdamW", "AMSGrad"],
 )
-def test_it_gives_plain_pytorchs_bits(options, how, ahead, parcels):
-    pair = Pair(ahead=ahead, **options, **how)
+def test_it_gives_plain_pytorchs_bits(options, ahead, parcels):
+    pair = Pair(ahead=ahead, fused=True, **options)
     pair.step(0)
     for number, unused in enumerate([(), (0, 3), ()], 1):
         parcels.clear()
@@ -106,6 +104,21 @@ def test_any_wire_and_clipping_give_the_bits_of_the_whole_step(wire, clip_norm, 
     assert [*digests()] == swept and not parcels
 
 
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.complex64], ids=str)
+def test_large_weights_of_other_types_are_stepped_ahead_as_plain_pytorch_steps_them(dtype):
+    first = torch.randn(sweep.LEAST_BYTES // dtype.itemsize + 1, dtype=dtype)
+    own, plain = (nn.ParameterList([first.clone()]) for _ in range(2))
+    replica = TorchReplica(own, optim.Adam(own.parameters(), 0.1, foreach=True), step_ahead=True)
+    optimizer = optim.Adam(plain.parameters(), 0.1, foreach=True)
+    for _ in range(3):
+        own[0].grad = plain[0].grad = torch.randn_like(first)
+        optimizer.step()
+        replica.write_gradient(mean := np.zeros(replica.spec.elements, "f4"), 1)
+        replica.apply(mean, 1.0)
+        assert torch.equal(own[0], plain[0])
+    replica.close()
+
+
 def transposed(model):
     model[0].data = model[0].data.T
 
@@ -116,7 +129,7 @@ def overlapping(model):
 
 @pytest.mark.parametrize("change", [transposed, overlapping])
 def test_other_layouts_are_stepped_whole(change, parcels):
-    pair = Pair(change=change)
+    pair = Pair(change=change, fused=True)
     for number in range(3):
         pair.step(number)
     assert not parcels
