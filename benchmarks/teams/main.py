@@ -2,7 +2,8 @@
 
 Both shard the same model inside each node, on the same cores, and its layers sleep where a GPU would compute.
 The peer gets the faster of one and two links for each pair of processes, and Headrace then gets the same. The
-second team joins a run that is under way. The case `1b` needs 120 GB of memory and 30 GB of disk.
+second team joins a run that is under way. The case `1b` needs about 130 GB of memory and 30 GB of disk, with
+LD_PRELOAD=libtcmalloc_minimal.so.4: glibc's heap, which is told to keep what is freed, grows much further.
 """
 
 import argparse
@@ -17,7 +18,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -185,7 +186,8 @@ def measure(name: str, wanted: list[str], links: list[int]) -> dict[str, Any]:
     }
     print(name, runs, figures, flush=True)
     if "cost" in wanted:
-        runs["alone"] = run_headrace(case, 1, "alone")
+        # With passes as long as the team's, since a stager also spends time on heartbeats and samples.
+        runs["alone"] = run_headrace(replace(case, compute_s=ours["passes_s"]), 1, "alone")
         figures["team_cost_ratio"] = ours["stager_s"] / runs["alone"]["stager_s"]
     if "commits" in wanted:
         runs["committing"] = run_headrace(case, peer["links"], commit_every_s=60)
