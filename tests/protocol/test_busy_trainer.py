@@ -104,7 +104,7 @@ def test_a_node_that_has_just_joined_again_is_heard_though_its_time_is_up():
         run.until("it is waited for", lambda: "node node-0" in (run.waiting_for or ""))
         run.until("its time is up", lambda: not run.waiting_for, 8)
         run.start("stager-0")
-        run.next(StagerJoin, sender="stager-0")
+        run.next(StagerJoin, sender="stager-0", to=run.leader)
         run.pause("stager-0")
         run.wait(0.8)
         run.resume("stager-0")
