@@ -31,8 +31,8 @@ def need(*programs):
         pytest.skip(f"there is no {' and no '.join(missing)} to compile with")
 
 
-def run(*command, **options):
-    done = subprocess.run(command, capture_output=True, text=True, timeout=280, **options)
+def run(*command, timeout=280, **options):
+    done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
     assert done.returncode == 0, done.stdout + done.stderr
     return done.stdout
 

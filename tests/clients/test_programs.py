@@ -188,6 +188,7 @@ def test_eight_mpi_ranks_in_fortran_feed_a_training_run(clients, tmp_path, accid
     assert np.median([version.loss for version in ledger.versions()][-10:]) < 0.5
 
 
+@pytest.mark.timeout(900)  # it is a whole suite, each test of which has the usual limit
 def test_the_same_tests_pass_under_the_sanitizers(tmp_path_factory, tmp_path):
     """AddressSanitizer must be the first library in a process, so they run in a pytest of their own."""
     variables = {
@@ -209,6 +210,7 @@ def test_the_same_tests_pass_under_the_sanitizers(tmp_path_factory, tmp_path):
         *paths,
         env=os.environ | variables,
         cwd=ROOT,
+        timeout=880,
     )
     assert int(re.search(r"(\d+) passed", printed)[1]) > 40
 

@@ -123,17 +123,17 @@ static headrace_status start(headrace *out, const char *run, int64_t member, int
 static bool unmap_closed(headrace *out, double stop_at) {
     Handover *handover = &out->handover;
     Writer *writer = &out->rank.writer;
-    int64_t data_at = offsetof(Ring, data);
-    while (handover->bytes > data_at && now_s() < stop_at) {
+    int64_t tables_end = offsetof(Ring, attached);
+    while (handover->bytes > tables_end && now_s() < stop_at) {
         int64_t used = MAX(writer->extents.capacity, MAX(out->footprint.resident, out->footprint.reserved));
-        int64_t touched = MIN(handover->bytes - data_at - 1, used); /* the rest is quick */
-        int64_t left = data_at + touched / UNMAPPED_AT_ONCE_BYTES * UNMAPPED_AT_ONCE_BYTES;
+        int64_t touched = MIN(handover->bytes - tables_end - 1, used); /* the rest is quick */
+        int64_t left = tables_end + touched / UNMAPPED_AT_ONCE_BYTES * UNMAPPED_AT_ONCE_BYTES;
         munmap(handover->memory + left, (size_t)(handover->bytes - left));
         handover->bytes = left;
     }
     hr_reclaim(writer);
     bool is_awaited = !hr_is_counted(writer, writer->tallied) || writer->live_count;
-    if (handover->bytes > data_at || (is_awaited && out->has_feeder)) return false;
+    if (handover->bytes > tables_end || (is_awaited && out->has_feeder)) return false;
     munmap(handover->memory, (size_t)handover->bytes);
     handover->memory = NULL;
     writer->ring = NULL;
