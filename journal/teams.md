@@ -78,7 +78,7 @@ For this table `malloc` gave freed memory back at once. The figures are float32 
 | Four vectors, and a fifth for a round after the join | 2 to 2.5 | 2 to 2.9 |
 | The stager's process and its slices | 0.36 | 0.36 |
 | The snapshot | 3 | 3, but gone before its first gradient |
-| The peak, less the peer's and the copy | 5.4 | 4.3 at most |
+| The peak, less the peer's and the copy | 5.4 | 3.0 |
 
 **Our wrong guess was that the trainers hid further copies.** They have the small run's and no other. The rest of what the benchmark shows is the allocator's: told to keep freed memory,
 glibc gave the peer 11.3 copies and our trainers 15.9. The benchmark also took the mean of the two nodes, and now takes the worse.
@@ -89,7 +89,7 @@ glibc gave the peer 11.3 copies and our trainers 15.9. The benchmark also took t
 | A load reads the file where it lies | 3, for a trainer that is in no team. Counted, not measured. |
 | A load lets go of the old moments before it copies the new | 2, in each load and in the trial. Counted, not measured. |
 | Only the captain gathers the state to check another kind of digest | 3 for each other teammate. Counted, not measured. |
-| A whole file is written in one pass, straight into the room | The save took 4.1 s, and then under 2. The header is padded, so that its checksum's digits do not move the tensors. |
+| A whole file is written in one pass, straight into the room | The save took 4.1 s, and then under 2, on cores whose load varied. The header is padded, so that its checksum's digits do not move the tensors. |
 | The copy of the state is not made anew after the first gradient, on a CPU | About 0.8 s of page faults in a joiner's second update |
 
 **2.5 copies cannot be reached this way.** The donor's state moves on at each version, so it must hold all 3 copies of a snapshot while that travels, beside at least 2 of vectors.
