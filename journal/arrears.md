@@ -27,6 +27,10 @@ so the minute was *backlog* and was drawn last. After 30 s the backlog was thinn
 **Cost.** In the end the stall has more than its share of the fresh samples, by the factor of the overload. [Replays](replay-weights.md) lean the other way. That run's drain took 47 s.
 The memory is held for long. A stager that starts after the stall does not know of it, and thins what it is handed of it. A stall of under 10 s is treated as before.
 
+**The drain was wrong at first,** as a second tester found. It dropped what was left as `run_ended` after 30 s, most of which had gone to newer samples. At 5x, with trainers 14 s late in a run of 22 s,
+the first steps then had 0.2 of their samples used and the last 0.6, and the chances did not say so. Now only the time on arrears alone counts, and the rest is sieved as a backlog is:
+all steps have 0.5 to 0.62, and the chances make each up to 1.0. That drain takes 57 s in place of 31.
+
 ## The keep rate after an outage
 
 Reproduced in the simulator: at 3x, trainers are 25 times slower for 90 s, and then well. The keep rate should return to 0.35.

@@ -250,6 +250,15 @@ def test_an_overload_loses_nothing_of_what_gathered_before_training_began():
     assert run.dropped["keep_rate"] and run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.1)
 
 
+def test_what_a_short_overload_has_left_of_that_in_its_drain_is_stood_for_by_the_chances():
+    with running(4, step_s=2, trainers_after_s=14) as run:
+        run.world.run(6)
+        run.finish()
+    assert run.used[:6].sum() < 0.9 * run.offered[:6].sum() and run.drain_s < 80
+    assert run.corrected == pytest.approx(run.offered, rel=0.15)
+    assert distance(run.used, run.offered) < 0.1
+
+
 def test_a_light_load_loses_nothing_though_its_trainers_are_late_and_it_has_a_burst():
     with running(0.5, step_s=1, trainers_after_s=15) as run:
         run.world.run(10)

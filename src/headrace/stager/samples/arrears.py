@@ -1,9 +1,9 @@
 """Notices when training stands still, as while a first batch compiles, and says how it makes up for that.
 
 What is waiting in a stall has had no turn, and says nothing of the load. So it is set apart as *arrears*,
-which are never thinned, and go only if memory is short. They get half of the fresh samples at first, and ever
-less: in all about as much training as the stall took, which is what other steps get. A trickle then uses up
-the rest, as does any time that newer samples leave. See journal/arrears.md.
+which go only if memory is short, or if they would make a drain long. They get half of the fresh samples at
+first, and ever less: in all about as much training as the stall took, which is what other steps get. A
+trickle then uses up the rest, as does any time that newer samples leave. See journal/arrears.md.
 """
 
 from collections import deque
@@ -12,7 +12,8 @@ from statistics import median_low
 STALL_S, STALL_WAITS = 10.0, 4  # the least; and in usual waits for a version
 LEAST_WAITS = 3  # that make one usual, since a model may compile more than once
 FIRST_SHARE, LEAST_SHARE = 0.5, 0.03
-LEAST_DRAIN_S, DRAIN_STALLS = 30.0, 2  # that an overloaded run's drain spends on arrears
+LEAST_DRAIN_S, DRAIN_STALLS = 30.0, 2  # that an overloaded run's drain spends on arrears alone
+LEFT_S = 2.0  # of training, which then stands for all that is left of them
 
 
 class ArrearsPlan:
@@ -38,7 +39,8 @@ class ArrearsPlan:
     def _owed_part(self) -> float:
         return self._owed_s / (self._owed_s + FIRST_SHARE * self._trained_s) if self._owed_s else 0.0
 
-    def tick(self, now: float, version: int, has_samples: bool, has_arrears: bool, is_draining: bool) -> None:
+    def tick(self, now: float, version: int, has_samples: bool, has_arrears: bool, are_last: bool) -> None:
+        """`are_last` says that the run drains, and has nothing but arrears left here."""
         tick_s, self._ticked_at = now - self._ticked_at, now
         if not has_arrears:
             self._stalled_s = self._owed_s = self._drained_s = 0.0
@@ -49,7 +51,7 @@ class ArrearsPlan:
                 self._owed_s, self._trained_s = self._owed_s * self._owed_part + self._waited_s, 0.0
             else:
                 self._trained_s += self._waited_s
-                self._drained_s += self._waited_s * is_draining
+                self._drained_s += self._waited_s * are_last
             self._waits_s.append(self._waited_s)
             self._version, self._waited_s = version, 0.0
         usual_s = median_low(self._waits_s) if len(self._waits_s) >= LEAST_WAITS else 0.0

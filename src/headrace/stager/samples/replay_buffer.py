@@ -146,9 +146,11 @@ class ReplayBuffer:
             self._arrears.add(block)
             self._arrears_bytes += block.bytes_of(_unseen_in(block))
 
-    def drop_arrears(self, reason: Reason) -> None:
-        for block in list(self._arrears):
-            self._evict(block, reason)
+    def thin_arrears_to(self, nbytes: float) -> None:
+        """Leave the same share of each step, to stand for the rest."""
+        blocks = sorted((each for each in self._arrears if not each.is_sifted), key=lambda each: each.born)
+        if (total := sum(block.bytes_of(_unseen_in(block)) for block in blocks)) > nbytes:
+            self._sift(blocks, Sieve(nbytes / total, self._random))
 
     def reweigh(self, backlog_before: float | None) -> None:
         """Under overload, give the time of the latest put that has joined the backlog, or minus infinity."""

@@ -26,7 +26,7 @@ from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Hello, Message,
 from headrace.core.records import Doubted, Held, Phase, Reason
 from headrace.core.samples import MAX_COUNT, Span
 from headrace.stager.samples import deaths
-from headrace.stager.samples.arrears import ArrearsPlan
+from headrace.stager.samples.arrears import LEFT_S, ArrearsPlan
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, Draw
 from headrace.stager.samples.eval_buffer import EvalBuffer
 from headrace.stager.samples.gate import Gate
@@ -398,13 +398,12 @@ class Shuffler:
         view, buffer, arrears = self._view, self.buffer, self._arrears
         if not self._is_draining:
             self._was_overloaded = bool(self._stocking.limit_s or self._stocking.backlog_after_s)
-        arrears.tick(
-            view.clock(), view.version, buffer.ready > 0, buffer.arrears_bytes > 0, self._is_draining
-        )
+        are_last = self._is_draining and not buffer.queue
+        arrears.tick(view.clock(), view.version, buffer.ready > 0, buffer.arrears_bytes > 0, are_last)
         if arrears.is_stalled:
             buffer.set_apart(view.host.now())
-        elif self._was_overloaded and arrears.has_drained_enough:
-            buffer.drop_arrears(Reason.RUN_ENDED)
+        elif self._was_overloaded and arrears.has_drained_enough and (left := self._bytes_for(LEFT_S)):
+            buffer.thin_arrears_to(left)
         buffer.arrears_share = arrears.share if buffer.arrears_bytes else 0.0
 
     def _reweigh(self) -> None:
