@@ -22,7 +22,17 @@ So each block lends the circle a part of its samples, from a random one on.
 **A loss that is weighted by `1 / chance`** would now correct twice. So a replayed sample's chance is multiplied by its weight.
 
 In `burst` the share went from 0.34 to **0.967 and 0.971** (two runs, on four shared cores). The fresh samples are as before.
-With four ranks and a small reservoir, which it was not tuned to, a burst at second 50 of 150 had 1.04 and 0.95, and one at second 38 of 100 had **0.81**. Held-out loss after a burst was not measured.
+With four ranks and a small reservoir, which it was not tuned to, a burst at second 50 of 150 had 1.04 and 0.95, and one at second 38 of 100 had **0.81**.
+
+**Held-out loss.** A small network learnt from the real buffer, for 80 steps, of which 6 were a burst with a function of its own. The held-out samples are in proportion to what was offered.
+Each figure is the mean of three seeds, with uniform replays and then with weighted ones. No real model was tried.
+
+| The burst | All | In the burst | Outside it |
+|---|---|---|---|
+| 5x, at step 10 | 0.030, 0.019 | 0.082, 0.032 | 0.009, 0.014 |
+| 5x, at step 50 | 0.046, 0.027 | 0.131, 0.049 | 0.011, 0.018 |
+| 5x, at step 10, with noisy targets | 0.070, 0.046 | 0.170, 0.063 | 0.030, 0.039 |
+| 30x, likewise | 0.129, 0.070 | 0.170, 0.062 | 0.030, 0.089 |
 
 **Cost.** The burst's few samples are replayed often: in `burst`, 0.32 of the replays were distinct. A burst in a run's last moments cannot be made up for.
 The weights are each stager's own, and are not saved or copied: what a stager inherits weighs 1.
