@@ -85,11 +85,11 @@ with int8 and bfloat16 on the wire, and TLS everywhere. The outside check now ha
 | A checkpoint takes the first score from its version on, and kept it when a crash undid that version. So an undone version could pick the best, by a named score or by the held-out loss. | A restore takes such scores away, and the checkpoint that it restores takes the next. A late score from before the latest restore counts only for a checkpoint of its own version. |
 | With 16 scores from `evaluate` and one from a follower, the one that `best_by` names could be the one to go. | It never is. |
 | With a misspelt `best_by`, thinning kept no best checkpoint at all. | It keeps that by held-out loss. |
-| If a run's directory was made anew, a follower took the new run's commits for the old one's. | It ends with an error, unless it has given no weights yet. |
+| If a run's directory was made anew, a follower took the new run's commits for the old one's. | It ends with an error, unless it has given no weights yet. Its process starts again whenever the links' key has changed, as when `run.toml` is edited before the launch. |
 | `poll()` raised into the simulation if the follower's process had failed, and any `OSError` from the run's directory failed it. | `poll()` logs it, and only a loop raises. Such an error is retried. |
 | A forked child took deliveries from its parent's socket. | It starts a process of its own. |
 | `export --follow` could leave the run's last weights marked as not committed. | It writes them again. |
-| A wrong secret was reported as "no keeper is in charge". | The refusal is shown. |
+| With a wrong secret, the follower's warning said "no keeper is in charge". | It gives the refusal. |
 | The stager's copies were outside `memory_mb`, and its spare places could make them seven. | They are three at most, and come out of the buffers. |
 
 I first meant a retrain to take scores away too. But `retrain --from best` undoes the very version that scored the best checkpoint, so a second retrain would have chosen another.

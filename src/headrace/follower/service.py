@@ -92,7 +92,7 @@ class FollowerService:
         """On a thread."""
         with suppress(HeadraceError):  # each Slurm job moves the keepers, and the file may be half written
             run = Run.open(self._run.directory)
-            if (run.fingerprint, run.config.run.tls) != (self._run.fingerprint, self._run.config.run.tls):
+            if run.link_key != self._run.link_key:
                 return KeepersWord(is_other_run=True)
             self._run = run
         replies = ask(self._run, WantDonor("weights", failed), REPLY_S)
