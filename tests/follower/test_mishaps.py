@@ -76,3 +76,16 @@ def test_another_run_in_the_same_directory_is_followed_only_from_the_start(
                 follower.report({"skill": 1.0})
         else:
             assert [version for version, _ in follower] == [headrace.Ledger.open(other).committed]
+
+
+def test_one_that_began_before_the_settings_were_edited_takes_them_up(unbegun):
+    with headrace.follow(unbegun) as follower:
+        first = follower._process
+        until(lambda: select.select([follower._socket], [], [], 0)[0], "for its process to have begun")
+        settings = (unbegun / "run.toml").read_text()
+        (draft := unbegun / "draft").write_text(
+            settings.replace("[training]", "[training]\nheld_out_share = 0.3")
+        )
+        draft.replace(unbegun / "run.toml")
+        until(lambda: follower.poll() or follower._process is not first)
+        assert not follower.ended and follower._run.config.training.held_out_share == 0.3
