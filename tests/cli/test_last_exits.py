@@ -317,7 +317,7 @@ def test_a_paused_job_does_not_open_a_run_that_another_launch_has_seen_to_its_en
     monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="7", requeues=1))
     monkeypatch.setattr(job, "SlurmJob", lambda *_: pytest.fail("it goes on with the run"))
     monkeypatch.setattr(job, "time_limit_warnings", list)
-    job.run_job(tmp_path, SimpleNamespace(only=""))
+    job.run_job(tmp_path, SimpleNamespace(only="", attach=None))
     assert is_stop_asked(tmp_path) == is_stopped and headrace.overview(tmp_path)["succeeded"]
 
 
@@ -330,10 +330,10 @@ def test_a_stopped_job_does_not_take_a_later_jobs_pause_for_its_own(tmp_path, mo
     monkeypatch.setattr(job, "SlurmJob", lambda *_: sys.exit("it goes on with the run"))
     monkeypatch.setattr(job, "time_limit_warnings", list)
     monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="7", requeues=1))
-    job.run_job(tmp_path, SimpleNamespace(only=""))
+    job.run_job(tmp_path, SimpleNamespace(only="", attach=None))
     monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="8", requeues=1))
     with pytest.raises(SystemExit, match="goes on"):
-        job.run_job(tmp_path, SimpleNamespace(only=""))
+        job.run_job(tmp_path, SimpleNamespace(only="", attach=None))
 
 
 def test_a_launch_takes_over_the_marks_of_an_earlier_release(tmp_path):
