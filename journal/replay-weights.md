@@ -48,3 +48,8 @@ Nothing was changed for it.
 | Eras are shrunk by a count that does not depend on which blocks went | 0.961 ± 0.007 |
 | Blocks are never sliced | 0.967 ± 0.007 |
 | Four times the room and the stream: 8 MB | 0.991 ± 0.002 |
+
+## A light load's chances fell below 1
+
+The outside check found it on a busy machine, where a light load is in doubt for a while: replays were weighted, and their weights went into their chances, down to 0.12, though nothing was ever dropped.
+The weights now enter the chances only once that stager has lost something. The price is that a loss weighted by the chances corrects twice for a backlog, until the first drop.

@@ -67,6 +67,20 @@ def test_nothing_is_weighted_while_nothing_is_lost_or_in_doubt():
     assert weights.weigh(None) is None and weights.weigh(2.0) is not None
 
 
+def test_a_backlog_of_which_nothing_is_lost_leaves_every_chance_at_1():
+    buffer, _ = train([1.0, 1.0])
+    for lo in range(0, 512, 4):
+        buffer.add(
+            Span(PutId(0, 1, 1, "j", 512), lo, lo + 4), Columns(SCHEMA, 4, np.empty(4, np.uint8)), 1, 1, 1.0
+        )
+    buffer.reweigh(10.0)
+    replays = [draw for _ in range(20) for draw in buffer.draw(16) if not draw.fresh]
+    assert 2 * sum(len(draw.span) for draw in replays if draw.span.put.step == 0) < sum(
+        len(draw.span) for draw in replays
+    )
+    assert {draw.chance * draw.replay_weight for draw in replays} == {1.0}
+
+
 def test_long_after_a_short_burst_it_is_still_told_apart_and_weighs_what_was_offered():
     weights, random = ReplayWeights(0.5), Random(0)
     for second in range(20_000):

@@ -155,7 +155,7 @@ class ReplayBuffer:
     def reweigh(self, backlog_before: float | None) -> None:
         """Under overload, give the time of the latest put that has joined the backlog, or minus infinity."""
         before = None if backlog_before is None else max(backlog_before, self._stalled_until)
-        self.reservoir.reweigh(self._weights.weigh(before))
+        self.reservoir.reweigh(self._weights.weigh(before), self._weights.has_lost)
 
     def thin_backlog_to(self, nbytes: float, place: int = 0, stagers: int = 1) -> None:
         """Leave a few samples of each step, to stand for the rest. This is one of so many stagers.

@@ -41,25 +41,25 @@ class ReplayWeights:
         self._fresh_per_replay = (1 - replay_share) / replay_share if replay_share else 0.0
         self._stretches: list[Stretch] = []
         self._starts: list[float] = []
-        self._has_lost = False
+        self.has_lost = False
 
     def note_held(self, born: float, more: int, chance: float, weight: float) -> None:
         """Samples have come or, if negative, have been handed on."""
         stretch = self._stretch(born)
         stretch.offered += more * weight / chance
         stretch.kept += more
-        self._has_lost |= chance < 1
+        self.has_lost |= chance < 1
 
     def note_dropped(self, born: float, samples: int) -> None:
         self._stretch(born).kept -= samples
-        self._has_lost = True
+        self.has_lost = True
 
     def note_waiting(self, born: float, more: int) -> None:
         self._stretch(born).waiting += more
 
     def weigh(self, unlikely_before: float | None) -> Weigh | None:
         """What is still unseen of puts before that time does not count as kept. None if all weigh alike."""
-        if not self._stretches or (unlikely_before is None and not self._has_lost):
+        if not self._stretches or (unlikely_before is None and not self.has_lost):
             return None
         rows = [(each.start, each.stop, each.offered, each.kept, each.waiting) for each in self._stretches]
         starts, stops, offered, kept, waiting = np.array(rows, np.float64).T

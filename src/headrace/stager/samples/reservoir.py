@@ -41,6 +41,7 @@ class Stratum(BlockPool):
         self._ranks = array("H")  # likewise. Sixteen bits are sorted in linear time.
         self._births, self._weights = array("d"), array("d")  # likewise
         self.is_weighted, self.mean_weight = False, 1.0
+        self._tells_weights = False  # in the chances
         self.samples = 0  # the counts' sum
         # About how many of the era's samples this is a draw from, if each stager had as many as this one.
         self.stands_for = 0.0
@@ -74,7 +75,8 @@ class Stratum(BlockPool):
             column.pop()
         super().remove(block)
 
-    def reweigh(self, weigh: Weigh | None) -> None:
+    def reweigh(self, weigh: Weigh | None, has_lost: bool) -> None:
+        self._tells_weights = has_lost
         self.is_weighted, self.mean_weight = weigh is not None, 1.0
         if weigh and self.samples:
             weights = weigh(np.array(self._births))
@@ -116,7 +118,7 @@ class Stratum(BlockPool):
                 count = min(hi - lo, ends[place] - point, stop - at, wanted)
                 at += count
                 if fits(block, schemas):
-                    weight = self._weights[index] if shift else 1.0
+                    weight = self._weights[index] if shift and self._tells_weights else 1.0
                     draws.append(Draw(block, lo, lo + count, False, replay_weight=weight))
                     wanted -= count
             if not wanted:
@@ -146,9 +148,10 @@ class Reservoir:
     def nblocks(self) -> int:
         return sum(len(stratum.blocks) for stratum in self.strata)
 
-    def reweigh(self, weigh: Weigh | None) -> None:
+    def reweigh(self, weigh: Weigh | None, has_lost: bool) -> None:
+        """Until something is lost, the weights only make up for a backlog, and every chance stays 1."""
         for stratum in self.strata:
-            stratum.reweigh(weigh)
+            stratum.reweigh(weigh, has_lost)
 
     def stratum(self, era: int) -> Stratum:
         return self.strata[place_of(self.eras, era)]
