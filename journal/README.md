@@ -17,38 +17,42 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 ## What is open
 
-**Bugs with a test** are in [the known issues](../docs/known-issues.md): 460 and 566 can give a wrong answer, and 706, 818, 822 and 860 break other promises. 747 and 824 have no test.
+**Bugs with a test** are in [the known issues](../docs/known-issues.md): what is left of 460 can give a wrong answer, and has no fix that we know of. 706, 822, 860 and 862 break other promises. 747 and 824 have no test.
 
 **Faults that were seen, and have no test**
 
-- Seed 943364 of the simulator, one of 2,320 fresh ones, fails its check of P4. A lone trainer's step gives two results, and its successor loads the version before a millisecond ahead of the restore.
-  The undone version was never confirmed or committed. Whether the leader or the check is wrong has not been settled.
-- One teammate once never returned from its last `step`, in early code under heavy load ([teams](teams.md)). Under DDP, an error that the loop catches in `backward` ends the team.
-- A follower's count of lost samples may be many seconds old, and does not show its age.
-- If a bridge's `--writer` fails at once, the other bridges wait out `wait_s`. Fortran leaves `errmsg` blank when a text is passed as an array.
-- A launch that has never trained still ends its simulation when it gives up. Ensembles cannot run as two jobs.
-- A keeper whose disk alone is slow is not replaced. A stager that is paused nine tenths of the time is not sidelined.
-- With five or more nodes, an even split goes back to the last checkpoint. After much churn, heavy ranks get about 3% too little replay.
-- For particles matched by id, `plan` allowed 201 MB of ring where 268 were used on busy cores.
-- A run of d9f578cf with pairs, held-out steps and the default `held_out_steps` resumes, but its ranks can declare no more pairs.
+- With 2,048 stagers and 8,192 feeders, [a start did not end in 60 s](control.md): the keepers replaced their leader 21 times, by a rule that was not traced.
+- With 25 M parameters on 64 machines, [a link that is slow from the start](own-links.md) was taken for a cut, and the run kept 0.57 of its pace. Slow nodes have been found sooner since, but that run was not repeated.
+- Seed 8807 of the outside check fails D6: four samples are `no_target`, where the judge expects `target_dropped`. Their rank was killed in their target's step. By our reading the judge is wrong, since a step matched by id is a target only once the rank has left it. That is not proved.
+- A trainer that was interrupted twice just as a retrain replaced it said that the run had closed without it (`check --seed 11 --seconds 50 --faults retrains`, R4). Nothing was lost.
+- One teammate once never returned from its last `step`, in early code under heavy load ([teams](teams.md)). Under DDP, an error that the loop catches in `backward` ends the team. A retrain loads the whole state in every teammate.
+- [Attached runs](several-runs.md) lose samples as `lagged` to each other while their feeder is short of processor time. What ended before a run was attached reads `open` there, not `not_offered`. Their marks in a ring lie outside `memory_mb`.
+- Optimizer state in files or native code, or a number in a closure that first changes after the third step, is found only by a repeat or a peer. A count or timer that a step keeps in a global is refused, though it may be harmless.
+- An earlier release's run whose held-out stretch is too short for its pairs holds out almost no new pairs. If it puts old steps again, another kind may train on an old held-out target.
+- A burst's *fresh* samples are still too few; only [replays](replay-weights.md) make up for that, and they raised a toy model's loss outside the burst by 1.3 to 3 times. An overload's first 30 s are held in full, so they set the peak memory and the longest waits.
+- A rank that never puts a second step keeps its warmed pages until it closes. Once, on crowded cores, shedding seemed to begin [a minute late](arena.md).
+- From about 300 stagers a throttled leader is not replaced. A stager that is paused 18 ms in every 20 is not sidelined. One of a node's several trainers is struck only at the round's end.
+- With five or more nodes, an even split goes back to the last checkpoint. `headrace run` ends the simulation at a mistake in a program's first minute. Ensembles cannot run as two jobs.
+- For particles matched by id, `plan` allowed 201 MB of ring where 268 were used on busy cores. For teams it is far too low on the time beyond the passes, and its rates for GPUs and checkpoints are reasoning.
 
 **Missed targets.** [Performance](../docs/performance.md) has the current figures.
 
 | Subject | What is missed | Entry |
 |---|---|---|
-| A calm version | Every ratio to DDP. The copy of the state in small runs is not hidden, and new moments are hashed in line. | [calm version](calm-version.md) |
-| Thin links | Both ratios with int8, and a stager's processor time | [int8](int8.md), [slices](cheap-slices.md) |
-| Bad links and weather | A throttled leader, a node that is always briefly paused, and the fleet's share | [slow nodes](slow-nodes.md) |
-| Teams | Time at 25 M, the stager's cost, memory and joining. Nothing has run at 1 B. | [teams](teams.md) |
-| Uneven work | Huge samples (with a bias by size of about 0.5), jitter, bursts, a late start and the first step. Only the workloads exist. | [uneven](uneven.md) |
+| A calm version | Every ratio to DDP, and a stager's processor time. The copy of the state in small runs is not hidden. | [one pass](one-pass.md) |
+| Thin links | Both ratios with int8 | [int8](int8.md), [slices](cheap-slices.md) |
+| Bad links and weather | The worst grey fault, and the fleet's share | [strikes](strikes.md), [slow nodes](slow-nodes.md) |
+| Teams | Memory and joining. No run of two teams at 1 B has finished. | [teams](teams.md) |
+| Uneven work | The shares with ragged samples, huge samples and jitter, and the longest waits. Accumulating doubled a toy model's loss at equal time, so its gain does not count. | [huge samples](huge-samples.md), [accumulating](accumulating.md) |
+| Several runs, and followers | A rank's time with four runs, narrowly; the followers' cost and lag | [several runs](several-runs.md), [following](following.md) |
+| Scale | The leader's load, the modelled pace with faults, the bias by rank, and the cutting of tiles | [control](control.md), [modelled links](modelled-links.md), [own links](own-links.md), [cutting](cutting.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
-| Size | `src/` has 69,700 lines, against 55,000 before new features. The manual has grown by an eighth. | |
+| Size | `src/` has 75,000 lines. It was to be near 55,000 before the new features, and was not. | |
 
-**Not built:** strikes within rows, the keepers' votes, striped links, several models on one stream, `follow`, and the work on scale. `plan` and the outside check know nothing of teams.
+**Not built:** tagged sums (strikes go by the leader's plans), the keepers' votes, relays that sum up their rows, striped links, and the GPU's faster path. The outside check knows nothing of teams or attached runs, nor `plan` of attached runs or network cards.
 
-**Not checked on the present code:** any GPU; the rest of 5,000 fresh seeds of the simulator, and 20 of the outside check; most mutants; `benchmarks check` and `soak`; the old bugs' scripts.
-The TLA+ models lack the guards of bugs 562, 564 and 582, and the check that trusts the moments. Some rewritten tests have had no second reader, among them those of the Slurm jobs and
-`test_leaving.py`, `test_memory_setting.py`, `test_separate_machines.py` and both `test_planted.py`. `test_fair_over_time.py` still judges some reasons only from second 36.
+**Not checked on the present code:** any GPU; 5,000 fresh seeds of the simulator, and 20 of the outside check; the mutants; `benchmarks check` and `soak`; 44 of the teams' 200 mixes; a full-rate slice; the oldest PyTorch that we declare.
+Strikes and followers have no mutant or TLA+ model. `test_fair_over_time.py` still judges some reasons only from second 36, and accepts 0.75 for a burst's share.
 
 ## Every entry
 
@@ -58,21 +62,14 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 
 | About | Entries |
 |---|---|
-| Samples | [tickets](tickets.md), [ring](ring.md), [sharing-the-ring](sharing-the-ring.md), [native-clients](native-clients.md), [ways-in-without-guesses](ways-in-without-guesses.md), [crowded-steps](crowded-steps.md), [cutting](cutting.md), [windows](windows.md), [boxes](boxes.md), [ensembles](ensembles.md), [bridge](bridge.md), [bridge-ending](bridge-ending.md), [particles-across-boxes](particles-across-boxes.md), [takeover-stock](takeover-stock.md), [adios2-plugin](adios2-plugin.md), [keep-rate](keep-rate.md), [fair-over-time](fair-over-time.md), [rotating-links](rotating-links.md), [hops](hops.md), [few-trainers](few-trainers.md), [slow-simulations](slow-simulations.md), [relay-tree](relay-tree.md), [carry-over](carry-over.md), [small-batches](small-batches.md) |
-| One pass over the state | [one-pass](one-pass.md) |
-| Gradients | [streamed-round](streamed-round.md), [finishing-together](finishing-together.md), [rounds](rounds.md), [two-computations](two-computations.md), [calm-version](calm-version.md), [bad-links](bad-links.md), [slow-networks](slow-networks.md), [slow-nodes](slow-nodes.md), [rows-and-gaps](rows-and-gaps.md), [racks](racks.md), [replicas](replicas.md), [told-not-guessed](told-not-guessed.md), [pure-stager](pure-stager.md), [late-gradients](late-gradients.md), [overlap](overlap.md), [streaming-gradients](streaming-gradients.md), [stepping-ahead](stepping-ahead.md), [sharded-optimizer](sharded-optimizer.md), [teams](teams.md), [bf16](bf16.md), [int8](int8.md), [cheap-slices](cheap-slices.md), [gpu](gpu.md), [learning](learning.md), [examples](examples.md), [held-out](held-out.md), [frameworks](frameworks.md), [habits](habits.md) |
-| Several runs on one stream | [several-runs](several-runs.md) |
-| A fair sample over time | [arrears](arrears.md), [replay-weights](replay-weights.md), [first-step](first-step.md) |
-| Pauses | [strikes](strikes.md) |
+| Samples | [tickets](tickets.md), [ring](ring.md), [sharing-the-ring](sharing-the-ring.md), [native-clients](native-clients.md), [ways-in-without-guesses](ways-in-without-guesses.md), [crowded-steps](crowded-steps.md), [cutting](cutting.md), [windows](windows.md), [boxes](boxes.md), [ensembles](ensembles.md), [bridge](bridge.md), [bridge-ending](bridge-ending.md), [particles-across-boxes](particles-across-boxes.md), [takeover-stock](takeover-stock.md), [adios2-plugin](adios2-plugin.md), [keep-rate](keep-rate.md), [fair-over-time](fair-over-time.md), [rotating-links](rotating-links.md), [hops](hops.md), [few-trainers](few-trainers.md), [slow-simulations](slow-simulations.md), [relay-tree](relay-tree.md), [carry-over](carry-over.md), [small-batches](small-batches.md), [arrears](arrears.md), [replay-weights](replay-weights.md), [first-step](first-step.md), [huge-samples](huge-samples.md), [several-runs](several-runs.md) |
+| Gradients | [streamed-round](streamed-round.md), [finishing-together](finishing-together.md), [rounds](rounds.md), [two-computations](two-computations.md), [calm-version](calm-version.md), [bad-links](bad-links.md), [slow-networks](slow-networks.md), [slow-nodes](slow-nodes.md), [rows-and-gaps](rows-and-gaps.md), [racks](racks.md), [replicas](replicas.md), [told-not-guessed](told-not-guessed.md), [pure-stager](pure-stager.md), [late-gradients](late-gradients.md), [overlap](overlap.md), [streaming-gradients](streaming-gradients.md), [stepping-ahead](stepping-ahead.md), [sharded-optimizer](sharded-optimizer.md), [teams](teams.md), [bf16](bf16.md), [int8](int8.md), [cheap-slices](cheap-slices.md), [gpu](gpu.md), [learning](learning.md), [examples](examples.md), [held-out](held-out.md), [frameworks](frameworks.md), [habits](habits.md), [one-pass](one-pass.md), [strikes](strikes.md), [accumulating](accumulating.md) |
 | Resuming | [resuming](resuming.md), [first-and-replaced-weights](first-and-replaced-weights.md) |
 | What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md), [unknown-in-reports](unknown-in-reports.md), [stored-runs](stored-runs.md), [retraining](retraining.md) |
-| Watching | [watching](watching.md), [tracing](tracing.md), [planning](planning.md), [diverging](diverging.md) |
-| Following | [following](following.md) |
+| Watching | [watching](watching.md), [tracing](tracing.md), [planning](planning.md), [diverging](diverging.md), [following](following.md) |
 | Plumbing | [tree](tree.md), [splitting-the-trainer](splitting-the-trainer.md), [long-vectors](long-vectors.md), [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [memory-setting](memory-setting.md), [launcher](launcher.md), [one-lifecycle](one-lifecycle.md), [two-jobs](two-jobs.md), [start-numbers](start-numbers.md), [honest-success](honest-success.md), [slurm](slurm.md), [keeper-machines](keeper-machines.md) |
 | Finding bugs | [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [one-check](one-check.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md) |
 | Speed | [measuring-goodput](measuring-goodput.md), [measuring-the-step](measuring-the-step.md), [measuring-the-weather](measuring-the-weather.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [uneven](uneven.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md), [full-size](full-size.md), [cost-of-credit](cost-of-credit.md), [cost-of-fixes](cost-of-fixes.md), [performance-history](performance-history.md) |
-| Scale | [own-links](own-links.md) |
-| Uneven batches | [huge-samples](huge-samples.md), [accumulating](accumulating.md) |
 | Scale | [control](control.md), [modelled-links](modelled-links.md), [own-links](own-links.md) |
 
 `patches/` keeps the code of the designs that lost; each entry says which commit its patch applies to.
