@@ -60,11 +60,13 @@ so they move 6.4 GB through its memory for each version that they get. No delive
 |---|---|---|---|---|---|---|
 | New memory for each version | 1 | 0.924 | 5.5 s | 3.1 | 1.8 | 19% |
 | Memory used again | 3 | 0.915, 0.917, 0.939 | 3.0, 4.0, 3.5 | 2.0 to 2.1 | 1.4 to 1.5 | 28 to 35% |
+| With the three changes below | 2 | 0.978, 0.898 | 2.7, 3.6 | 1.9 | 2.3 to 2.4 | 37 to 44% |
 
 Both targets are missed. The lag counts the versions that are skipped, so the pace is most of it, and the pace follows from how long the stager's child takes on a busy machine.
 A trainer's 50 ms for every third version is at most 2.5% of its time, so most of the lost goodput is probably the followers' own load.
 
-Three changes followed. They have not been timed on a quiet machine, alone or together:
+Three changes followed. They were timed only together, and not alternately with the code before. A third run was cut off at a limit of 100 s, where the others took 90.
+The goodput varies by more than they could have gained. More versions are delivered, and each later:
 - The trainer said that its copy was ready only after its next gradient, 0.5 s later, and so the transfers met the end of the round. Now a hook of the backward pass says it, except in a team.
 - Each follower hashed the file up to four times, at 14 ms each. Now the stager's checks of the chunks are passed on, and only its child hashes the whole.
 - The follower's process runs at a niceness of 10.
