@@ -82,3 +82,7 @@ In `test_crowds.py` a Python rank makes 12,000 puts a step. On busy cores the de
 ## The ledger's benchmark lost its leader
 
 On starved cores its keepers changed leader three times in 5 s, and its stand-in for the stagers cannot follow that, so no round was filed. Its standbys now never bid, and it waits for its last segment in place of 2.5 s.
+
+## A returning stager did not always have to ask
+
+`test_it_asks_again_if_its_link_breaks_with_the_request_on_it` failed for 1 draw in 24, on older code too: a stager that is its row's relay may answer before the decision, and is then sent the mean unasked. The test now holds that mean back until the link has broken.

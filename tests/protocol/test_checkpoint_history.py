@@ -10,6 +10,7 @@ from headrace.core.checkpoints import best_first
 from headrace.core.config import MB, TrainingSettings
 from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, FileRef, MeanScore
 from headrace.protocol.log.checkpoint_history import MOST_KEPT, CheckpointHistory
+from headrace.storage.repair import SCRUB_S
 from tests.protocol.script import KEEPERS, story
 
 
@@ -83,6 +84,17 @@ def test_every_keeper_ends_up_with_just_those_that_are_listed_whatever_it_missed
         run.close_and_audit()
         run.until("all have exited", lambda: all(run.site.posts[name].retired for name in KEEPERS), 30)
         assert is_on_every_disk(run) and len(files_of(run)) == MOST_KEPT
+
+
+def test_a_keeper_whose_disk_was_full_fetches_all_that_it_missed_once_one_of_them_fits():
+    with story(checkpoint_every_s=0.3) as run:
+        disk = run.standbys_disks[0]
+        disk.full += 1
+        run.until("many are kept", lambda: len(run.pointer.history) > 10, 30)
+        disk.full -= 1
+        missed = files_of(run)
+        # One at each turn of the scrubbing would take ten turns.
+        run.until("it has them", lambda: all(map(disk.holds, missed & files_of(run))), 2 * SCRUB_S)
 
 
 def test_no_restore_falls_back_to_one():

@@ -53,7 +53,11 @@ def test_it_asks_at_once_though_it_has_only_just_heard_the_plan():
 def test_it_asks_again_if_its_link_breaks_with_the_request_on_it():
     with story(compute_s=0.5) as run:
         version = come_back_just_before_a_decision(run)
+        unasked = run.hold(
+            Slice, to="stager-2"
+        )  # if its answer beats the decision, it is sent the mean anyway
         lose_next(run, WantSlices, sender="stager-2")
+        unasked.release()
         run.next(WantSlices, sender="stager-2", within_s=0.06)
         gets_update(run, version, within_s=0.01)
 

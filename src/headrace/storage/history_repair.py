@@ -20,6 +20,7 @@ class HistoryRepair:
         self._unchecked: set[FileRef] = set()  # since `check_again`
         self._failed: dict[FileRef, bool] = {}  # those that we could not get, and whether a peer had each
         self._is_reading, self._scrub_at = False, host.now() + SCRUB_S
+        self._disk_hung = False  # at the last tick
         self._scrubbed = -1  # the version whose turn it last was
         self.progress = 0  # grows with each file that `check_again` has had read
         self._tick()
@@ -41,7 +42,14 @@ class HistoryRepair:
 
     def _tick(self) -> None:
         self._host.after(CHECKPOINT_TICK_S, self._tick)
+        had_hung, self._disk_hung = self._disk_hung, self._blobs.disk_hangs
+        if had_hung and not self._disk_hung:
+            self._try_again()
         self._read_next()
+
+    def _try_again(self) -> None:
+        """Our disk works again, so those that only it could not take need not wait for their turn."""
+        self._failed = {file: found for file, found in self._failed.items() if not found}
 
     def _read_next(self) -> None:
         listed = self._listed()
@@ -63,10 +71,10 @@ class HistoryRepair:
             self._unchecked.discard(file)
             if denied and file in self._listed() and file not in self._failed:
                 log.error("No keeper has a good copy of the earlier checkpoint %s", file.name)
-            if stored:
-                self._failed.pop(file, None)
-            else:
+            if not stored:
                 self._failed[file] = found
+            elif self._failed.pop(file, False):
+                self._try_again()
             self._read_next()
 
         if not self._blobs.checkpoints.is_collecting(file):
