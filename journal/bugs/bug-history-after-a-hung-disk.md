@@ -7,6 +7,6 @@ Seed 1600001 had shown it earlier. We wrongly put that down to the simulated dis
 
 **Cause.** An earlier checkpoint that could not be stored waited for its turn in the scrubbing, so that a full disk does not fetch gigabytes again and again.
 
-**Fix.** All are tried again once the disk stops hanging, or takes one of them.
+**Fix.** One is tried again once the disk stops hanging, and all once it has taken one. Trying all after each hang, as we first did, would have had no bound on a disk that is also full.
 
 **Test.** `test_a_keeper_whose_disk_was_full_fetches_all_that_it_missed_once_one_of_them_fits` in `tests/protocol/test_checkpoint_history.py`.

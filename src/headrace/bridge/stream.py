@@ -233,6 +233,7 @@ class SstStream:
             try:
                 engine = self._io.Open(self._name, adios.Mode.Read)
                 if ends:  # `Open` returns before the writer has taken us on, which only a step shows
+                    signal.setitimer(signal.ITIMER_REAL, 3 * FIRST_STEP_S)  # SST's own timeout may never come
                     if engine.BeginStep(adios.StepMode.Read, FIRST_STEP_S) == adios.StepStatus.OK:
                         engine.EndStep()
                     engine.Close()

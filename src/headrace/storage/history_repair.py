@@ -20,7 +20,7 @@ class HistoryRepair:
         self._unchecked: set[FileRef] = set()  # since `check_again`
         self._failed: dict[FileRef, bool] = {}  # those that we could not get, and whether a peer had each
         self._is_reading, self._scrub_at = False, host.now() + SCRUB_S
-        self._disk_hung = False  # at the last tick
+        self._disk_has_hung = False  # since a file was last tried again for that
         self._scrubbed = -1  # the version whose turn it last was
         self.progress = 0  # grows with each file that `check_again` has had read
         self._tick()
@@ -42,14 +42,8 @@ class HistoryRepair:
 
     def _tick(self) -> None:
         self._host.after(CHECKPOINT_TICK_S, self._tick)
-        had_hung, self._disk_hung = self._disk_hung, self._blobs.disk_hangs
-        if had_hung and not self._disk_hung:
-            self._try_again()
+        self._disk_has_hung |= self._blobs.disk_hangs
         self._read_next()
-
-    def _try_again(self) -> None:
-        """Our disk works again, so those that only it could not take need not wait for their turn."""
-        self._failed = {file: found for file, found in self._failed.items() if not found}
 
     def _read_next(self) -> None:
         listed = self._listed()
@@ -58,6 +52,10 @@ class HistoryRepair:
             return
         if urgent := self._urgent():
             self._read(urgent[-1])
+        elif self._disk_has_hung and not self._blobs.disk_hangs:
+            self._disk_has_hung = False
+            if refused := [file for file, found in self._failed.items() if found]:
+                self._read(refused[-1])  # only one, since the disk may be full as well
         elif self._host.now() >= self._scrub_at:
             file = next((each for each in listed if each.number > self._scrubbed), listed[0])
             self._scrubbed = file.number
@@ -73,8 +71,8 @@ class HistoryRepair:
                 log.error("No keeper has a good copy of the earlier checkpoint %s", file.name)
             if not stored:
                 self._failed[file] = found
-            elif self._failed.pop(file, False):
-                self._try_again()
+            elif self._failed.pop(file, False):  # our disk works again, so the rest need not await their turn
+                self._failed = {each: was_found for each, was_found in self._failed.items() if not was_found}
             self._read_next()
 
         if not self._blobs.checkpoints.is_collecting(file):
