@@ -86,3 +86,8 @@ On starved cores its keepers changed leader three times in 5 s, and its stand-in
 ## A returning stager did not always have to ask
 
 `test_it_asks_again_if_its_link_breaks_with_the_request_on_it` failed for 1 draw in 24, on older code too: a stager that is its row's relay may answer before the decision, and is then sent the mean unasked. The test now holds that mean back until the link has broken.
+
+## The tests' own PyTorch took every core
+
+`test_overload_is_shed_by_the_ranks_in_proportion_to_the_weights` failed once, with 0.77 of what was kept used for a bound of 0.8. Its ledger shows that the trainer fell to half its pace in mid-run, at a load of 80, so a buffer of 1 MB overflowed.
+Two suites were running, and workers that compute with PyTorch had a thread for each core. They now have two. The test is unchanged, and still needs a machine whose load does not double under it.
