@@ -8,6 +8,135 @@ public API with the ledger, checksums and authentication on. The raw results, ol
 
 Everything from [Before the streamed round](#before-the-streamed-round) on was measured with a round that began only when the backward pass had ended.
 
+## Did strikes, or the tighter cut of a batch, cost anything?
+
+No. One run had suggested each, so cc39c660 and 610c4d1d took turns, three times, with the two benchmarks side by side on 16 EPYC cores each. The host took processor time in the first two turns, and none in the third.
+
+| | cc39c660 | 610c4d1d |
+|---|---|---|
+| `weather --only grey --faults always_paused_briefly --seconds 15` | 0.853, 0.692, 0.870 | 0.837, 0.911, 0.886 |
+| `uneven --only calm`: `goodput_share` | 0.678, 0.701, 0.723 | 0.709, 0.718, 0.748 |
+| `p99_wait_steps` | 14.4, 13.8, 12.9 | 13.6, 12.6, 13.4 |
+| `time_bias` | 0.046, 0.054, 0.050 | 0.046, 0.051, 0.037 |
+
+**Wrong guess.** We took the wait of 13 steps for an older regression, as 674994e had 2.87. But `--only` halves the window, and over the frozen 60 s the figure is 2.53, with a longest wait of 18.
+So a few samples wait long, and they are over 1% only of a short run. Presumably they are the first step's, which is used at 0.43 where the others are at 0.25. That was not traced.
+
+**Not explained.** `goodput_share` was 0.686 over 60 s at 81ecc42a, against 0.721 over 50 s at 674994e, which had all 32 cores. `bad_link_ratio` was 1.84, against 2.06 and 2.15 at af117537. Each is a single run.
+In the bad link's 30 s, trainers computed for 0.55 of their time, waited 0.27 for updates and 0.12 for batches, and lost 0.04 to missed rounds. In the fleet's weather it was 0.82, 0.11, 0.01 and 0.01, with 0.04 of waiting for each other.
+
+## Before the figures of 81ecc42a
+
+These stood in the manual until then.
+
+### Goodput
+
+| Conditions | Headrace, MB/s | Peer, MB/s | Ratio | Target | Benchmark, commit |
+|---|---|---|---|---|---|
+| Samples of 1 KB to 1.6 MB, and 4 of 16 trainers 1.5 times slower; 1 M parameters, 300 ms of compute; one run | | | 1.57 | 1.4 | `uneven`, 674994e |
+| A node pauses for 2 s every 10 s; 8 trainers, 25 M parameters, 500 ms of compute | 46.6, 47.9, 47.5 | 44.6 each time | **1.06** | 1.2 | `goodput` on `layered.toml`, 78da1b0 |
+| The same pauses; 16 trainers, 1 M parameters, 50 ms of compute | 649, 680, 679 | not run | | | `goodput`, 78da1b0 |
+| The same with no pauses; one run of 30 s, on another occasion | 481 | | **0.83** | 1.0 | `goodput`, 674994e |
+| 16 separate machines of 4 cores, with links of 800 Mbit/s; 25 M parameters, 3 s of compute | 16.8, 16.8, 16.8 | 16.8, 17.9 | **0.94** to 1.0 | 0.95 | `scaling` on `machines.toml`, bd7eaf9 |
+| The same, with the pauses | 14.5, 14.6 | 15.7 | **0.93** | 1.1 | The same |
+
+On the separate machines a run has about 15 versions, so one version more or less is 7%.
+
+The second and third rows also have a target against Headrace's own earlier commit ca1c176, with which they alternated. They are **1.35** times as fast as it (target 1.45), and **1.02** (1.15).
+
+### The time for a version
+
+`step` at e3a46bd6, with 8 trainers and no faults. Each figure is Headrace's time over DDP's, so less is better. Each side ran once, but for Headrace in the second row, which is the median of three (1.01 to 1.07).
+The optimizer is Adam with `fused=True`, which Headrace steps and hashes in one pass.
+
+| Parameters, compute | Ratio | Target | Against DDP that also steps its optimizer during the backward pass |
+|---|---|---|---|
+| 1 M, 50 ms | **1.12** | 1.0 | 1.05 |
+| 25 M, 500 ms | **1.04** | 1.0 | 1.13 |
+| The same with `step_ahead=True` | **1.02** | 0.95 | 1.10 |
+| 25 M in 300 tensors, whose gradient is known only at `step` | **1.08** | 1.0 | |
+| 25 M, with real products in place of sleeps, and no core to spare | **1.35** | 1.1 | |
+| 100 M, 2 s, with `step_ahead=True` (at 674994e) | **1.02** | 0.95 | 1.13 |
+| 25 M, with four trainers to a stager (at 674994e) | 1.09 | 1.15 | |
+
+The second row takes **1.12** times as long as plain loops that exchange nothing (target 1.05). The difference goes on [checking each replica](one-pass.md), and on [the end of the round](streamed-round.md#where-the-rest-goes).
+Sending gradients as bfloat16 did not help on one machine: it took **1.03** of the time with float32 (at 674994e).
+
+A run of up to four trainer nodes also pays for [a copy of the state](../docs/reference/training.md#the-copy-of-the-state) at each version, which is not hidden. With 25 M parameters and fused Adam, the copy takes **21 ms,**
+and a lone trainer's second update **39 ms,** with two more digests of 12 ms each (`step --only general_25m --no-peer --trace --setup trainers=1 stagers=1` at 8283da78, the median of three).
+
+In a run of `step` at 674994e, a training node held 5.4 more copies of the model than a plain loop does (target 6), and each further trainer on it **3.8** (2). `step_ahead=True` adds about three.
+
+### Thin links
+
+With `training.wire_dtype = "int8"`, gradients travel in 0.26 of float32's bytes. It needs the package's C extensions to be fast: NumPy packs 35 times more slowly.
+
+At 25 M parameters and 1 Gbit/s, its goodput was **2.19** times DDP's (target 2.4), and **1.28** times that with DDP's 16-bit hook (1.45): one run of `weather --only thin`, at 3ba20bc3.
+
+At equal versions, held-out loss was **1.000** of float32's for the example, **1.003** for a small FNO and **1.002** for a small transformer (`rounding`, the means of three seeds; the worst seed gave 1.006).
+
+In float32, when one of eight links falls from 10 Gbit/s to a tenth of that, goodput over the next 30 s was 2.06 and 2.15 times DDP's: two runs of `weather --only bad_link`, at af117537.
+
+### Pauses
+
+The longest extra wait of any other trainer, when one process is frozen for 2 s. One run of `straggler` at 3537acd with 32 trainers, on a machine that also ran tests.
+
+| What pauses | Headrace | Target | DDP | torchft, with 12 trainers |
+|---|---|---|---|---|
+| A trainer | 93 ms | 100 | | |
+| A whole node | 174 ms | 300 | 2,030 | 383 |
+| A keeper, or torchft's lighthouse | **1,697 ms** | 750 | | 2,030 |
+| Share of goodput kept, with a node paused every 5 s | **0.84** | 0.9 | 0.59 | 0.92 |
+
+The peers' figures are from one run on an idle Xeon, so compare only their size. With 8 trainers on 8 idle cores, a paused keeper cost 706 ms.
+A later run at 5e9dccb, on 20 cores and with less beside it, gave 157 ms for a node and 452 for a keeper, and lost no goodput to the nodes' pauses.
+With 25 M parameters, in `step`, a pause cost 366 ms (target 400).
+
+### Records
+
+`ledger` writes the records of 4,096 simulation nodes and 512 trainers, for one minute or for ten. These are single runs on a machine that was busy with other work. Readers had 8 cores.
+
+| | One minute | Ten minutes | Target |
+|---|---|---|---|
+| An audit's speed, over the run's own | 4.5, 4.4 | 5.1 | 4 |
+| An audit's memory, GB | 1.37, 1.26 | 1.41 | 8 |
+| Asking for one sample's fate, s | 1.23 | 1.16 | 2 |
+| The same, with the index of a whole day's ledger | 1.33 | 1.38 | 2 |
+| Read by a keeper as it restarts, MB | 17 | 18 | 100 |
+| Disk, GB an hour | 9.2 | 9.9 | |
+| The same with `shrink_after_s` | 0.55 | 0.53 | 5 |
+
+Three keepers on 8 cores could write and compact 2.18 times that rate of records (target 2). When other work kept those cores busy it was **1.07** and **0.68**, so give the keepers idle cores.
+With `shrink_after_s` it would be under 2 as well. [More on those runs](performance-history.md#the-ledger).
+
+### At full size
+
+| Parameters | Goodput a trainer, MB/s | Over that with 8 nodes (target 0.85) | Longest gap between versions, s | Most sockets (target 128) |
+|---|---|---|---|---|
+| 1 M; three runs | 4.18, 4.18, 4.36 | **0.67** | 1.6, 1.8, 1.2 | 120 |
+| 1 M; the first run on these machines, traced | 3.61 | **0.57** | 1.7 | 120 |
+| 1 M; the leader killed, one machine paused and another destroyed | 3.90 | **0.62** | 1.6 | **135** |
+| 10 M | 0.79 | **0.26** | 10.7 | **166** |
+| 10 M; 508 nodes, after the fix below | 1.03 | **0.33** | 5.0 | **142** |
+
+At 1 M that is 2.1 to 2.2 GB/s in all, or a sixth of what was offered. Every round waits for the slowest machine's link, and that is what limits it. The runs with 8 nodes vary too, so 0.67 could be put anywhere from 0.58 to 0.83.
+
+The five promises held in each of these runs. In the first three, no rank was blocked for over 274 ms, or 1,596 ms with its waits for a core, as 128 processes shared 3 cores.
+A further run at 10 M stopped training for **38 s**, because the leader kept suspecting healthy nodes. The fix for that has had only the one run. At 10 M the bias by rank was **0.13**. Among 64 nodes it was **0.075**, all of it from the first four steps, before the keep rate fell.
+Since then, a missing member costs a stager at most four more links for gradients, and not 31. [The journal](full-size.md) has the rest.
+
+### The mix
+
+| Conditions | Figure | Target | Benchmark, commit |
+|---|---|---|---|
+| The uneven work of the first table; one run | Bias by size 0.005, and by time 0.035 | 0.05 | `uneven`, 674994e |
+| Snapshots of 10 to 96 MB in batches of one, and of two; one run each, on 4 busy cores | Bias by size 0.006 and 0.024; discarded 0.009 and 0.045 | 0.05 | [`uneven`](huge-samples.md), near 6b995196 |
+| | Share of the trainers' capacity: **0.66** and **0.65** | 0.85 | |
+| Compute times with a spread of 0.3, and a loop that accumulates; one run, on 4 busy cores | Share of capacity: **0.72** | 0.85 | [`uneven`](accumulating.md), near 4d5513aa |
+| A simulation that offers a fifth of what the trainers could take; one run | Trainers compute for **0.70** of the time | 0.8 | The same |
+
+A feeder cut and sent about 0.5 GB of tiles a second.
+
 ## The streamed round
 
 On a 32-core EPYC that ran nothing else, unless said. The raw lines are in [streamed-round.json](../benchmarks/results/streamed-round.json). Bold figures miss their targets.
