@@ -91,3 +91,7 @@ On starved cores its keepers changed leader three times in 5 s, and its stand-in
 
 `test_overload_is_shed_by_the_ranks_in_proportion_to_the_weights` failed once, with 0.77 of what was kept used for a bound of 0.8. Its ledger shows that the trainer fell to half its pace in mid-run, at a load of 80, so a buffer of 1 MB overflowed.
 Two suites were running, and workers that compute with PyTorch had a thread for each core. They now have two. The test is unchanged, and still needs a machine whose load does not double under it.
+
+## The guard against hangs was too near
+
+On busy cores, two ranges of simulator seeds took 265 to 280 s of their 300, and the sanitizers' suite and the spoilt records ran out of theirs. None of them waits for a clock. The guard is now 900 s. No limit that a test asserts has changed.

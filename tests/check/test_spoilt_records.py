@@ -3,7 +3,6 @@
 import pickle
 
 import pyarrow
-import pytest
 
 from check.clients import native
 from check.clients.data import AFTER
@@ -272,7 +271,6 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
 ]
 
 
-@pytest.mark.timeout(900)  # it judges the whole run again for each violation
 def test_a_sound_run_passes_and_each_violation_that_is_planted_in_its_records_is_caught(tmp_path):
     record = rig.record(tmp_path, rig.a_restore, **MIX)
     ev, frozen = examine(record), pickle.dumps(record)

@@ -188,7 +188,6 @@ def test_eight_mpi_ranks_in_fortran_feed_a_training_run(clients, tmp_path, accid
     assert np.median([version.loss for version in ledger.versions()][-10:]) < 0.5
 
 
-@pytest.mark.timeout(900)  # it is a whole suite, each test of which has the usual limit
 def test_the_same_tests_pass_under_the_sanitizers(tmp_path_factory, tmp_path):
     """AddressSanitizer must be the first library in a process, so they run in a pytest of their own."""
     variables = {
