@@ -25,6 +25,12 @@ So a few samples wait long, and they are over 1% only of a short run. Presumably
 **Not explained.** `goodput_share` was 0.686 over 60 s at 81ecc42a, against 0.721 over 50 s at 674994e, which had all 32 cores. `bad_link_ratio` was 1.84, against 2.06 and 2.15 at af117537. Each is a single run.
 In the bad link's 30 s, trainers computed for 0.55 of their time, waited 0.27 for updates and 0.12 for batches, and lost 0.04 to missed rounds. In the fleet's weather it was 0.82, 0.11, 0.01 and 0.01, with 0.04 of waiting for each other.
 
+**Against the last release,** `step --only general_25m` took turns with d9f578cf, each beside its own `goodput` on the other 16 cores. The medians, 759 and 774 ms, are within each other's range.
+Sharing the machine was a mistake here: at e3a46bd6, with all 32 cores, the ratio to plain loops was 1.12, and now 1.19 to 1.32, so neither figure can be compared with earlier ones.
+The `goodput` runs of d9f578cf were cut off by a time limit before they printed, with their peer, so that comparison is still owed.
+
+**Bug 822 is not gone.** Four busy cores had given a `largest_region_ratio` of 1.26 and 1.42. On nine cores, where the stalling trainers missed 0.59 of the rounds, seed 0 gave 2.14: a loss of 0.0023 against 0.0010 in the core.
+
 ## Before the figures of 81ecc42a
 
 These stood in the manual until then.
@@ -134,6 +140,19 @@ Since then, a missing member costs a stager at most four more links for gradient
 | | Share of the trainers' capacity: **0.66** and **0.65** | 0.85 | |
 | Compute times with a spread of 0.3, and a loop that accumulates; one run, on 4 busy cores | Share of capacity: **0.72** | 0.85 | [`uneven`](accumulating.md), near 4d5513aa |
 | A simulation that offers a fifth of what the trainers could take; one run | Trainers compute for **0.70** of the time | 0.8 | The same |
+
+| Conditions | Figure | Target | Benchmark, commit |
+|---|---|---|---|
+| Turbulence, with stalling trainers; the median of three seeds, on a Xeon | Held-out loss in the worst region: 1.04 of that of shuffled offline training | 1.15 | `learning`, 432a5b3 † |
+| The same with a simulation that offers a fifth of what the trainers could take; one run on a busy machine | 1.14 of it; it was 1.31 while the last updates came from small batches | 1.15 | [`learning`](slow-simulations.md) |
+| Turbulence in five jobs on 1 to 4 nodes; the median of three seeds | Held-out loss in the worst third of the run: 1.00 of one job's, and 1.98 if nothing is saved | 1.1 | [`learning`](carry-over.md), bd35300d |
+| | Error of the reported held-out loss: 0.05 for the mean of the last ten evaluations, and **0.17** for the last alone | 0.1 | |
+| The same in one job, with each of 3 stagers killed twice | 1.00 of the undisturbed job's | 1.1 | |
+| 400 small trainings, with changes of regime and wrong rates | The verdict "diverging" within 50 versions: 50 of 50 with a squared error, and **35 of 49** with other losses. No false alarm in 189. | All | [`diverging --first 5000`](diverging.md) |
+| Turbulence that diverges halfway, and is retrained from its best checkpoint; the worst of 3 seeds, on 4 cores of a busy machine | 1.00 times a sound run's loss in the worst third. The verdict came after 16 versions, and the retrain left 0.75 s with no version. | 1.15; 50; 5 s | [`recover --seeds 2 3 4`](retraining.md#what-it-gains) |
+
+† marks a figure from before gradients were summed during the backward pass, which has not been measured again.
+A later run of `learning` on a busy machine gave 1.149, and [single regions differ by more](learning.md#wrong-guesses).
 
 A feeder cut and sent about 0.5 GB of tiles a second.
 
