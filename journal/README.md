@@ -41,18 +41,18 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 |---|---|---|
 | A calm version | Every ratio to DDP, and a stager's processor time. The copy of the state in small runs is not hidden. | [one pass](one-pass.md) |
 | Thin links | Both ratios with int8 | [int8](int8.md), [slices](cheap-slices.md) |
-| Bad links and weather | The worst grey fault, and the fleet's share | [strikes](strikes.md), [slow nodes](slow-nodes.md) |
+| Bad links and weather | The fleet's share and its ratio to DDP. One bad link gave 1.84 on 16 cores, and over 2 before. The worst grey fault met its target in one run, within the noise. | [strikes](strikes.md), [slow nodes](slow-nodes.md) |
 | Teams | Memory and joining. No run of two teams at 1 B has finished. | [teams](teams.md) |
-| Uneven work | The shares with ragged samples, huge samples and jitter, and the longest waits. Accumulating doubled a toy model's loss at equal time, so its gain does not count. | [huge samples](huge-samples.md), [accumulating](accumulating.md) |
+| Uneven work | The shares with ragged samples, huge samples and jitter, a starved trainer's busy share, and the easy regions' loss. In short runs, with snapshots and when accumulating, the longest waits and the bias by time too. Accumulating doubled a toy model's loss at equal time, so its gain does not count. | [huge samples](huge-samples.md), [accumulating](accumulating.md) |
 | Several runs, and followers | A rank's time with four runs, narrowly; the followers' cost and lag | [several runs](several-runs.md), [following](following.md) |
-| Scale | The leader's load, the modelled pace with faults, the bias by rank, and the cutting of tiles | [control](control.md), [modelled links](modelled-links.md), [own links](own-links.md), [cutting](cutting.md) |
+| Scale | The leader's load, the modelled pace with faults, the bias by rank, the cutting of tiles, and `stream` and `topology`, which were not run again | [control](control.md), [modelled links](modelled-links.md), [own links](own-links.md), [cutting](cutting.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
-| Size | `src/` has 75,000 lines. It was to be near 55,000 before the new features, and was not. | |
+| Size | `src/` has 75,000 lines. It was to be near 55,000 before the new features, and was not. `make test` takes about 26 minutes, against 25. | |
 
 **Not built:** tagged sums (strikes go by the leader's plans), the keepers' votes, relays that sum up their rows, striped links, and the GPU's faster path. The outside check knows nothing of teams or attached runs, nor `plan` of attached runs or network cards.
 
-**Not checked on the present code:** any GPU; 5,000 fresh seeds of the simulator, and 20 of the outside check; the mutants; `benchmarks check` and `soak`; 44 of the teams' 200 mixes; a full-rate slice; the oldest PyTorch that we declare.
-Strikes and followers have no mutant or TLA+ model. `test_fair_over_time.py` still judges some reasons only from second 36, and accepts 0.75 for a burst's share.
+**Not checked on the present code:** any GPU; 5,000 fresh seeds of the simulator, and 20 of the outside check; the mutants; `benchmarks check` and `soak`; 44 of the teams' 200 mixes; a full-rate slice; 54 of the 166 old bugs' scripts; the oldest PyTorch that we declare.
+Strikes and followers have no mutant or TLA+ model. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported. `test_fair_over_time.py` still judges some reasons only from second 36, and accepts 0.75 for a burst's share.
 
 ## Every entry
 
