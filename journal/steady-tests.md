@@ -95,3 +95,8 @@ Two suites were running, and workers that compute with PyTorch had a thread for 
 ## The guard against hangs was too near
 
 On busy cores, two ranges of simulator seeds took 265 to 280 s of their 300, and the sanitizers' suite and the spoilt records ran out of theirs. None of them waits for a clock. The guard is now 900 s. No limit that a test asserts has changed.
+
+## A keeper wrote its custody note in the directory that replaced its own
+
+`test_a_keeper_exits_once_another_directory_is_moved_to_its_path` failed once, and was right: the note was written 4 ms after the move, between the keeper's look at its directory and the write.
+The note is now opened through the directory that was looked at. The keeper's other files are still written by their paths, until it notices the move.

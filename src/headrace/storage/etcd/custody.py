@@ -71,12 +71,16 @@ class Custody:
 
     def keep(self, member_id: int) -> None:
         """Call it often, for as long as that member's log is known to be current."""
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as exits:
+            # Before the look, so that a directory which is moved here after it is not written to.
+            directory = os.open(self._path.parent, os.O_RDONLY | os.O_DIRECTORY)
+            exits.callback(os.close, directory)
             note, last = self._as_it_is(member_id), self._written
             if last and (note.inode != last.inode or note.extent < last.extent):  # it was changed under us
                 return
             # In place, so that neither a kill nor a full disk empties it.
-            with self._path.open("r+b" if self._path.exists() else "wb") as file:
+            descriptor = os.open(self._path.name, os.O_RDWR | os.O_CREAT, 0o666, dir_fd=directory)
+            with open(descriptor, "r+b") as file:
                 os.utime(file.fileno())
                 note = replace(note, noted_at=os.fstat(file.fileno()).st_mtime)
                 file.write(seal_json(msgspec.json.encode(note)).ljust(NOTE_BYTES))
