@@ -47,7 +47,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 | Several runs, and followers | A rank's time with four runs, narrowly; the followers' cost and lag | [several runs](several-runs.md), [following](following.md) |
 | Scale | The leader's load, the modelled pace with faults, the bias by rank, the cutting of tiles, and `stream` and `topology`, which were not run again | [control](control.md), [modelled links](modelled-links.md), [own links](own-links.md), [cutting](cutting.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
-| Size | `src/` has 75,000 lines. It was to be near 55,000 before the new features, and was not. `make test` takes about 26 minutes, against 25. | |
+| Size | `src/` has 75,000 lines. It was to be near 55,000 before the new features, and was not. `make test` takes about 27 minutes, against 25. | |
 
 **Not built:** tagged sums (strikes go by the leader's plans), the keepers' votes, relays that sum up their rows, striped links, and the GPU's faster path. The outside check knows nothing of teams or attached runs, nor `plan` of attached runs or network cards.
 
