@@ -19,7 +19,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from benchmarks.harness.drive import add_directory_options, new_directory
-from benchmarks.harness.tracing import start_trace
+from benchmarks.harness.tracing import end_of_round_ms, start_trace
 from benchmarks.harness.workload import parse_options
 from benchmarks.step.cases import CASES, PEERS, Results, headline, peer_systems
 from benchmarks.step.replay import check_means
@@ -38,9 +38,9 @@ def take(
     try:
         with start as run:
             if trace and hasattr(run, "local"):  # first, so that no measure includes it
-                start_trace(
-                    run.directory / "run", run.directory.parents[1] / f"{run.directory.name}.json"
-                ).wait()
+                output = run.directory.parents[1] / f"{run.directory.name}.json"
+                start_trace(run.directory / "run", output).wait()
+                print(f"timeline: {json.dumps(end_of_round_ms(output))}", flush=True)
             for name, measure in measures.items():
                 results[name] = measure(run)
                 print(f"{name}: {json.dumps(results[name])}", flush=True)

@@ -18,9 +18,10 @@ import pytest
 
 from headrace import Ledger
 from headrace.core.records import Offered, RankClosed, RankOpened, Stalled
-from headrace.producer.budget import GRACE_S, Stopwatch, core_waits_s
+from headrace.producer.budget import GRACE_S, Stopwatch
 from headrace.ring import layout as ring
 from headrace.ring.overruns import read_overruns
+from headrace.transport.machine import core_waits_s
 from tests.ledger.book import FEEDER, Book
 from tests.producer.rig import each_client
 from tests.producer.test_limits import SLOW

@@ -98,7 +98,7 @@ class Replica:
         self.bias = 0.0  # spoils every step alike, so that a repeat does not show it
         self.copy: Vector | None = None
         self.steps_ahead, self.state_bytes = trainer % 2 == 0, 0
-        self.exposes_mean = not self.steps_ahead
+        self.hears_means, self.exposes_mean = self.steps_ahead, not self.steps_ahead
         self._sink: GradientSink | None = None
         self._pattern: Vector | None = None  # the gradient, once any of it has been written
         self._written_from = self.spec.elements  # as in a backward pass, the end comes first

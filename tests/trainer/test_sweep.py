@@ -1,4 +1,6 @@
-"""A fused Adam that is stepped and hashed in pieces gives plain PyTorch's bits, and the same digest."""
+"""An optimizer that is stepped and hashed in pieces gives plain PyTorch's bits, and the same digest."""
+
+from functools import partial
 
 import numpy as np
 import pytest
@@ -6,17 +8,19 @@ import torch
 from torch import nn, optim
 
 from headrace.trainer import device
-from headrace.trainer.optimizer import optimizing, sweep
+from headrace.trainer.gradients.gradients import as_real
+from headrace.trainer.optimizer import optimizing, rules, sweep
 from headrace.trainer.state.replica import TorchReplica
 
+pytestmark = pytest.mark.skipif(not rules.NATIVE, reason="the kernel is for x86-64 with AVX2")
 SHAPES = [(1031, 769), (), (0,), (5,), (1 << 18,), (3, 1 << 18), ((1 << 18) + 1,), (70, 1001)]
 
 
 @pytest.fixture(autouse=True)
-def parcels(monkeypatch):
+def pieces(monkeypatch):
     """Those that have been stepped."""
-    stepped, step = [], sweep._step
-    monkeypatch.setattr(sweep, "_step", lambda *given: (stepped.append(1), step(*given)))
+    stepped, step = [], sweep.Pass.step
+    monkeypatch.setattr(sweep.Pass, "step", lambda *given: (stepped.append(1), step(*given)))
     with optimizing.on_one_thread():
         yield stepped
 
@@ -37,56 +41,90 @@ class Pair:
             torch.manual_seed(0)
             model = nn.ParameterList(torch.randn(shape, dtype=dtype) for shape in SHAPES)
             change(model)
-            groups = [{"params": [*model][:3], "lr": 0.03, "betas": (0.4, 0.9)}, {"params": [*model][3:]}]
+            groups = [{"params": [*model][:3], "lr": 0.03}, {"params": [*model][3:-1]}, {"params": model[-1]}]
+            if kind is not optim.SGD:
+                groups[0]["betas"], groups[2]["betas"] = (0.6, 0.9), (0.4, 0.9)
             optimizer = kind(groups, **options)
             return model, optimizer, schedule and schedule(optimizer)
 
         self.plain, self.own = build(), build()
         self.replica = TorchReplica(*self.own, step_ahead=ahead)
 
-    def step(self, number, unused=()):
+    def step(self, number, unused=(), before=lambda mean: 0):
+        """`before` may tell the replica of the mean, and returns the update's token."""
         model, optimizer, scheduler = self.plain
         draw, parts = np.random.default_rng(number), []
         for place, weight in enumerate(model):
-            values = draw.standard_normal(weight.shape) * 10.0 ** draw.integers(-25, 3, weight.shape)
-            gradient = torch.empty_like(weight).copy_(torch.tensor(values))
+            real = as_real(gradient := torch.empty_like(weight))
+            values = draw.standard_normal(real.shape) * 10.0 ** draw.integers(-25, 3, real.shape)
+            real.copy_(torch.tensor(values * (draw.random(real.shape) < 0.9)))
             weight.grad = None if place in unused else gradient
-            parts.append(gradient.reshape(-1).numpy())
+            parts.append(real.reshape(-1).numpy())
         mean = np.concatenate([*parts, [place not in unused for place in range(len(model))]])
         optimizer.step()
         if scheduler:
             scheduler.step()
-        self.replica.apply(mean.astype(self.replica.spec.dtype), 1.0)
+        mean = mean.astype(self.replica.spec.dtype)
+        self.replica.apply(mean, 1.0, before(mean))
         assert self.replica.digest() == device.digest(self.replica.state.digested())
         assert self.replica.check_digest() == self.replica.digest()
         ours, plain = ([each[0].state_dict(), each[1].state_dict()] for each in (self.own, self.plain))
+        assert device.digest([ours[0], ours[1]["state"]]) == device.digest([plain[0], plain[1]["state"]])
         torch.testing.assert_close(ours[0], plain[0], rtol=0, atol=0)
         torch.testing.assert_close(ours[1]["state"], plain[1]["state"], rtol=0, atol=0)
 
 
+OPTIMIZERS = {
+    "Adam": {"schedule": lambda each: optim.lr_scheduler.OneCycleLR(each, 0.1, 9), "fused": True},
+    "AdamW": {"kind": optim.AdamW, "weight_decay": 0.1, "fused": True},
+    "penalty": {"weight_decay": 0.1, "fused": True},
+    "unfused": {"weight_decay": 0.1},
+    "foreach": {"kind": optim.AdamW, "foreach": True},
+    "complex": {"kind": optim.AdamW, "dtype": torch.complex64, "change": lambda model: model[0].data.mul_(0)},
+    "complex penalty": {"weight_decay": 0.1, "dtype": torch.complex64},
+    "SGD": {"kind": optim.SGD, "weight_decay": 0.1},
+    "momentum": {"kind": optim.SGD, "momentum": 0.9, "dampening": 0.1},
+}
+LEFT_TO_PYTORCH = {
+    "maximize": {"kind": optim.AdamW, "weight_decay": 0.1, "maximize": True, "fused": True},
+    "AMSGrad": {"weight_decay": 0.1, "amsgrad": True, "dtype": torch.float64, "fused": True},
+}
+
+
 @pytest.mark.parametrize("ahead", [False, True])
-@pytest.mark.parametrize(
-    "options",
-    [
-        {"schedule": lambda each: optim.lr_scheduler.OneCycleLR(each, 0.1, 9)},
-        {"kind": optim.AdamW, "weight_decay": 0.1, "maximize": True},
-        {"weight_decay": 0.1, "amsgrad": True, "dtype": torch.float64},
-    ],
-    ids=["Adam", "AdamW", "AMSGrad"],
-)
-def test_it_gives_plain_pytorchs_bits(options, ahead, parcels):
-    pair = Pair(ahead=ahead, fused=True, **options)
+@pytest.mark.parametrize("name", OPTIMIZERS | LEFT_TO_PYTORCH)
+def test_it_gives_plain_pytorchs_bits(name, ahead, pieces):
+    pair = Pair(ahead=ahead, **(OPTIMIZERS | LEFT_TO_PYTORCH)[name])
     pair.step(0)
     for number, unused in enumerate([(), (0, 3), ()], 1):
-        parcels.clear()
-        pair.step(number, unused)
-        assert parcels
+        pieces.clear()
+        pair.step(number, unused, partial(arrive, pair.replica, number))
+        assert bool(pieces) == (name in OPTIMIZERS and (name, ahead) != ("SGD", True))  # on shadows
     pair.replica.close()
+
+
+def arrive(replica, token, mean):
+    """Returns the token, once all that can be stepped early has been."""
+    replica.mean_ready(token, mean, [(len(mean) // 2, len(mean))])
+    replica.mean_ready(token, mean, [(0, len(mean) // 2)])
+    if replica.early:
+        replica.early._thread.submit(int).result()
+    return token
+
+
+def test_a_kernel_that_rounds_otherwise_than_this_pytorch_is_not_used(pieces, monkeypatch):
+    exact = rules._rule
+    monkeypatch.setattr(rules, "_way_that_matches", rules._way_that_matches.__wrapped__)
+    monkeypatch.setattr(rules, "_rule", lambda *given: exact(*given)._replace(lanes=2))
+    pair = Pair(fused=True)
+    for number in range(2):
+        pair.step(number)
+    assert not pieces
 
 
 @pytest.mark.parametrize("clip_norm", [None, 0.5])
 @pytest.mark.parametrize("wire", ["float32", "bfloat16", "int8"])
-def test_any_wire_and_clipping_give_the_bits_of_the_whole_step(wire, clip_norm, parcels, monkeypatch):
+def test_any_wire_and_clipping_give_the_bits_of_the_whole_step(wire, clip_norm, pieces, monkeypatch):
     def digests():
         model, optimizer, _ = Pair(fused=True).plain
         replica = TorchReplica(model, optimizer, clip_norm=clip_norm, wire_dtype=wire)
@@ -94,14 +132,14 @@ def test_any_wire_and_clipping_give_the_bits_of_the_whole_step(wire, clip_norm, 
             for weight in model:
                 weight.grad = torch.randn_like(weight)
             replica.write_gradient(mean := np.zeros(replica.spec.elements, "f4"), 1)
-            parcels.clear()
+            pieces.clear()
             replica.apply(mean, 1.0)
             yield replica.digest()
 
     swept = [*digests()]
-    assert parcels
+    assert pieces
     monkeypatch.setattr(sweep, "LEAST_BYTES", 1 << 60)
-    assert [*digests()] == swept and not parcels
+    assert [*digests()] == swept and not pieces
 
 
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.complex64], ids=str)
@@ -128,11 +166,11 @@ def overlapping(model):
 
 
 @pytest.mark.parametrize("change", [transposed, overlapping])
-def test_other_layouts_are_stepped_whole(change, parcels):
+def test_other_layouts_are_stepped_whole(change, pieces):
     pair = Pair(change=change, fused=True)
     for number in range(3):
         pair.step(number)
-    assert not parcels
+    assert not pieces
 
 
 class Shrinking(optim.lr_scheduler.StepLR):
@@ -140,11 +178,11 @@ class Shrinking(optim.lr_scheduler.StepLR):
         self.optimizer.param_groups[0]["params"][0].data.mul_(0.5)
 
 
-def test_what_a_scheduler_writes_is_in_the_digest(parcels):
+def test_what_a_scheduler_writes_is_in_the_digest(pieces):
     pair = Pair(fused=True, schedule=lambda each: Shrinking(each, 1))
     for number in range(3):
         pair.step(number)
-    assert parcels
+    assert pieces
 
 
 @pytest.mark.parametrize("is_digested", [False, True])

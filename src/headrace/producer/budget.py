@@ -1,8 +1,6 @@
 """A rank's time budget: how long its calls take, and how one step's deadline is shared among its kinds."""
 
-import ctypes
 import math
-import os
 import resource
 import threading
 import time
@@ -16,9 +14,6 @@ BRIEF_S = 1e-3
 MOST_READINGS = 3
 GRACE_S = 0.05  # longer than the naps that a call takes unasked, as for a lock in the kernel
 
-# Its calls keep the interpreter lock. After each of `os`'s, a busy thread could hold up the put for 5 ms.
-_libc = ctypes.PyDLL(None)
-
 MARGIN = 1.25  # on a need that must be met in full
 PUT_S = 20e-6  # about what a put takes that copies nothing, until that has been measured. It cannot be cut.
 UNTIMED_S = 8e-6  # of each put, before the stopwatch starts and after its last lap
@@ -29,16 +24,6 @@ FEW_PUTS, MEASURED_PUTS = 8, 32
 SMALL_BYTES = 64 << 10  # the copy is next to nothing of such a put's time
 HELD_PUTS = 16
 PLACES = 256  # in the order of turns. More kinds than this share places, so that a put's work has a bound.
-
-
-def core_waits_s() -> float:
-    """Of this thread, since it began. NaN if the kernel does not say."""
-    text = ctypes.create_string_buffer(128)
-    if (fd := _libc.open(b"/proc/thread-self/schedstat", os.O_RDONLY | os.O_CLOEXEC)) >= 0:
-        _libc.read(fd, text, ctypes.c_size_t(len(text)))
-        _libc.close(fd)
-    words = text.value.split()
-    return int(words[1]) / 1e9 if len(words) > 1 else math.nan
 
 
 def work_done() -> tuple[float, int]:

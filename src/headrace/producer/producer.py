@@ -20,7 +20,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.memory_budget import mappable_ring_bytes, ring_bytes
 from headrace.core.run import Run
 from headrace.core.samples import MAX_COUNT
-from headrace.producer.budget import Stopwatch, core_waits_s, work_done
+from headrace.producer.budget import Stopwatch, work_done
 from headrace.producer.errands import ERRAND_S, await_errands, start_errand
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
@@ -44,7 +44,7 @@ from headrace.ring.layout import (
 )
 from headrace.ring.notes import leave_note
 from headrace.ring.overruns import LIMIT_US, note_overrun
-from headrace.transport.machine import RAM_BYTES, address_space_left, local_ranks, node_bytes
+from headrace.transport.machine import RAM_BYTES, address_space_left, core_waits_s, local_ranks, node_bytes
 from headrace.transport.memory import MADV_POPULATE_WRITE
 
 RANK_VARIABLES = ("HEADRACE_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID")

@@ -211,7 +211,7 @@ class Stager(Receiver):
             if result := self._reducer.newest:
                 self.trainers.tell_of_mean(result)
 
-        if not self._mean_due and any(session.steps_ahead for session in self.trainers.sessions.values()):
+        if not self._mean_due and any(session.hears_means for session in self.trainers.sessions.values()):
             self._mean_due = True
             self.view.host.after(0, tell)
 

@@ -57,7 +57,8 @@ class Replica(Protocol):
     """Weights, buffers, optimizer and scheduler: all that a version is."""
 
     spec: ModelSpec
-    steps_ahead: bool
+    steps_ahead: bool  # on shadows, which take memory of their own, and check the moments as they are made
+    hears_means: bool  # it has a use for `mean_ready`
     exposes_mean: bool  # `apply` may make its vector a `.grad`, to which the script's code could write
     state_bytes: int  # about the size of a snapshot, once the optimizer has stepped
 
@@ -89,7 +90,7 @@ class Replica(Protocol):
         """Clear the gradients, and undo what forward passes have done to the buffers."""
 
     def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
-        """For a replica that steps ahead: these ranges of a mean that is not yet decided are in place."""
+        """If it `hears_means`: these ranges of a mean that is not yet decided are in place."""
 
     def apply(
         self, vector: NDArray[Any], loss: float, token: int = 0, decision: Decision | None = None
@@ -97,7 +98,7 @@ class Replica(Protocol):
         """Discard, then move one version on with this mean, which must be left unchanged."""
 
     def keep_copy(self) -> None:
-        """Copy the state that `digest` describes, over any earlier copy."""
+        """Copy the state that `digest` describes, over any earlier copy. `apply` must come next."""
 
     def drop_copy(self) -> None: ...
 

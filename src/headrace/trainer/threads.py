@@ -2,8 +2,13 @@
 
 import threading
 from collections.abc import Callable
+from itertools import accumulate
 from typing import TypeVar
 
+from headrace.core.columns import Bytes
+from headrace.core.hashing import usable_threads
+
+BYTES_PER_THREAD = 8 << 20  # for less, threads cost more than they save
 PartT = TypeVar("PartT")
 
 
@@ -30,3 +35,18 @@ def side_by_side(work: Callable[[PartT], object], parts: list[PartT]) -> None:
             helper.join()
     if errors:
         raise errors[0]
+
+
+def copy_on_threads(pairs: list[tuple[Bytes, Bytes]]) -> None:
+    """As if the sources lay end to end, and each thread took one stretch."""
+    starts = [*accumulate((len(source) for _, source in pairs), initial=0)]
+    threads = max(1, min(usable_threads(), starts[-1] // BYTES_PER_THREAD))
+
+    def copy(thread: int) -> None:
+        lo, hi = (starts[-1] * each // threads for each in (thread, thread + 1))
+        for (target, source), start in zip(pairs, starts, strict=False):
+            if lo < start + len(source) and start < hi:
+                part = slice(max(lo - start, 0), hi - start)
+                target[part] = source[part]
+
+    side_by_side(copy, [*range(threads)])

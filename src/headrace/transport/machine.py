@@ -5,6 +5,8 @@ clients/c/src/memory.c does the same for ranks in C and Fortran.
 """
 
 import contextlib
+import ctypes
+import math
 import os
 import re
 import resource
@@ -22,6 +24,8 @@ RANKS_VARIABLES = (
     "PALS_LOCAL_SIZE",
     "SLURM_STEP_TASKS_PER_NODE",
 )
+# Its calls keep the interpreter lock. After each of `os`'s, a busy thread could hold up a put for 5 ms.
+_libc = ctypes.PyDLL(None)
 
 
 def node_bytes() -> int:
@@ -45,6 +49,16 @@ def address_space_left() -> int | None:
     with contextlib.suppress(OSError):
         used = int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
     return max(0, limit - used)
+
+
+def core_waits_s() -> float:
+    """Of this thread, since it began. NaN if the kernel does not say."""
+    text = ctypes.create_string_buffer(128)
+    if (fd := _libc.open(b"/proc/thread-self/schedstat", os.O_RDONLY | os.O_CLOEXEC)) >= 0:
+        _libc.read(fd, text, ctypes.c_size_t(len(text)))
+        _libc.close(fd)
+    words = text.value.split()
+    return int(words[1]) / 1e9 if len(words) > 1 else math.nan
 
 
 def dump_no_memory() -> None:

@@ -61,12 +61,13 @@ class ReplicaMachine:
         state: int,
         *,
         steps_ahead: bool = False,
+        hears_means: bool = False,
         has_on_version: bool = False,
         evaluate_every: int = 0,
     ) -> None:
         """`state` is the untrained replica's digest. With `evaluate_every` at 0 it never evaluates."""
         self.id, self._name = trainer, name
-        self._steps_ahead = steps_ahead
+        self._steps_ahead, self._hears_means = steps_ahead, hears_means
         self.dismissed = False
         self.final: tuple[int, int] | None = None  # see Dismiss
         self.departure, self._held, self._batches = Departure(), HeldVersion(state), Batches()
@@ -303,6 +304,7 @@ class ReplicaMachine:
             is_repeated=self._moves.repeats.is_repeated(self.version),
             weights=event.weights,
             joins=event.joins,
+            hears_means=self._hears_means,
         )
         return [attach, *self.departure.request(), *self._batches.ask_new_stager()]
 

@@ -78,6 +78,7 @@ class TrainerSession:
     def __init__(self, attach: Attach, random: Random, now: float, mark: int | None = None) -> None:
         self.trainer, self.name, self.model = attach.trainer, attach.name, attach.model
         self.state_bytes, self.steps_ahead = attach.state_bytes, attach.steps_ahead
+        self.hears_means = attach.hears_means or attach.steps_ahead
         self.heard_at = now
         self.offer, self._newcomer = (attach.model, attach.weights), Newcomer(attach, now)
         self._is_probed = False  # until it is next heard
@@ -212,7 +213,7 @@ class TrainerSession:
                 return self._on_message(event, run, now)
             case ev.Reassigned(node_time):
                 return self._on_reassigned(run, node_time, now)
-            case ev.MeanGrew() if self.steps_ahead:
+            case ev.MeanGrew() if self.hears_means:
                 return self.replica.tell_of_mean(event)
             case ev.SlotLent():
                 return self._on_slot(event)

@@ -14,8 +14,7 @@ import random
 import warnings
 import weakref
 from collections.abc import Callable
-from itertools import compress
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -34,6 +33,11 @@ HOST = torch.device("cpu")
 
 def as_real(tensor: Tensor) -> Tensor:
     return torch.view_as_real(tensor.resolve_conj()) if tensor.is_complex() else tensor
+
+
+class MeanReader(NamedTuple):
+    read: Callable[[int, int, int], NDArray[Any]]  # by a parameter's number, from one value up to another
+    scale: float  # by which those are still to be multiplied, for clipping
 
 
 class Gradients:
@@ -145,37 +149,34 @@ class Gradients:
         self._hand_out(mean, self._prepared(mean, clip_norm, read_only=True), stand_ins)
         return dict(zip(self.parameters, stand_ins, strict=True))
 
-    def used_in(self, mean: NDArray[Any]) -> set[Tensor]:
-        """The parameters to which some trainer gave a gradient."""
-        return set(compress(self.parameters, self.flags_in(mean).tolist()))
+    def piece_reader(self, mean: NDArray[Any], clip_norm: float | None) -> MeanReader:
+        """Any thread may use it. A narrow wire is widened only then, to be in the cache for its step."""
+        flat = self.values_in(mean) if not self.is_narrow else None
+        if self.is_narrow and clip_norm is not None:
+            flat = self._copy_of(mean)
 
-    def piece_reader(
-        self, mean: NDArray[Any], clip_norm: float | None
-    ) -> Callable[[Tensor, int, int], Tensor]:
-        """A function that gives a part of what `stand_ins` would, flat, on any thread.
-
-        A narrow wire is widened only then, so that it is still in the cache for its step.
-        """
-        flat = None if self.is_narrow and clip_norm is None else self._prepared(mean, clip_norm, True).numpy()
-        places = dict(zip(map(id, self.parameters), self.places, strict=True))
-        views = []  # see `Sweep.run`
-
-        def read(parameter: Tensor, start: int, stop: int) -> Tensor:
-            values = places[id(parameter)][start:stop]
+        def read(number: int, start: int, stop: int) -> NDArray[Any]:
+            values = self.places[number][start:stop]
             if flat is not None:
-                views.append(view := torch.from_numpy(flat[values.start : values.stop]))
-                return view
+                return flat[values.start : values.stop]
             self._read(mean, self.padded(values), room := np.empty(len(self.padded(values)), self.dtype))
-            return torch.from_numpy(room[: len(values)])
+            return room[: len(values)]
 
-        return read
+        return MeanReader(read, 1.0 if flat is None else _clipping(flat, clip_norm))
+
+    def stand_in(self, number: int, mean: MeanReader) -> Tensor:
+        """One of those that `stand_ins` would give."""
+        values = mean.read(number, 0, len(self.places[number]))
+        flat = _as_tensor(values * mean.scale if mean.scale < 1 else values)
+        stand_in, (shape, strides, _) = self.parameters[number].detach(), self._placings[number]
+        stand_in.grad = self._fitted(number, flat.as_strided(shape, strides))
+        return stand_in
 
     def _prepared(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool) -> Tensor:
         values = self.values_in(mean)
         if self.is_narrow:
             values = self._copy_of(mean)
-        scale = 1.0 if clip_norm is None else clip_norm / (sums.norm(values) + 1e-6)
-        if scale < 1:
+        if (scale := _clipping(values, clip_norm)) < 1:
             room = values if self.is_narrow else self._room()
             _in_parts(lambda part: np.multiply(values[part], scale, out=room[part]), self.count)
             values = room
@@ -240,6 +241,10 @@ class Gradients:
             grad = torch.empty_like(parameter)
             as_real(grad).copy_(view)
         return grad.to_sparse(1) if parameter in self._sparse else grad
+
+
+def _clipping(values: NDArray[Any], clip_norm: float | None) -> float:
+    return 1.0 if clip_norm is None else min(1.0, clip_norm / (sums.norm(values) + 1e-6))
 
 
 def _as_tensor(values: NDArray[Any]) -> Tensor:

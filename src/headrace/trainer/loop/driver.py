@@ -78,6 +78,7 @@ class ReplicaDriver(Generic[BatchT]):
             name,
             replica.digest(),
             steps_ahead=replica.steps_ahead,
+            hears_means=replica.hears_means,
             has_on_version=on_version is not None,
             evaluate_every=evaluator.every if evaluator else 0,
         )

@@ -112,7 +112,7 @@ class Trainer:
         # A version took 654 ms in place of 669 with 25 M parameters, and 2,396 in place of 2,552 with 100 M.
         # It is off because it lost with 1 M (94 against 81), and takes 6.2 copies of the model in place of
         # 3.0. Turn it on for a large model on a CPU with cores to spare. See journal/stepping-ahead.md.
-        step_ahead: bool = False,
+        step_ahead: bool | None = None,
         restart_schedule: bool | int = False,
         replace_weights: bool | int = False,
         fetch_to_device: bool = True,

@@ -117,8 +117,8 @@ class AheadStepper:
         self._attempt: _ArrivingMean | None = None
         self._flipped: list[tuple[Tensor, Hashed]] = []
         # Copies are not urgent, so they get one thread, which leaves the memory's bandwidth to the loop.
-        self._copier = _start_threads(1, "headrace-shadow")
-        self._steppers = _start_threads(min(STEPPING_THREADS, usable_threads()), "headrace-step")
+        self._copier = start_threads(1, "headrace-shadow")
+        self._steppers = start_threads(min(STEPPING_THREADS, usable_threads()), "headrace-step")
 
     def digest(self, state: Callable[[], Any], trusting: bool) -> int:
         """The digest of `state()`, which becomes the state that is stepped.
@@ -357,7 +357,7 @@ class _Watch(TorchFunctionMode):
         )
 
 
-def _start_threads(count: int, name: str) -> ThreadPoolExecutor:
+def start_threads(count: int, name: str) -> ThreadPoolExecutor:
     """Start the stepping threads.
 
     PyTorch's kernels use no further threads on these, so they round as in `optimizing.on_one_thread`.

@@ -22,13 +22,12 @@ from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
 from headrace.trainer.device import as_array, hash_tensors
 from headrace.trainer.optimizer import optimizing
-from headrace.trainer.optimizer.sweep import Sweep
 
 WEIGHTS = object()  # the key of the parameter itself, beside the keys of its state
 LARGE_BYTES = 1 << 16  # a smaller tensor is copied and hashed again, which costs less than avoiding it
 _SCALARS = (type(None), bool, int, float, str, np.generic)
 _MUTABLE = (Tensor, np.ndarray, list, dict, set)
-_allocated: weakref.WeakSet[torch.UntypedStorage] = weakref.WeakSet()  # see `_note_allocated`
+_allocated: weakref.WeakSet[torch.UntypedStorage] = weakref.WeakSet()  # see `note_allocated`
 
 
 def unfit(reason: str) -> HeadraceError:
@@ -44,7 +43,7 @@ def entries_of(parameter: Tensor, optimizer: Optimizer) -> dict[Any, Any]:
     ):
         raise unfit(f"{type(optimizer).__name__} keeps more than dense tensors and numbers for a parameter")
     entries = {WEIGHTS: parameter, **state}
-    _note_allocated(entries.values())
+    note_allocated(entries.values())
     return entries
 
 
@@ -118,7 +117,7 @@ class Shadow:
 
     def __init__(self, parameter: Tensor) -> None:
         self.parameter, self.lock = parameter, threading.Lock()
-        _note_allocated([parameter])
+        note_allocated([parameter])
         self.copied_from: dict[Any, Any] | None = None  # the summary of an original, once the copy matched it
         self.is_stepped = False  # whether a step has begun since then, so that this is no longer a copy
         self._entries: dict[Any, Any] = {}
@@ -137,7 +136,7 @@ class Shadow:
                 self._entries[key] = torch.empty_strided(
                     value.shape, value.stride(), dtype=value.dtype, device=value.device
                 )
-        _note_allocated(self._entries.values())
+        note_allocated(self._entries.values())
         for key, hashed in original.hashes.items():
             if _copy_and_hash(original.entries[key], self._entries[key]) != hashed.hash:
                 return False
@@ -148,16 +147,16 @@ class Shadow:
         self.is_stepped = True
         if settings.flushes_denormals != optimizing.flushes_denormals():  # each thread has its own mode
             torch.set_flush_denormal(settings.flushes_denormals)
-        self._entries, known = self._stepped(gradient, settings)
+        self._entries = self._stepped(gradient, settings)
         del gradient
         large = {}
         for key, value in self._entries.items():
             if isinstance(value, Tensor):
                 if _holders(value) > _SOLE_HOLDER:  # or the next copy could write to a live tensor
                     self._entries[key] = value.clone()
-                if value.nbytes > LARGE_BYTES and key not in known:
+                if value.nbytes > LARGE_BYTES:
                     large[key] = self._entries[key]
-        self._hashes = known | dict(zip(large, hash_tensors([*large.values()]), strict=True))
+        self._hashes = dict(zip(large, hash_tensors([*large.values()]), strict=True))
 
     def flip(self, optimizer: Optimizer) -> list[Flipped]:
         """Make the stepped values live, except for the large copies, which the caller makes.
@@ -171,7 +170,7 @@ class Shadow:
             old = live.get(key)
             if not (isinstance(new, Tensor) and isinstance(old, Tensor) and _form(new) == _form(old)):
                 old = self._entries.pop(key)  # such as the state that a first step creates
-            elif key in self._hashes and _has_no_other_view(old):
+            elif key in self._hashes and has_no_other_view(old):
                 old.data, new.data = new.data, old.data
                 torch.autograd.graph.increment_version(old)
                 flipped.append(Flipped(old, self._hashes[key], None))
@@ -188,8 +187,7 @@ class Shadow:
         self.copied_from = None
         return flipped
 
-    def _stepped(self, gradient: Tensor, settings: StepSettings) -> tuple[dict[Any, Any], dict[Any, int]]:
-        """The new entries, and the hashes of those that were hashed on the way."""
+    def _stepped(self, gradient: Tensor, settings: StepSettings) -> dict[Any, Any]:
         state = dict(self._entries)
         parameter = nn.Parameter(state.pop(WEIGHTS))
         vars(parameter).update(vars(self.parameter))  # some optimizers read marks that the user has put there
@@ -200,20 +198,11 @@ class Shadow:
         attributes = {**settings.attributes, "state": states, "param_groups": [group]}
         optimizer = object.__new__(settings.optimizer_class)
         vars(optimizer).update(attributes)
-        hashed = {}
-        sweep = Sweep.plan(optimizer, {parameter}, gradient.dtype)
-        if sweep and optimizing.only_reads_gradients(optimizer):
-            hashed = dict(sweep.run(lambda _, start, stop: gradient.view(-1)[start:stop], threads=1))
-        else:
-            optimizer.step()
+        optimizer.step()
         del group["params"]
         if len(states) > 1 or not _unchanged(attributes, vars(optimizer)) or not _unchanged(wanted, group):
             raise unfit(f"a step of {type(optimizer).__name__} changes more than each parameter's own state")
-        entries = entries_of(parameter, optimizer)
-        known = {
-            key: hashed[each] for key, each in entries.items() if isinstance(each, Tensor) and each in hashed
-        }
-        return {**entries, WEIGHTS: parameter.data}, known
+        return {**entries_of(parameter, optimizer), WEIGHTS: parameter.data}
 
 
 def _copy_and_hash(source: Tensor, target: Tensor) -> int:
@@ -255,7 +244,7 @@ def _unchanged(before: dict[str, Any], after: dict[str, Any]) -> bool:
     )
 
 
-def _note_allocated(values: Iterable[Any]) -> None:
+def note_allocated(values: Iterable[Any]) -> None:
     """Remember the storages that PyTorch allocated itself, and did not borrow from NumPy, a file or C.
 
     Only those can be resized. Hashing one through NumPy takes that sign away, so this comes first.
@@ -265,7 +254,7 @@ def _note_allocated(values: Iterable[Any]) -> None:
             _allocated.add(storage)
 
 
-def _has_no_other_view(tensor: Tensor) -> bool:
+def has_no_other_view(tensor: Tensor) -> bool:
     """PyTorch does not count the lender of borrowed memory among its holders."""
     return tensor.untyped_storage() in _allocated and _holders(tensor) == _SOLE_HOLDER
 

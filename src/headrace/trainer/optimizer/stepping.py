@@ -1,5 +1,6 @@
 """A replica's optimizer and scheduler: how they are stepped, saved and loaded."""
 
+from collections.abc import Callable
 from contextlib import nullcontext
 from typing import Any
 
@@ -8,13 +9,14 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from headrace.core.hashing import usable_threads
 from headrace.trainer.gradients.gradients import Gradients
-from headrace.trainer.optimizer import optimizing
+from headrace.trainer.optimizer import optimizing, sweep
 from headrace.trainer.optimizer.hyperparameters import Hyperparameters
 from headrace.trainer.optimizer.schedulers import Scheduling
-from headrace.trainer.optimizer.sweep import Sweep
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks
+
+# Called before anything is written. It makes live what it has stepped already of these, and returns that.
+TakeEarly = Callable[[list[sweep.Swept]], list[sweep.Pass]]
 
 
 class Stepping:
@@ -33,6 +35,7 @@ class Stepping:
         self._model, self.optimizer, self.scheduler = model, optimizer, scheduler
         self.parameters, self.gradients, self._clip_norm = parameters, gradients, clip_norm
         self.hides_mean = type(gradients) is Gradients  # it never becomes a `.grad` that the script can reach
+        self.may_sweep = self.hides_mean and gradients.torch_dtype is torch.float32
         self.scheduling = Scheduling(scheduler, self._loaded_apart)
         self.hyperparameters = Hyperparameters(
             optimizer, self.scheduling, restart_schedule, clip_norm=clip_norm, ema_decay=ema_decay
@@ -46,24 +49,51 @@ class Stepping:
         rates = [value for group in groups for value in group.values() if isinstance(value, Tensor)]
         return [*self.tensors(), *groups, *rates]
 
-    def step_optimizer(self, vector: NDArray[Any], hooks: StepHooks = NO_HOOKS) -> list[tuple[Tensor, int]]:
+    def step_optimizer(
+        self, vector: NDArray[Any], hooks: StepHooks = NO_HOOKS, take_early: TakeEarly = lambda _: []
+    ) -> list[tuple[Tensor, int]]:
         """Returns the tensors that it has hashed on the way, if any, with their hashes."""
         optimizer, gradients = self.optimizer, self.gradients
         try:
             read_only = not hooks and optimizing.only_reads_gradients(optimizer)
             may_split = torch.get_num_threads() > 1 and optimizing.is_thread_proof(optimizer)
+            planned = self._plan(vector) if read_only and self.may_sweep else []
+            early = take_early(planned)
             with optimizing.as_written(), nullcontext() if may_split else optimizing.on_one_thread():
-                if not (read_only and self.hides_mean):  # any thread could write to a parameter's own `.grad`
+                if planned:
+                    return self._sweep(vector, planned, early)
+                if read_only and self.hides_mean:
+                    optimizing.step_stand_ins(optimizer, gradients.stand_ins(vector, self._clip_norm))
+                else:  # any thread could write to a parameter's own `.grad`
                     gradients.install(vector, self._clip_norm, read_only)
                     hooks.step(optimizer)
-                elif sweep := Sweep.plan(optimizer, gradients.used_in(vector), gradients.torch_dtype):
-                    vars(optimizer)["_opt_called"] = True  # or a scheduler warns that it came first
-                    return sweep.run(gradients.piece_reader(vector, self._clip_norm), usable_threads())
-                else:
-                    optimizing.step_stand_ins(optimizer, gradients.stand_ins(vector, self._clip_norm))
             return []
         finally:
             self.clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
+
+    def _plan(self, vector: NDArray[Any]) -> list[sweep.Swept]:
+        flags = self.gradients.flags_in(vector).tolist()
+        return [each for each in sweep.plan(self.optimizer, self.gradients.parameters) if flags[each.number]]
+
+    def _sweep(
+        self, vector: NDArray[Any], planned: list[sweep.Swept], early: list[sweep.Pass]
+    ) -> list[tuple[Tensor, int]]:
+        """The optimizer itself steps the parameters that are not planned."""
+        gradients, done = self.gradients, {each.swept.number for each in early}
+        mean = gradients.piece_reader(vector, self._clip_norm)
+        passes = early + sweep.step_in_place((each for each in planned if each.number not in done), mean)
+        if counts := [each.steps for each in planned if each.steps is not None]:
+            torch._foreach_add_(counts, 1)
+        used = gradients.flags_in(vector).nonzero()[0].tolist()
+        if rest := {*used}.difference(each.number for each in planned):
+            stand_ins = {gradients.parameters[number]: gradients.stand_in(number, mean) for number in rest}
+            optimizing.step_stand_ins(self.optimizer, stand_ins)
+        vars(self.optimizer)["_opt_called"] = True  # or a scheduler warns that it came first
+        return [
+            hashed
+            for each in passes
+            for hashed in zip(each.swept.written, each.hashes(of_result=True), strict=True)
+        ]
 
     def step_scheduler(self, loss: float) -> None:
         self.scheduling.step(loss)

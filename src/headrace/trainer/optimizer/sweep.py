@@ -1,132 +1,175 @@
-"""Steps a fused Adam a piece at a time, and hashes each piece while it is still in the cache.
+"""Steps an optimizer's plain float32 tensors in one pass over memory, which also gives their hashes.
 
-A whole step and then a digest would each read the state from memory. Here PyTorch's own kernel steps pieces
-that are a hash's chunks (`core/hashing.py`), so both the bits and the digest are those of the whole step.
-See journal/one-pass.md.
+PyTorch's step and then a digest would each read the state from memory, and a step that is not fused does so
+many times. The native kernel (rules.py) takes pieces that are a hash's chunks (`core/hashing.py`), so both
+the bits and the digest are those of the optimizer's own step. See journal/early-step.md.
 """
 
 from collections import deque
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Iterable
 from itertools import pairwise
 from typing import Any, NamedTuple
 
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
-from torch.optim import Adam, AdamW, Optimizer
+from torch.optim import Optimizer
 
 from headrace.core import hashing
+from headrace.trainer.gradients.gradients import MeanReader
+from headrace.trainer.optimizer import optimizing, rules
 from headrace.trainer.threads import side_by_side
 
 LEAST_BYTES = 2 << 20  # of weights: a smaller state stays in the cache anyway
-DTYPES = (torch.float32, torch.float64)  # NumPy has no bfloat16, and complex values take another kernel
-LEAST_TENSOR_BYTES = 128 << 10  # on average: with less, a piece's Python costs more than it saves
-PARCELS_PER_THREAD = 2
-MOMENTS = ("exp_avg", "exp_avg_sq", "max_exp_avg_sq")
-
-ReadMean = Callable[[Tensor, int, int], Tensor]  # a parameter's gradient, from one value up to another
+LEAST_VALUES = 64  # in a piece: XXH3 has other algorithms for fewer
+PIECE_VALUES = hashing.CHUNK_BYTES // 4
+VALUES_PER_THREAD = 1 << 19
+DTYPES = (torch.float32, torch.complex64)
 
 
-class _Swept(NamedTuple):
+class Swept(NamedTuple):
     """One parameter's part in a step."""
 
-    group: dict[str, Any]
+    number: int  # among the trained parameters
+    rule: rules.Rule
     written: list[Tensor]  # the parameter, and then its moments
-    step: Tensor
-    hashes: dict[int, list[int]]  # of `written`, by the start of each piece that has been stepped
+    steps: Tensor | None  # its count of steps
 
 
-class _Piece(NamedTuple):
-    of: _Swept
+def plan(optimizer: Optimizer, trained: list[Tensor]) -> list[Swept]:
+    """Those parameters of an optimizer that `only_reads_gradients` which the kernel can step next."""
+    if not _is_worth_it(optimizer, trained) or optimizing.flushes_denormals():
+        return []
+    numbers, swept = {id(each): number for number, each in enumerate(trained)}, []
+    for group in optimizer.param_groups:
+        names, known = rules.moments_of(group), {}
+        for parameter in group["params"]:
+            state = optimizer.state.get(parameter, {})
+            written, steps = [parameter, *map(state.get, names)], state.get("step")
+            if id(parameter) in numbers and _are_plain(written) and (len(names) > 1) == _is_count(steps):
+                kind = parameter.is_complex(), 0 if steps is None else steps.item() + 1
+                if kind not in known:
+                    known[kind] = rules.rule_for(type(optimizer), group, *kind)
+                if rule := known[kind]:
+                    swept.append(Swept(numbers[id(parameter)], rule, written, steps))
+    own = [t for each in swept for t in (*each.written[1:], each.steps) if t is not None]
+    is_each_once = len({each.number for each in swept}) == len(swept)
+    return swept if swept and is_each_once and _lie_apart([*trained, *own]) else []
+
+
+def takes_most_moments(optimizer: Optimizer, trained: list[Tensor]) -> bool:
+    """Whether most of the weights have moments, and are likely to be planned once those exist."""
+    if not (_is_worth_it(optimizer, trained) and optimizing.only_reads_gradients(optimizer)):
+        return False
+    taken = [
+        each
+        for group in filter(rules.moments_of, optimizer.param_groups)
+        for each in group["params"]
+        if each.requires_grad and _are_plain([each])
+        if rules.rule_for(type(optimizer), group, each.is_complex(), count=1)
+    ]
+    return 2 * sum(each.nbytes for each in taken) > sum(each.nbytes for each in trained)
+
+
+class Pass:
+    """One parameter's step, as far as it has got. It holds views of the tensors until `release`."""
+
+    def __init__(self, swept: Swept, into: list[Tensor] | None = None) -> None:
+        """Without `into` it is made in place."""
+        self.swept = swept
+        sources = [*map(_values_of, swept.written)]
+        self._arrays = sources + ([*map(_values_of, into)] if into else sources)
+        self._values = len(sources[0])
+        self._hashes: dict[int, Any] = {}  # by the start of each piece that has been stepped
+
+    def pieces(self) -> list["Piece"]:
+        starts = range(0, self._values, PIECE_VALUES)
+        return [Piece(self, start, min(start + PIECE_VALUES, self._values)) for start in starts]
+
+    def step(self, mean: MeanReader, start: int, stop: int) -> None:
+        arrays = mean.read(self.swept.number, start, stop), *[each[start:stop] for each in self._arrays]
+        self._hashes[start] = rules.kernel.step(self.swept.rule, mean.scale, arrays)
+        if self.is_done:
+            self.release()
+
+    @property
+    def is_done(self) -> bool:
+        return len(self._hashes) * PIECE_VALUES >= self._values
+
+    def release(self) -> None:
+        self._arrays = []
+
+    def hashes(self, of_result: bool) -> list[int]:
+        """Of each tensor that was written, or else of each as it was read."""
+        pieces = [hashes[of_result] for _, hashes in sorted(self._hashes.items())]
+        return [hashing.combine([*chunks]) for chunks in zip(*pieces, strict=True)][: len(self.swept.written)]
+
+
+class Piece(NamedTuple):
+    of: Pass
     start: int
     stop: int
 
 
-class Sweep:
-    """One step of an optimizer that `only_reads_gradients`."""
-
-    def __init__(self, swept: list[_Swept]) -> None:
-        self._swept = swept
-
-    @classmethod
-    def plan(cls, optimizer: Optimizer, used: Collection[Tensor], dtype: torch.dtype) -> "Sweep | None":
-        """Only if all that is `used` is plain, has been stepped before, and lies apart from the rest."""
-        if type(optimizer) not in (Adam, AdamW) or dtype not in DTYPES or torch.get_num_threads() != 1:
-            return None
-        groups, swept = optimizer.param_groups, []
-        least = max(LEAST_BYTES, LEAST_TENSOR_BYTES * len(used))
-        if not all(map(_is_known, groups)) or sum(each.nbytes for each in used) < least:
-            return None
-        for group in groups:
-            for parameter in filter(used.__contains__, group["params"]):
-                state = optimizer.state.get(parameter, {})
-                written = [parameter, *(state.get(name) for name in MOMENTS[: 2 + bool(group["amsgrad"])])]
-                if not all(_is_plain(each, dtype) and each.shape == parameter.shape for each in written):
-                    return None
-                swept.append(_Swept(group, written, state["step"], {}))
-        extents = sorted((t.data_ptr(), t.nbytes) for each in swept for t in (*each.written, each.step))
-        is_apart = all(start + nbytes <= following for (start, nbytes), (following, _) in pairwise(extents))
-        return cls(swept) if swept and is_apart else None
-
-    def run(self, read: ReadMean, threads: int) -> list[tuple[Tensor, int]]:
-        """On up to so many threads. Returns each tensor that it wrote, with its hash."""
-        parcels = deque(self._parcels())
-        views = []  # freeing a tensor gives up the interpreter lock too, so that waits until the threads end
-        torch._foreach_add_([each.step for each in self._swept], 1)
-
-        def work(_: int) -> None:
-            while torch.get_num_threads() == 1:  # the caller may have set that for its own thread only
-                try:
-                    parcel = parcels.popleft()
-                except IndexError:
-                    return
-                views.append(_step(parcel, read))
-
-        side_by_side(work, [*range(max(1, min(threads, len(parcels) // PARCELS_PER_THREAD)))])
-        return [
-            (tensor, hashing.combine([hashes[number] for _, hashes in sorted(each.hashes.items())]))
-            for each in self._swept
-            for number, tensor in enumerate(each.written)
-        ]
-
-    def _parcels(self) -> Iterator[list[_Piece]]:
-        """Small pieces go together, since each call of a kernel gives up the interpreter lock."""
-        parcel: list[_Piece] = []
-        longest = room = hashing.CHUNK_BYTES // self._swept[0].written[0].itemsize
-        for each in self._swept:
-            count = each.written[0].numel()
-            for start in range(0, count or 1, longest):
-                stop = min(start + longest, count)
-                if parcel and (stop - start > room or each.group is not parcel[0].of.group):
-                    yield parcel
-                    parcel, room = [], longest
-                parcel.append(_Piece(each, start, stop))
-                room -= stop - start
-        yield parcel
+def work_off(pieces: deque[Piece], mean: MeanReader) -> None:
+    """Any number of threads may do so at once."""
+    while True:
+        try:
+            of, start, stop = pieces.popleft()
+        except IndexError:
+            return
+        of.step(mean, start, stop)
 
 
-def _is_known(group: dict[str, Any]) -> bool:
-    if not group["fused"] or "decoupled_weight_decay" not in group:  # which PyTorch 2.6 lacks
+def work_off_together(pieces: deque[Piece], mean: MeanReader) -> None:
+    wanted = sum(stop - start for _, start, stop in pieces.copy()) // VALUES_PER_THREAD
+    side_by_side(lambda _: work_off(pieces, mean), [*range(max(1, min(wanted, hashing.usable_threads())))])
+
+
+def step_in_place(swept: Iterable[Swept], mean: MeanReader) -> list[Pass]:
+    passes = [*map(Pass, swept)]
+    work_off_together(deque(piece for each in passes for piece in each.pieces()), mean)
+    return passes
+
+
+def _is_worth_it(optimizer: Optimizer, trained: list[Tensor]) -> bool:
+    return (
+        rules.NATIVE
+        and type(optimizer) in rules.KNOWN
+        and all(each.is_cpu and each.layout is torch.strided for each in trained)
+        and sum(each.nbytes for each in trained) >= LEAST_BYTES
+    )
+
+
+def _values_of(tensor: Tensor) -> NDArray[Any]:
+    return tensor.numpy(force=True).reshape(-1).view("f4")
+
+
+def _is_count(steps: Any) -> bool:
+    """A float32 stops counting at 2^24, which is left to PyTorch."""
+    return type(steps) is Tensor and steps.is_cpu and not steps.dim() and 0 <= steps.item() < 1 << 24
+
+
+def _are_plain(written: list[Any]) -> bool:
+    dtype, shape = written[0].dtype, written[0].shape
+    if dtype not in DTYPES or (written[0].nbytes // 4 - 1) % PIECE_VALUES + 1 < LEAST_VALUES or 0 in shape:
         return False
-    return not (group["capturable"] or any(isinstance(v, Tensor) for v in (*group.values(), *group["betas"])))
+    return all(
+        type(each) in (Tensor, torch.nn.Parameter)
+        and (each.dtype, each.shape, each.layout, each.is_cpu) == (dtype, shape, torch.strided, True)
+        and each.is_contiguous()
+        and not (each.is_conj() or each.is_neg() or each.is_inference())
+        for each in written
+    )
 
 
-def _is_plain(tensor: Any, dtype: torch.dtype) -> bool:
-    is_dense = type(tensor) in (Tensor, torch.nn.Parameter) and tensor.layout is torch.strided
-    return is_dense and tensor.dtype is dtype and tensor.is_cpu and tensor.is_contiguous()
-
-
-def _step(parcel: list[_Piece], read: ReadMean) -> list[list[Tensor]]:
-    """The counts of steps are already those after it. Returns the views that it made of the state."""
-    group, steps = parcel[0].of.group, [piece.of.step for piece in parcel]
-    arrays = [[t.numpy(force=True).reshape(-1)[start:stop] for t in of.written] for of, start, stop in parcel]
-    weights, *moments = ([*map(torch.from_numpy, alike)] for alike in zip(*arrays, strict=True))
-    gradients = [read(of.written[0], start, stop) for of, start, stop in parcel]
-    lists = weights, gradients, moments[0], moments[1], moments[2] if group["amsgrad"] else []
-    settings = {name: group[name] for name in ("lr", "weight_decay", "eps", "amsgrad", "maximize")}
-    settings["beta1"], settings["beta2"] = group["betas"]
-    kernel = torch._fused_adamw_ if group["decoupled_weight_decay"] else torch._fused_adam_
-    kernel(*lists, steps, **settings)
-    hashes = iter(hashing.hash_chunks([array for written in arrays for array in written]))
-    for piece, written in zip(parcel, arrays, strict=True):
-        piece.of.hashes[piece.start] = [next(hashes) for _ in written]
-    return [weights, *moments]
+def _lie_apart(tensors: list[Tensor]) -> bool:
+    if not all(type(each) in (Tensor, torch.nn.Parameter) for each in tensors):
+        return False
+    extents = sorted(
+        (each.data_ptr(), each.nbytes)
+        if each.is_contiguous()
+        else (each.untyped_storage().data_ptr(), each.untyped_storage().nbytes())
+        for each in tensors
+    )
+    return all(start + nbytes <= following for (start, nbytes), (following, _) in pairwise(extents))

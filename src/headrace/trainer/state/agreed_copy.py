@@ -6,28 +6,27 @@ and its hooks may hold them. Only the rest, such as the rate and the scheduler, 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
-from itertools import accumulate
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
 
 from headrace.core.columns import Bytes
-from headrace.core.hashing import usable_threads
 from headrace.storage import snapshot
 from headrace.trainer.optimizer import optimizing
+from headrace.trainer.optimizer.shadow import note_allocated
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.state.average import WeightAverage
 from headrace.trainer.state.extra_state import ExtraStates
 from headrace.trainer.state.model_buffers import ModelBuffers
 from headrace.trainer.state.structure import copy_sparse
 from headrace.trainer.team.tensors import local
-from headrace.trainer.threads import side_by_side
+from headrace.trainer.threads import copy_on_threads
 
 SHARE_OF_FREE = 0.25  # of a GPU's unreserved memory: a later batch may need more than any so far
-LARGE_BYTES, BYTES_PER_THREAD = 1 << 18, 8 << 20  # for less, threads cost more than they save
+LARGE_BYTES = 1 << 18  # for less, threads cost more than they save
 
 
 class _Form(NamedTuple):
@@ -48,9 +47,14 @@ class TensorCopies:
         self._forms: list[_Form] = []
         self._copies: list[Tensor] = []
         self._knew_peak = False
+        self._owed: dict[int, tuple[int, Tensor]] = {}  # by `id`: the place of its copy, and the tensor
 
-    def keep(self, tensors: list[Tensor], knows_peak: bool) -> None:
-        """`knows_peak` says that a gradient has been computed, so PyTorch has reserved what a pass needs."""
+    def keep(self, tensors: list[Tensor], knows_peak: bool, later: Iterable[Tensor] = ()) -> None:
+        """`knows_peak` says that a gradient has been computed, so PyTorch has reserved what a pass needs.
+
+        Those in `later` must not be written to until `trade` or `complete` has taken them.
+        """
+        self._owed, put_off = {}, {*map(id, later)}
         tensors = [*map(local, tensors)]
         forms = [*map(_Form.of, tensors)]
         knows_peak = knows_peak and not all(each.is_cpu for each in tensors)  # the host's need not move
@@ -62,10 +66,26 @@ class TensorCopies:
                 for each in tensors
             ]
             self._forms, self._knew_peak = forms, knows_peak
-        _copy(self._copies, tensors)
+            note_allocated(each for each in self._copies if type(each) is Tensor)
+        self._owed = {id(each): (place, each) for place, each in enumerate(tensors) if id(each) in put_off}
+        now = [place for place, each in enumerate(tensors) if id(each) not in put_off]
+        _copy([self._copies[place] for place in now], [tensors[place] for place in now])
+
+    def trade(self, tensor: Tensor, old: Tensor) -> Tensor:
+        """The tensor has moved out of `old`, which can be its copy. Returns the memory that is then spare."""
+        place, _ = self._owed.pop(id(tensor), (None, None))
+        if place is not None:
+            self._copies[place], old = old, self._copies[place]
+        return old
+
+    def complete(self) -> None:
+        owed = self._owed.values()
+        _copy([self._copies[place] for place, _ in owed], [tensor for _, tensor in owed])
+        self._owed = {}
 
     def put_back(self, tensors: list[Tensor]) -> list[Tensor]:
         """Writes the first copies over these tensors. Returns the others, each in memory of its own."""
+        self.complete()
         tensors = [*map(local, tensors)]
         pairs = [*zip(self._copies, self._forms, strict=True)]
         for tensor, (kept, form) in zip(tensors, pairs, strict=False):
@@ -91,7 +111,7 @@ def _copy(targets: list[Tensor], sources: list[Tensor]) -> None:
             large.append((_bytes_of(target), _bytes_of(source)))
         else:
             target.data.copy_(source.data)
-    _copy_on_threads(large)
+    copy_on_threads(large)
     for pairs in batched.values():
         torch._foreach_copy_([target for target, _ in pairs], [source for _, source in pairs])
 
@@ -109,21 +129,6 @@ def _bytes_of(tensor: Tensor) -> Bytes:
     return tensor.data.view(-1).view(torch.uint8).numpy()
 
 
-def _copy_on_threads(pairs: list[tuple[Bytes, Bytes]]) -> None:
-    """As if the sources lay end to end, and each thread took one stretch."""
-    starts = [*accumulate((len(source) for _, source in pairs), initial=0)]
-    threads = max(1, min(usable_threads(), starts[-1] // BYTES_PER_THREAD))
-
-    def copy(thread: int) -> None:
-        lo, hi = (starts[-1] * each // threads for each in (thread, thread + 1))
-        for (target, source), start in zip(pairs, starts, strict=False):
-            if lo < start + len(source) and start < hi:
-                part = slice(max(lo - start, 0), hi - start)
-                target[part] = source[part]
-
-    side_by_side(copy, [*range(threads)])
-
-
 class AgreedCopy:
     def __init__(
         self, stepping: Stepping, buffers: ModelBuffers, extras: ExtraStates, average: WeightAverage | None
@@ -135,12 +140,14 @@ class AgreedCopy:
         self._settled_extras: list[Any] = []
         self._averaged = 0
         self._copies = TensorCopies()
+        self.trade, self.complete = self._copies.trade, self._copies.complete
         self._in_place: list[Tensor] = []
         self._sparse: list[tuple[Tensor, Tensor]] = []  # each with its copy
         self._moments: dict[Tensor, dict[str, Any]] | None = None  # None if they are a part of the rest
         self._rest = b""
 
-    def renew(self, knows_peak: bool) -> None:
+    def renew(self, knows_peak: bool, later: Iterable[Tensor] = ()) -> None:
+        """See `TensorCopies.keep`."""
         self._fixed = [buffer.current for buffer in self._buffers.fixed]
         self._settled_extras = self._extras.settled  # which is replaced, and never written to
         statistics = [statistic.settled for statistic in self._buffers.statistics]
@@ -154,7 +161,7 @@ class AgreedCopy:
         self._sparse = [(each, each.detach().clone()) for each in tensors if each.layout is not torch.strided]
         with self._moments_aside():
             self._rest, others = snapshot.flatten(self._stepping.state(), canonical=False)
-        self._copies.keep([*self._in_place, *others], knows_peak)
+        self._copies.keep([*self._in_place, *others], knows_peak, later)
 
     def put_back(self) -> None:
         """The model has the statistics and the extra state once they are reverted."""

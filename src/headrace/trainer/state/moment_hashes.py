@@ -12,7 +12,7 @@ from torch import Tensor
 
 from headrace.trainer.device import digest, hash_tensors
 from headrace.trainer.optimizer.schedulers import parts_of
-from headrace.trainer.optimizer.shadow import Hashed
+from headrace.trainer.optimizer.shadow import Hashed, note_allocated
 from headrace.trainer.optimizer.stepping import Stepping
 
 LEAST_BYTES = 1 << 12  # counts and other small tensors are always read
@@ -23,6 +23,8 @@ class MomentHashes:
         self._optimizer = stepping.optimizer
         self._of_model = {*map(id, stepping.tensors())}  # an optimizer may list these in its state too
         self._last: list[tuple[weakref.ref[Tensor], Hashed]] = []
+        self._weights = stepping.gradients.parameters
+        self.checked: dict[int, int] = {}  # what the latest digest had for the weights and moments, by `id`
         self._stepped: list[tuple[Tensor, Hashed]] = []  # weights too
         kinds = map(type, parts_of(stepping.scheduler))
         self._is_scheduler_stock = all(kind.__module__.startswith(("torch.", "headrace.")) for kind in kinds)
@@ -38,8 +40,8 @@ class MomentHashes:
         stepped, self._stepped = self._stepped, []
         known = {id(tensor): hashed.hash for tensor, hashed in stepped if hashed.seems_to_hold(tensor)}
         moments = self._moments()
-        unknown = [each for each in moments if id(each) not in known]
-        known.update(zip(map(id, unknown), hash_tensors(unknown), strict=True))
+        note_allocated(each for each in moments if id(each) not in known)
+        self._read_the_rest(known, moments)
         self._last = [(weakref.ref(each), Hashed.of(each, known[id(each)])) for each in moments]
         return digest(state, known)
 
@@ -47,11 +49,19 @@ class MomentHashes:
         """Reads all but the moments that PyTorch takes to be unchanged."""
         self._stepped = []
         alive = [(moment, hashed) for reference, hashed in self._last if (moment := reference()) is not None]
-        return digest(state, {id(m): hashed.hash for m, hashed in alive if hashed.seems_to_hold(m)})
+        known = {id(moment): hashed.hash for moment, hashed in alive if hashed.seems_to_hold(moment)}
+        self._read_the_rest(known, [])
+        return digest(state, known)
 
     def forget(self) -> None:
         """Before the replica writes to them, as a fused step does without PyTorch counting it."""
-        self._last, self._stepped = [], []
+        self._last, self._stepped, self.checked = [], [], {}
+
+    def _read_the_rest(self, known: dict[int, int], moments: list[Tensor]) -> None:
+        dense = [each for each in self._weights if each.layout is torch.strided]
+        unknown = [each for each in (*dense, *moments) if id(each) not in known]
+        known.update(zip(map(id, unknown), hash_tensors(unknown), strict=True))
+        self.checked = known
 
     def _moments(self) -> list[Tensor]:
         state = getattr(self._optimizer, "state", None)

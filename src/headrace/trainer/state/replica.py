@@ -31,8 +31,9 @@ from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.device import Device
 from headrace.trainer.gradients.streaming import GradientStream
 from headrace.trainer.interfaces import GradientSink, Saving, StateChanged
-from headrace.trainer.optimizer import optimizing
+from headrace.trainer.optimizer import optimizing, sweep
 from headrace.trainer.optimizer.ahead import AheadStepper, check_fitness
+from headrace.trainer.optimizer.early import EarlySweep
 from headrace.trainer.optimizer.progress import applying
 from headrace.trainer.optimizer.settings import ScriptSettings
 from headrace.trainer.optimizer.shadow import unfit
@@ -45,10 +46,12 @@ from headrace.trainer.state.other_digests import digests_of
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
 from headrace.trainer.state.whole_state import MOST_READS, WholeState
+from headrace.transport.machine import machine_bytes
 
 log = logging.getLogger(__name__)
 
 SEED_ELEMENTS = 256
+SPARE_SHARE = 1 / 64  # of the machine's memory: what a replica may take for stepping early, unasked
 CHANGED = (
     "The weights, a buffer or the optimizer's state changed outside trainer.step, which cannot take effect. "
     "If the script did that, make the change before the loop (under Lightning, in `setup`) or in "
@@ -65,7 +68,7 @@ class TorchReplica:
         scheduler: Any = None,
         clip_norm: float | None = None,
         wire_dtype: str = "float32",
-        step_ahead: bool = False,
+        step_ahead: bool | None = None,
         ema_decay: float | None = None,
         restart_schedule: int = 0,
         averaged_buffers: Iterable[str] = (),
@@ -96,7 +99,14 @@ class TorchReplica:
         self._aliases: dict[int, int] = {}  # see `goes_by`
         self.update_under_way: Decision | None = None
         self._cleared_at, self._has_submitted, self.state_bytes = _autograd_position(), False, 0
-        self.ahead = AheadStepper(optimizer, gradients) if step_ahead else None
+        self.early: EarlySweep | None = None
+        may_step_early = bool(
+            step_ahead is not False
+            and (self._moments and self._stepping.may_sweep)
+            and (not hooks and clip_norm is None)
+            and sweep.takes_most_moments(optimizer, trained)
+        )
+        self.ahead = AheadStepper(optimizer, gradients) if step_ahead and not may_step_early else None
         self._settings = ScriptSettings(self, self._stepping)
         self._settings.take()
         if self.ahead and not optimizing.steps_each_alone(optimizer):
@@ -105,7 +115,10 @@ class TorchReplica:
             )
             self.ahead.close()
             self.ahead = None
+        if may_step_early and (step_ahead or self.state_bytes <= SPARE_SHARE * machine_bytes()):
+            self.early = EarlySweep(optimizer, gradients, is_asked_for=bool(step_ahead))
         self.steps_ahead = self.ahead is not None
+        self.hears_means = self.steps_ahead or self.early is not None
         self.spec = ModelSpec(
             self.state.buffers.end,
             "float64" if gradients.dtype == np.float64 else "float32",
@@ -132,6 +145,8 @@ class TorchReplica:
         """
         if self.ahead:
             return self._named(self.ahead.digest(self.state.digested, trusting=True))
+        if self.early and self.early.has_undone_a_change():
+            return self.digest() ^ 1 or 2  # any other digest has the change refused, if a version late
         if self._moments:
             return self._named(self._moments.quick_digest(self.state.digested()))
         return self.digest()
@@ -188,6 +203,8 @@ class TorchReplica:
 
     def begin_gradient(self, sink: GradientSink | None) -> None:
         self._stream.begin(sink)
+        if self.early and sink:
+            self.early.loop_computes()
 
     def poll_hooks(self) -> bool:
         """Announce the hooks' copies that have reached the host. Returns whether any is still under way.
@@ -215,8 +232,8 @@ class TorchReplica:
     def close(self) -> None:
         self._stream.close()
         self.drop_copy()
-        if self.ahead:
-            self.ahead.close()
+        if stepper := self.ahead or self.early:
+            stepper.close()
 
     @contextmanager
     def sparing_graphs(self) -> Iterator[None]:
@@ -234,8 +251,8 @@ class TorchReplica:
 
     def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
         """These ranges of the mean's elements are in place. A new token voids all work under the last."""
-        if self.ahead:
-            self.ahead.mean_ready(token, vector, ranges)
+        if stepper := self.ahead or self.early:
+            stepper.mean_ready(token, vector, ranges)
 
     def apply(
         self, vector: NDArray[Any], loss: float, token: int = 0, decision: Decision | None = None
@@ -246,10 +263,13 @@ class TorchReplica:
             self._apply(vector, loss, token, decision)
         finally:
             self.update_under_way = None
+            if self._copy:  # if it raised before its step, the script may write to the moments next
+                self._copy.complete()
 
     def _apply(self, vector: NDArray[Any], loss: float, token: int, decision: Decision | None) -> None:
         state = self.state
         state.form.check_strides()
+        take_early = partial(self._take_early, token, self._moments.checked if self._moments else {})
         if self._moments:
             self._moments.forget()
         has_grown = self._stepping.adopt()
@@ -265,7 +285,7 @@ class TorchReplica:
             if self.ahead:
                 self.ahead.flip(user_code_follows=self._scheduler is not None or bool(state.extras.settled))
             else:
-                hashed = self._stepping.step_optimizer(vector, self._hooks)
+                hashed = self._stepping.step_optimizer(vector, self._hooks, take_early)
                 if hashed and self._moments and not state.extras.settled:
                     self._moments.note_step(hashed)
                 self._clear_gradients()
@@ -278,13 +298,26 @@ class TorchReplica:
             state.average.update()
         state.settle()  # a step hook may have written to a buffer
 
+    def _take_early(
+        self, token: int, checked: dict[int, int], planned: list[sweep.Swept]
+    ) -> list[sweep.Pass]:
+        if self.early is None:
+            return []
+        if results := self.early.results(token, planned, checked):
+            self.early.make_live(results, self._copy.trade if self._copy else None)
+        if self._copy:
+            self._copy.complete()
+        return results
+
     @property
     def has_step_hooks(self) -> bool:
         return bool(self._hooks) or optimizing.has_step_hooks(self._optimizer)
 
     def keep_copy(self) -> None:
         self._copy = self._copy or self.state.new_copy()
-        self._copy.renew(knows_peak=self._has_submitted)
+        # The update that follows leaves those moments' memory behind, which is their copy for nothing.
+        later = self.early.moments_under_way() if self.early else []
+        self._copy.renew(self._has_submitted, later)
 
     def drop_copy(self) -> None:
         self._copy = None
@@ -338,6 +371,8 @@ class TorchReplica:
         return ShareCopy(snapshot.image(tree), share, room)
 
     def load(self, data: Bytes | bytes) -> None:
+        if self.early:  # the memory's budget has one room for the spares and for a snapshot
+            self.early.free()
         self.state.load(data, self._read, self._before_change)
         if not self._stepping.hyperparameters.are_in_force:
             try:
@@ -355,8 +390,8 @@ class TorchReplica:
 
     def _before_change(self) -> None:
         """Drops all that was worked out from the present state."""
-        if self.ahead:
-            self.ahead.void()
+        if stepper := self.ahead or self.early:
+            stepper.void()
         if self._moments:
             self._moments.forget()
         self._stream.discard()

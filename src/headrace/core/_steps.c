@@ -1,0 +1,183 @@
+/* A step of Adam or SGD on one chunk of float32 weights, with the hashes of all that it reads and writes.
+ *
+ * It goes through memory once: a short run of each tensor is copied to the stack, hashed, stepped, hashed
+ * again and stored. The operations and their roundings are those of PyTorch's kernels for x86-64, against
+ * which trainer/optimizer/rules.py tries them before it uses them.
+ */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <math.h>
+
+#include "_xxh3.h"
+
+#define INLINE __attribute__((target("avx2,fma"), always_inline)) static inline
+enum { RUN = 256, LANES = 8, LINE_VALUES = 16, MOST_TENSORS = 3, LEAST_UNLOCKED = 1 << 14 };
+enum { MKL_MODE = 0x140102, USUAL_ROUNDING = 0x1F80 }; /* as PyTorch asks; and denormals are not flushed */
+typedef void (*Roots)(int count, const float *values, float *roots, long long mode);
+typedef int (*SetThreads)(int count); /* for this thread; it returns the count before */
+typedef float Line __attribute__((vector_size(64), aligned(4), may_alias));
+typedef float Run[RUN + LINE_VALUES] __attribute__((aligned(64))); /* the last is longer, for its hash */
+
+typedef struct { /* see `Rule` in rules.py */
+    int is_adam, is_complex, lanes;
+    Roots roots;
+    SetThreads set_threads;
+    float penalty, shrink, rate, keep, take, keep_square, take_square, correction, epsilon;
+} Rule;
+
+typedef struct {
+    Rule rule;
+    float scale;
+    const float *gradient, *from[MOST_TENSORS];
+    float *to[MOST_TENSORS];
+    Py_ssize_t tensors, count;
+    uint64_t read[MOST_TENSORS], written[MOST_TENSORS];
+} Job;
+
+/* A complex number times a real one, whose imaginary zero decides the sign of a zero. */
+INLINE void times_complex(float *out, const float *values, float factor, int n) {
+    for (int i = 0; i < n; i += 2) {
+        float real = values[i], imaginary = values[i + 1];
+        out[i] = real * factor + imaginary * -0.0f, out[i + 1] = imaginary * factor + real * 0.0f;
+    }
+}
+
+INLINE void decay(Rule rule, float *restrict w, float *restrict g, int n) {
+    if (rule.penalty && rule.is_complex) {
+        Run penalties;
+        times_complex(penalties, w, rule.penalty, n);
+        for (int i = 0; i < n; i++) g[i] += penalties[i];
+    } else if (rule.penalty) {
+        for (int i = 0; i < n; i++) g[i] = fmaf(w[i], rule.penalty, g[i]);
+    } else if (!isnan(rule.shrink) && rule.is_complex) {
+        times_complex(w, w, rule.shrink, n);
+    } else if (!isnan(rule.shrink)) {
+        for (int i = 0; i < n; i++) w[i] *= rule.shrink;
+    }
+}
+
+INLINE float moved(Rule rule, float w, float m, float root) {
+    return w + rule.rate * m / (root / rule.correction + rule.epsilon);
+}
+
+/* The fused kernel rounds the square otherwise in the `tail` that does not fill its vectors. */
+INLINE void adam(Rule rule, float *restrict w, float *restrict m, float *restrict v, float *restrict g, int n, int tail) {
+    for (int i = 0; i < n - tail; i++) v[i] = fmaf(rule.take_square * g[i], g[i], v[i] * rule.keep_square);
+    for (int i = n - tail; i < n; i++) v[i] = fmaf(v[i], rule.keep_square, rule.take_square * g[i] * g[i]);
+    Run roots;
+    if (rule.roots) rule.roots(n, v, roots, MKL_MODE);
+    for (int i = 0; i < n; i++) {
+        m[i] = fmaf(rule.take, g[i] - m[i], m[i]);
+        w[i] = moved(rule, w[i], m[i], rule.roots ? roots[i] : sqrtf(v[i]));
+    }
+}
+
+INLINE void sgd(Rule rule, float *restrict w, float *restrict m, float *restrict g, int n) {
+    for (int i = 0; m && i < n; i++) g[i] = m[i] = fmaf(g[i], rule.take, m[i] * rule.keep);
+    for (int i = 0; i < n; i++) w[i] = fmaf(g[i], rule.rate, w[i]);
+}
+
+INLINE void load(float *run, const float *from, int n) {
+    int i = 0;
+    for (; i + LINE_VALUES <= n; i += LINE_VALUES) {
+        __builtin_prefetch((void *)((uintptr_t)(from + i) + AHEAD_BYTES));
+        *(Line *)(run + i) = *(const Line *)(from + i);
+    }
+    for (; i < n; i++) run[i] = from[i];
+}
+
+/* Memory that was not just read is written past the cache, since an ordinary store would read it first. */
+INLINE void store(float *to, const float *run, int n, int is_cold) {
+    int i = 0;
+    if (is_cold && (uintptr_t)to % sizeof(__m256) == 0)
+        for (; i + LANES <= n; i += LANES) _mm256_stream_ps(to + i, _mm256_load_ps(run + i));
+    if (i < n) memcpy(to + i, run + i, (size_t)(n - i) * sizeof(float));
+}
+
+INLINE void work(Job *job) {
+    __m256i read[MOST_TENSORS][2], written[MOST_TENSORS][2];
+    Run g, runs[MOST_TENSORS];
+    Rule rule = job->rule;
+    int is_apart = job->from[0] != job->to[0];
+    unsigned rounding = _mm_getcsr();
+    _mm_setcsr(USUAL_ROUNDING);
+    int threads = rule.roots ? rule.set_threads(1) : 0; /* or MKL would share out even one run */
+    for (int t = 0; t < MOST_TENSORS; t++) begin_hash(read[t]), begin_hash(written[t]);
+    for (Py_ssize_t at = 0, n; at < job->count; at += n) {
+        int is_last = job->count - at < RUN + LINE_VALUES;
+        n = is_last ? job->count - at : RUN;
+        size_t size = (size_t)n * sizeof(float), total = (size_t)job->count * sizeof(float);
+        load(g, job->gradient + at, n);
+        for (int t = 0; t < job->tensors; t++) {
+            load(runs[t], job->from[t] + at, n);
+            if (is_apart && is_last) job->read[t] = end_hash(read[t], (char *)runs[t], size, total);
+            else if (is_apart) add_blocks(read[t], (char *)runs[t], size);
+        }
+        float scale = job->scale;
+        for (int i = 0; scale != 1 && i < n; i++) g[i] *= scale;
+        decay(rule, runs[0], g, n);
+        if (rule.is_adam) adam(rule, runs[0], runs[1], runs[2], g, n, n % rule.lanes);
+        else sgd(rule, runs[0], job->tensors > 1 ? runs[1] : NULL, g, n);
+        for (int t = 0; t < job->tensors; t++) {
+            store(job->to[t] + at, runs[t], n, is_apart);
+            if (is_last) job->written[t] = end_hash(written[t], (char *)runs[t], size, total);
+            else add_blocks(written[t], (char *)runs[t], size);
+        }
+    }
+    _mm_sfence();
+    if (rule.roots) rule.set_threads(threads);
+    _mm_setcsr(rounding);
+}
+
+__attribute__((target("avx2,fma"))) static void work_with_avx2(Job *job) { work(job); }
+__attribute__((target("avx512f,fma"))) static void work_with_avx512(Job *job) { work(job); }
+
+static PyObject *check_and_work(Job *job, const Py_buffer *views) {
+    int sound = job->rule.lanes > 0 && LINE_VALUES % job->rule.lanes == 0 && views[0].len >= LEAST_BYTES;
+    sound &= views[0].len % (sizeof(float) << job->rule.is_complex) == 0;
+    for (int t = 0; t < job->tensors; t++) {
+        const Py_buffer *from = views + 1 + t, *to = from + job->tensors;
+        sound &= from->len == views[0].len && to->len == views[0].len && !to->readonly;
+        job->from[t] = from->buf, job->to[t] = to->buf;
+    }
+    if (!sound) return PyErr_Format(PyExc_ValueError, "these arrays cannot be stepped together");
+    job->gradient = views[0].buf, job->count = views[0].len / (Py_ssize_t)sizeof(float);
+    PyThreadState *unlocked = job->count >= LEAST_UNLOCKED ? PyEval_SaveThread() : NULL;
+    (__builtin_cpu_supports("avx512f") ? work_with_avx512 : work_with_avx2)(job);
+    if (unlocked) PyEval_RestoreThread(unlocked);
+    uint64_t *r = job->read, *w = job->written;
+    return Py_BuildValue("(KKK)(KKK)", r[0], r[1], r[2], w[0], w[1], w[2]);
+}
+
+/* step(rule, scale, (gradient, *sources, *targets)) returns three hashes of sources, which are 0 for a step in
+ * place, and three of targets. The weights come before their moments. Call it only if usable() is true. */
+static PyObject *step(PyObject *module, PyObject *arguments) {
+    Job job = {0};
+    Rule *r = &job.rule;
+    unsigned long long roots, set_threads;
+    PyObject *arrays;
+    if (!PyArg_ParseTuple(arguments, "(ppiKKfffffffff)fO!", &r->is_adam, &r->is_complex, &r->lanes, &roots,
+                          &set_threads, &r->penalty, &r->shrink, &r->rate, &r->keep, &r->take, &r->keep_square,
+                          &r->take_square, &r->correction, &r->epsilon, &job.scale, &PyTuple_Type, &arrays))
+        return NULL;
+    r->roots = (Roots)(uintptr_t)roots, r->set_threads = (SetThreads)(uintptr_t)set_threads;
+    Py_ssize_t count = PyTuple_GET_SIZE(arrays), held = 0;
+    if (r->is_adam ? count != 7 : count != 3 && count != 5)
+        return PyErr_Format(PyExc_ValueError, "this rule takes another number of arrays");
+    job.tensors = count / 2;
+    Py_buffer views[1 + 2 * MOST_TENSORS];
+    while (held < count && !PyObject_GetBuffer(PyTuple_GET_ITEM(arrays, held), views + held, PyBUF_SIMPLE)) held++;
+    PyObject *result = held == count ? check_and_work(&job, views) : NULL;
+    while (held) PyBuffer_Release(views + --held);
+    return result;
+}
+
+static PyObject *usable(PyObject *module, PyObject *unused) {
+    return PyBool_FromLong(__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"));
+}
+
+static PyMethodDef methods[] = {
+    {"step", step, METH_VARARGS, NULL}, {"usable", usable, METH_NOARGS, NULL}, {NULL, NULL, 0, NULL}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_steps", .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__steps(void) { return PyModuleDef_Init(&definition); }

@@ -1,0 +1,212 @@
+"""Sweeps each parameter as soon as its mean has arrived, into spare memory, before the round is decided.
+
+This only ever saves work. At the decision the step is planned as if nothing had been done (sweep.py). An
+early result is taken only if it is of the same mean, rule and tensors, and what it read has the hashes that
+the last check of the replica found. Any other parameter is stepped in place. So nothing is refused here, and
+the script may add a hook or change a rate at any time.
+
+A result's weights are copied into place, so a weight never moves. Its moments change places with the live
+ones. Those are read once more during the next pass, since a write through `.data` that came after the early
+step would otherwise be undone in silence.
+
+As in ahead.py, the caller takes only plain locks, and only by `with`.
+"""
+
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass, field
+from operator import is_
+from typing import Any
+
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+from torch.optim import Optimizer
+
+from headrace.core.hashing import hash_array_alone
+from headrace.core.stretches import Stretches
+from headrace.trainer.device import as_array
+from headrace.trainer.gradients.gradients import Gradients, MeanReader
+from headrace.trainer.optimizer import optimizing, sweep
+from headrace.trainer.optimizer.ahead import start_threads
+from headrace.trainer.optimizer.shadow import has_no_other_view, note_allocated
+from headrace.trainer.optimizer.sweep import Pass, Piece, Swept
+from headrace.trainer.threads import copy_on_threads
+from headrace.transport.machine import core_waits_s
+
+LEAST_TENSOR_BYTES = 64 << 10  # a smaller one is stepped in less time than its result takes to put in place
+CROWDED_SHARE, REMEMBERED = 0.08, 0.75  # of the loop's time; and of the past, at each look
+
+
+class Crowding:
+    """Whether the loop waits for a core. An early step then only adds work: see journal/early-step.md."""
+
+    def __init__(self) -> None:
+        self._last: tuple[int, float, float] | None = None  # a thread, the time, and its waits until then
+        self._elapsed_s = self._waited_s = 0.0
+
+    def look(self) -> None:
+        last, self._last = self._last, (threading.get_ident(), time.monotonic(), core_waits_s())
+        if last and last[0] == self._last[0]:
+            self._elapsed_s = REMEMBERED * self._elapsed_s + self._last[1] - last[1]
+            self._waited_s = REMEMBERED * self._waited_s + self._last[2] - last[2]
+
+    @property
+    def is_crowded(self) -> bool:
+        return self._waited_s > CROWDED_SHARE * self._elapsed_s
+
+
+@dataclass
+class _Guess:
+    """The work on one mean, which may never be decided."""
+
+    token: int
+    mean: MeanReader
+    waiting: list[tuple[range, Swept]]  # with the elements that each needs
+    arrived: Stretches = field(default_factory=Stretches)
+    pieces: deque[Piece] = field(default_factory=deque)
+    passes: dict[int, Pass] = field(default_factory=dict)  # by the parameter's number
+
+
+class EarlySweep:
+    def __init__(self, optimizer: Optimizer, gradients: Gradients, is_asked_for: bool) -> None:
+        self._crowding = None if is_asked_for else Crowding()
+        self._optimizer, self._gradients = optimizer, gradients
+        self._spares: dict[int, list[Tensor]] = {}  # by the parameter's number
+        self._guess: _Guess | None = None
+        self._replaced: list[tuple[Tensor, int]] = []  # moments that are spares now, and their hashes
+        self._has_undone = False
+        self._stepping, self._rereading = threading.Lock(), threading.Lock()
+        self._thread: ThreadPoolExecutor = start_threads(1, "headrace-step")
+
+    def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
+        guess, gradients = self._guess, self._gradients
+        if guess is None or guess.token != token:
+            self.void()
+            waiting = [(gradients.elements_of(each.number), each) for each in self._plan()]
+            guess = self._guess = _Guess(token, gradients.piece_reader(vector, None), waiting)
+        for start, stop in ranges:
+            guess.arrived.add(start, stop)
+        waiting, guess.waiting = guess.waiting, []
+        for elements, swept in waiting:
+            if guess.arrived.covers(elements.start, elements.stop):
+                guess.passes[swept.number] = begun = Pass(swept, self._spares_for(swept))
+                guess.pieces.extend(begun.pieces())
+            else:
+                guess.waiting.append((elements, swept))
+        if guess.pieces:
+            self._submit(self._work_off, guess.pieces, guess.mean)
+
+    def moments_under_way(self) -> list[Tensor]:
+        passes = self._guess.passes.values() if self._guess else ()
+        return [moment for each in passes for moment in each.swept.written[1:]]
+
+    def results(self, token: int, planned: list[Swept], checked: Mapping[int, int]) -> list[Pass]:
+        """The finished passes that are part of this step. `checked` has the live tensors' hashes, by `id`."""
+        guess, found = self._guess, []
+        if guess is None or not token or guess.token != token:
+            self.void()
+            return []
+        self._reread()
+        sweep.work_off_together(guess.pieces, guess.mean)
+        self.void()
+        for swept in planned:
+            if (early := guess.passes.get(swept.number)) and early.is_done and early.swept.rule == swept.rule:
+                was_live = all(map(is_, early.swept.written, swept.written))
+                if was_live and early.hashes(of_result=False) == [checked.get(id(t)) for t in swept.written]:
+                    found.append(early)
+        return found
+
+    def make_live(self, results: list[Pass], trade: Callable[[Tensor, Tensor], Tensor] | None) -> None:
+        """`trade(moment, old)` may keep a moment's old memory, which a whole check has read, for other."""
+        copies, replaced = [], []
+        for each in results:
+            live, spares = each.swept.written, self._spares[each.swept.number]
+            copies.append((live[0], spares[0]))
+            for place, old_hash in enumerate(each.hashes(of_result=False)[1:], 1):
+                moment = live[place]
+                if has_no_other_view(moment) and not moment.is_shared():  # type: ignore[no-untyped-call]
+                    old, moment.data = moment.data, spares[place]
+                else:
+                    old = moment.clone()
+                    note_allocated([old])
+                    copies.append((moment, spares[place]))
+                spares[place] = trade(moment, old) if trade else old
+                if spares[place] is old:
+                    replaced.append((old, old_hash))
+        copy_on_threads([(_bytes_of(target), _bytes_of(source)) for target, source in copies])
+        self._replaced = replaced
+
+    def has_undone_a_change(self) -> bool:
+        """Whether the last update replaced a moment that had been written to. It is said once."""
+        self._reread()
+        has_undone, self._has_undone = self._has_undone, False
+        return has_undone
+
+    def loop_computes(self) -> None:
+        """Call it on the loop's thread as a pass begins, when nobody waits for the memory."""
+        if self._crowding:
+            self._crowding.look()
+        if self._replaced:
+            self._submit(self._reread)
+
+    def void(self) -> None:
+        """Once this returns, no thread reads the live tensors or writes the spares."""
+        if guess := self._guess:
+            guess.pieces.clear()
+            with self._stepping:
+                self._guess = None
+            for each in guess.passes.values():
+                each.release()
+
+    def free(self) -> None:
+        """Gives the spare memory back, until it is next needed."""
+        self.void()
+        self._reread()
+        self._spares = {}
+
+    def close(self) -> None:
+        self.free()
+        self._thread.shutdown(cancel_futures=True)
+
+    def _plan(self) -> list[Swept]:
+        """Without moments, a step in place costs little more than the copy of its result."""
+        is_crowded = self._crowding and self._crowding.is_crowded
+        if is_crowded or not optimizing.only_reads_gradients(self._optimizer):
+            return []
+        planned = sweep.plan(self._optimizer, self._gradients.parameters)
+        return [each for each in planned if each.written[1:] and each.written[0].nbytes >= LEAST_TENSOR_BYTES]
+
+    def _spares_for(self, swept: Swept) -> list[Tensor]:
+        spares, weights = self._spares.get(swept.number, []), swept.written[0]
+        form = weights.dtype, weights.shape, weights.stride()
+        if (
+            len(spares) != len(swept.written)
+            or (spares[0].dtype, spares[0].shape, spares[0].stride()) != form
+        ):
+            spares = self._spares[swept.number] = [torch.empty_like(each.data) for each in swept.written]
+            note_allocated(spares)
+        return spares
+
+    def _submit(self, *call: Any) -> None:
+        with suppress(RuntimeError):  # the replica is closed or the process is exiting
+            self._thread.submit(*call)
+
+    def _work_off(self, pieces: deque[Piece], mean: MeanReader) -> None:
+        self._reread()
+        with self._stepping:
+            sweep.work_off(pieces, mean)
+
+    def _reread(self) -> None:
+        """It comes before any spare is written."""
+        with self._rereading:
+            self._has_undone |= any(hash_array_alone(as_array(old)) != was for old, was in self._replaced)
+            self._replaced = []
+
+
+def _bytes_of(tensor: Tensor) -> NDArray[Any]:
+    return as_array(tensor).reshape(-1).view("u1")

@@ -1,0 +1,148 @@
+"""A step that is made before the decision is used only if it is the very step that plain PyTorch makes."""
+
+from functools import partial
+from itertools import count
+from types import SimpleNamespace
+
+import pytest
+import torch
+
+from headrace.trainer.optimizer import early, optimizing, rules, sweep
+from headrace.trainer.state import replica as replicas
+from tests.trainer.test_sweep import Pair, arrive
+
+pytestmark = pytest.mark.skipif(not rules.NATIVE, reason="the kernel is for x86-64 with AVX2")
+LARGE = {0, 4, 5}  # the parameters that the kernel can step
+
+
+@pytest.fixture
+def pair(monkeypatch):
+    """After one step. `late` has the parameters that the latest update has swept in place."""
+
+    def step_in_place(swept, mean, plain=sweep.step_in_place):
+        passes = plain(swept, mean)
+        pair.late = {each.swept.number for each in passes}
+        return passes
+
+    with optimizing.on_one_thread():
+        pair = Pair(ahead=None, fused=True)
+        monkeypatch.setattr(sweep, "step_in_place", step_in_place)
+        pair.step(0)
+        yield pair
+    pair.replica.close()
+
+
+def moment_of(side):
+    model, optimizer, _ = side
+    return optimizer.state[model[0]]["exp_avg"]
+
+
+def step(pair, number, then=lambda: None, token=None):
+    """The mean arrives and is stepped; then the script runs, and the replica is checked and updated."""
+
+    def before(mean):
+        arrive(pair.replica, number, mean)
+        then()
+        pair.replica.check_digest()
+        return number if token is None else token
+
+    pair.step(number, before=before)
+
+
+def test_nothing_is_left_for_the_decision_and_no_weight_moves(pair):
+    addresses = [weight.data_ptr() for weight in pair.own[0]]
+    for number in range(1, 4):
+        step(pair, number)
+        assert not pair.late and addresses == [weight.data_ptr() for weight in pair.own[0]]
+
+
+@pytest.mark.parametrize("is_told", [False, True])
+def test_a_mean_that_was_not_decided_leaves_no_trace(pair, is_told):
+    def before(mean):
+        pair.replica.mean_ready(7, mean + 1, [(0, len(mean))])
+        return arrive(pair.replica, 8, mean) if is_told else 8
+
+    pair.step(1, before=before)
+    assert pair.late == (set() if is_told else LARGE)
+
+
+def test_weights_that_were_changed_only_while_they_were_read_are_stepped_again(pair):
+    def before(mean):
+        pair.own[0][0].data.neg_()
+        arrive(pair.replica, 1, mean)
+        pair.own[0][0].data.neg_()
+        return 1
+
+    pair.step(1, before=before)
+    assert pair.late == {0}
+
+
+def test_a_rate_that_changes_after_the_early_step_counts(pair):
+    pair.plain[1].param_groups[0]["lr"] = 0.5
+    step(pair, 1, lambda: pair.own[1].param_groups[0].update(lr=0.5))
+    assert pair.late == {0}
+
+
+def test_a_hook_that_is_added_after_the_early_step_sees_the_real_one(pair):
+    def halve(optimizer, *_):
+        optimizer.param_groups[0]["params"][0].grad /= 2
+
+    pair.plain[1].register_step_pre_hook(halve)
+    step(pair, 1, lambda: pair.own[1].register_step_pre_hook(halve))
+
+
+def test_a_view_of_a_moment_follows_it(pair):
+    view = moment_of(pair.own).numpy()
+    for number in range(1, 4):
+        step(pair, number)
+        assert (view == moment_of(pair.plain).numpy()).all() and not pair.late
+
+
+def test_an_unseen_write_to_a_moment_before_the_early_step_acts_as_in_plain_pytorch(pair):
+    for side in pair.own, pair.plain:
+        moment_of(side).data[5] = 1
+    step(pair, 1)
+    assert pair.late == {0}
+
+
+def test_an_unseen_write_to_a_moment_after_the_early_step_fails_the_next_check(pair):
+    replica, mean = pair.replica, torch.ones(pair.replica.spec.elements).numpy()
+    arrive(replica, 1, mean)
+    moment_of(pair.own).data[5] = 1
+    replica.apply(mean, 1.0, 1)
+    held = replica.digest()
+    assert replica.check_digest() != held
+
+
+@pytest.mark.parametrize("token", [None, 99], ids=["used", "void"])
+def test_the_copy_is_of_the_version_before_even_while_the_next_is_stepped(pair, token):
+    replica = pair.replica
+    for number in range(1, 4):
+        held = replica.digest()
+        step(pair, number, replica.keep_copy, token)
+    arrive(replica, 4, torch.ones(replica.spec.elements).numpy())
+    replica.put_back()
+    assert replica.digest() == held
+
+
+def test_a_load_voids_what_was_stepped(pair):
+    saved = pair.replica.save()
+    step(pair, 1, partial(pair.replica.load, saved))
+    assert pair.late == LARGE
+    step(pair, 2)
+    assert not pair.late
+
+
+def test_it_pauses_while_the_loop_waits_for_a_core(pair, monkeypatch):
+    monkeypatch.setattr(early, "time", SimpleNamespace(monotonic=count().__next__))
+    for number, waits_s, late in (1, count().__next__, LARGE), (2, partial(float, 500), set()):
+        monkeypatch.setattr(early, "core_waits_s", waits_s)
+        for _ in range(500):
+            pair.replica.early.loop_computes()
+        step(pair, number)
+        assert pair.late == late
+
+
+def test_it_takes_no_large_share_of_the_memory_unasked(monkeypatch):
+    monkeypatch.setattr(replicas, "machine_bytes", lambda: 1 << 30)
+    assert [Pair(ahead=ahead).replica.hears_means for ahead in (None, False, True)] == [False, False, True]
