@@ -193,8 +193,8 @@ def test_damage_between_the_last_check_and_the_copy_does_not_confirm_itself(dama
 
 @pytest.mark.parametrize("threads", [1, 3, 4])
 def test_threads_copy_every_byte(threads, monkeypatch):
-    monkeypatch.setattr(agreed_copy, "BYTES_PER_THREAD", 1)
-    monkeypatch.setattr(agreed_copy, "usable_threads", lambda: threads)
+    monkeypatch.setattr("headrace.trainer.threads.BYTES_PER_THREAD", 1)
+    monkeypatch.setattr("headrace.trainer.threads.usable_threads", lambda: threads)
     kinds = torch.float32, torch.bfloat16, torch.complex64
     tensors = [torch.randn(rows, 1001, dtype=kind) for kind in kinds for rows in (0, 3, 137, 700)]
     tensors += [torch.randn(500, 301).t(), tensors[-1].clone().conj(), torch.randn(600, 600) > 0]

@@ -18,9 +18,9 @@ SHAPES = [(1031, 769), (), (0,), (5,), (1 << 18,), (3, 1 << 18), ((1 << 18) + 1,
 
 @pytest.fixture(autouse=True)
 def pieces(monkeypatch):
-    """Those that have been stepped."""
+    """The parameter of each that has been stepped."""
     stepped, step = [], sweep.Pass.step
-    monkeypatch.setattr(sweep.Pass, "step", lambda *given: (stepped.append(1), step(*given)))
+    monkeypatch.setattr(sweep.Pass, "step", lambda *given: (stepped.append(given[0].swept.number), step(*given)))
     with optimizing.on_one_thread():
         yield stepped
 
@@ -165,12 +165,12 @@ def overlapping(model):
     model[3].data = model[4].data[:5]
 
 
-@pytest.mark.parametrize("change", [transposed, overlapping])
-def test_other_layouts_are_stepped_whole(change, pieces):
+@pytest.mark.parametrize(("change", "swept"), [(transposed, {4, 5}), (overlapping, set())])
+def test_other_layouts_are_stepped_whole(change, swept, pieces):
     pair = Pair(change=change, fused=True)
     for number in range(3):
         pair.step(number)
-    assert not pieces
+    assert {*pieces} == swept
 
 
 class Shrinking(optim.lr_scheduler.StepLR):
