@@ -46,11 +46,10 @@ from headrace.core.records import Phase, TrainerEvent, TrainerNews
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica import session_events as ev
 from headrace.protocol.replica.first_weights import REPLACED, WRONG_MODEL, Choice, Newcomer
-from headrace.protocol.replica.gradients import ON_TIME_S, ON_TIME_SHARE
 from headrace.protocol.replica.node import wanting_snapshot
 from headrace.protocol.replica.remote_replica import RemoteReplica
 from headrace.protocol.replica.session_events import Effects, RunFacts
-from headrace.protocol.replica.speed import EXTENSION_AFTER_MISSES, MOST_MISSES_IN_A_ROW, Speed
+from headrace.protocol.replica.speed import EXTENSION_AFTER_MISSES, Speed
 from headrace.protocol.replica.start_by import StartDeadline
 from headrace.protocol.replica.supply import Supply
 
@@ -96,7 +95,7 @@ class TrainerSession:
         self.last_gradient = attach.orphaned_gradient  # the latest that may have reached any stager
         self._is_unjudged = False  # that one is with this stager, and has no verdict yet
         self._applied_in = 0  # the latest version that has one of its gradients
-        self._deadline = StartDeadline()
+        self.deadline = StartDeadline()
 
     @property
     def is_computing(self) -> bool:
@@ -156,38 +155,11 @@ class TrainerSession:
             return False
         if self.phase.base == version:
             return True
-        is_too_late = self._deadline.has_passed(version, node_time)
+        is_too_late = self.deadline.has_passed(version, node_time)
         is_near = self.replica.version >= max(0, version - 1)
         is_ready = is_near and self.supply.is_complete and not self.is_computing
         # After one miss it is told that it may begin, so the round must not close before it can (I11).
         return is_ready and self.speed.misses <= 1 and not is_too_late
-
-    def extension_s(self, run: RunFacts, node_time: float) -> float:
-        """How long the open round would have to wait for it, if it is locked out of rounds; otherwise 0."""
-        if not self.replica.follows_updates or self.replica.skips_ahead or self.submitted_on >= run.version:
-            return 0.0
-        lag = run.version - self.replica.version
-        return self.speed.extension_s(lag, self.usual_s, self.is_awaited(run.version, node_time))
-
-    def joining_s(self, run: RunFacts, now: float) -> float:
-        """As `extension_s`, for a snapshot. It is silent while it loads, and so need not be active."""
-        if self.dismissed or not (run.assignment and run.assignment.phase is Phase.RUNNING):
-            return 0.0
-        return self.speed.joining.extension_s(run.version, run.budget.backlog_updates, now)
-
-    def owed_s(self, run: RunFacts, node_time: float, now: float) -> float:
-        """What its gradient should take, if one more miss would be too many and it has yet to submit."""
-        is_stalled = self.obliged and now - self.heard_at > 2 * self.speed.turnaround_s
-        is_coming = self.replica.version >= 0 and self.submitted_on < run.version and self.replica.leaving < 0
-        is_fed = self.is_computing or self.supply.is_complete or self.replica.sent < run.version
-        is_owed = self.speed.misses == MOST_MISSES_IN_A_ROW and is_coming and is_fed and not is_stalled
-        return self.usual_s if is_owed and not self._sits_out(run.version, node_time, now) else 0.0
-
-    def _sits_out(self, version: int, node_time: float, now: float) -> bool:
-        """It was told that it is too late for this round, and has not begun though it could have."""
-        is_ready = self.replica.version == version and self.supply.is_complete and not self.is_computing
-        is_quiet = now - self.heard_at > ON_TIME_SHARE * self.usual_s + ON_TIME_S
-        return is_ready and is_quiet and self._deadline.has_passed(version, node_time)
 
     def is_hungry(self, run: RunFacts, now: float) -> bool:
         """Whether to serve it a batch now. A gradient on an older version than the run's would be wasted."""
@@ -417,7 +389,7 @@ class TrainerSession:
         assignment, version = run.assignment, run.version
         if assignment is None or self.phase.base == version or self.submitted_on >= version or self.dismissed:
             return []
-        return self._deadline.tell(run, node_time, self.usual_s)
+        return self.deadline.tell(run, node_time, self.usual_s)
 
     # The replica.
 

@@ -29,6 +29,7 @@ from headrace.core.records import FirstWeights, Phase, TrainerEvent
 from headrace.protocol.effects import Stream, Wake, Withdraw
 from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.replica import session_events as ev
+from headrace.protocol.replica import waits
 from headrace.protocol.replica.node import lacking_update, wanting_snapshot
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.round.partial_sums import Woken
@@ -130,12 +131,16 @@ class Trainers(Receiver):
 
     def extension_s(self, active: list[TrainerSession]) -> float:
         run, now, node_time = self._view.facts, self._view.clock(), self._view.host.now()
-        needs_s = [session.extension_s(run, node_time) for session in active]
-        return max([0.0, *needs_s, *(session.joining_s(run, now) for session in self.sessions.values())])
+        needs_s = [waits.extension_s(session, run, node_time) for session in active]
+        return max(
+            [0.0, *needs_s, *(waits.joining_s(session, run, now) for session in self.sessions.values())]
+        )
 
     def owed_s(self, active: list[TrainerSession]) -> float:
         run, now, node_time = self._view.facts, self._view.clock(), self._view.host.now()
-        return min(filter(None, (session.owed_s(run, node_time, now) for session in active)), default=0.0)
+        return min(
+            filter(None, (waits.owed_s(session, run, node_time, now) for session in active)), default=0.0
+        )
 
     def lacks(self) -> int:
         run = self._view.facts
