@@ -1,7 +1,8 @@
 """A step that is made before the decision is used only if it is the very step that plain PyTorch makes."""
 
+from collections import deque
 from functools import partial
-from itertools import count
+from itertools import count, islice
 from types import SimpleNamespace
 
 import pytest
@@ -123,6 +124,22 @@ def test_the_copy_is_of_the_version_before_even_while_the_next_is_stepped(pair, 
     arrive(replica, 4, torch.ones(replica.spec.elements).numpy())
     replica.put_back()
     assert replica.digest() == held
+
+
+@pytest.mark.parametrize("stepped", [0, 3])
+def test_a_step_into_the_copy_that_is_interrupted_can_be_taken_back(pair, stepped, monkeypatch):
+    def work_off(pieces, mean):
+        sweep.work_off(deque(islice(pieces, stepped)), mean)
+        raise KeyboardInterrupt
+
+    replica, held = pair.replica, pair.replica.digest()
+    replica.keep_copy()
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(sweep, "work_off_together", work_off)
+        replica.apply(torch.ones(replica.spec.elements).numpy(), 1.0)
+    replica.put_back()
+    assert replica.digest() == held
+    step(pair, 1, replica.keep_copy)
 
 
 def test_a_load_voids_what_was_stepped(pair):

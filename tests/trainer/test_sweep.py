@@ -20,7 +20,9 @@ SHAPES = [(1031, 769), (), (0,), (5,), (1 << 18,), (3, 1 << 18), ((1 << 18) + 1,
 def pieces(monkeypatch):
     """The parameter of each that has been stepped."""
     stepped, step = [], sweep.Pass.step
-    monkeypatch.setattr(sweep.Pass, "step", lambda *given: (stepped.append(given[0].swept.number), step(*given)))
+    monkeypatch.setattr(
+        sweep.Pass, "step", lambda *given: (stepped.append(given[0].swept.number), step(*given))
+    )
     with optimizing.on_one_thread():
         yield stepped
 

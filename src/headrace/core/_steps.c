@@ -98,7 +98,6 @@ INLINE void work(Job *job) {
     __m256i read[MOST_TENSORS][2], written[MOST_TENSORS][2];
     Run g, runs[MOST_TENSORS];
     Rule rule = job->rule;
-    int is_apart = job->from[0] != job->to[0];
     unsigned rounding = _mm_getcsr();
     _mm_setcsr(USUAL_ROUNDING);
     int threads = rule.roots ? rule.set_threads(1) : 0; /* or MKL would share out even one run */
@@ -109,6 +108,7 @@ INLINE void work(Job *job) {
         size_t size = (size_t)n * sizeof(float), total = (size_t)job->count * sizeof(float);
         load(g, job->gradient + at, n);
         for (int t = 0; t < job->tensors; t++) {
+            int is_apart = job->from[t] != job->to[t];
             load(runs[t], job->from[t] + at, n);
             if (is_apart && is_last) job->read[t] = end_hash(read[t], (char *)runs[t], size, total);
             else if (is_apart) add_blocks(read[t], (char *)runs[t], size);
@@ -119,7 +119,7 @@ INLINE void work(Job *job) {
         if (rule.is_adam) adam(rule, runs[0], runs[1], runs[2], g, n, n % rule.lanes);
         else sgd(rule, runs[0], job->tensors > 1 ? runs[1] : NULL, g, n);
         for (int t = 0; t < job->tensors; t++) {
-            store(job->to[t] + at, runs[t], n, is_apart);
+            store(job->to[t] + at, runs[t], n, job->from[t] != job->to[t]);
             if (is_last) job->written[t] = end_hash(written[t], (char *)runs[t], size, total);
             else add_blocks(written[t], (char *)runs[t], size);
         }
@@ -149,7 +149,7 @@ static PyObject *check_and_work(Job *job, const Py_buffer *views) {
     return Py_BuildValue("(KKK)(KKK)", r[0], r[1], r[2], w[0], w[1], w[2]);
 }
 
-/* step(rule, scale, (gradient, *sources, *targets)) returns three hashes of sources, which are 0 for a step in
+/* step(rule, scale, (gradient, *sources, *targets)) returns three hashes of sources, which are 0 if stepped in
  * place, and three of targets. The weights come before their moments. Call it only if usable() is true. */
 static PyObject *step(PyObject *module, PyObject *arguments) {
     Job job = {0};

@@ -15,7 +15,7 @@ As in ahead.py, the caller takes only plain locks, and only by `with`.
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -35,6 +35,7 @@ from headrace.trainer.optimizer import optimizing, sweep
 from headrace.trainer.optimizer.ahead import start_threads
 from headrace.trainer.optimizer.shadow import has_no_other_view, note_allocated
 from headrace.trainer.optimizer.sweep import Pass, Piece, Swept
+from headrace.trainer.state.agreed_copy import TensorCopies
 from headrace.trainer.threads import copy_on_threads
 from headrace.transport.machine import core_waits_s
 
@@ -101,10 +102,6 @@ class EarlySweep:
         if guess.pieces:
             self._submit(self._work_off, guess.pieces, guess.mean)
 
-    def moments_under_way(self) -> list[Tensor]:
-        passes = self._guess.passes.values() if self._guess else ()
-        return [moment for each in passes for moment in each.swept.written[1:]]
-
     def results(self, token: int, planned: list[Swept], checked: Mapping[int, int]) -> list[Pass]:
         """The finished passes that are part of this step. `checked` has the live tensors' hashes, by `id`."""
         guess, found = self._guess, []
@@ -121,25 +118,25 @@ class EarlySweep:
                     found.append(early)
         return found
 
-    def make_live(self, results: list[Pass], trade: Callable[[Tensor, Tensor], Tensor] | None) -> None:
-        """`trade(moment, old)` may keep a moment's old memory, which a whole check has read, for other."""
+    def make_live(self, results: list[Pass], kept: TensorCopies | None) -> None:
+        """A moment that `kept` takes as its copy is not read again, since a whole check has just read it."""
         copies, replaced = [], []
+        all_spares, self._spares = self._spares, {}  # if this is interrupted, some of them are live
         for each in results:
-            live, spares = each.swept.written, self._spares[each.swept.number]
+            live, spares = each.swept.written, all_spares[each.swept.number]
             copies.append((live[0], spares[0]))
             for place, old_hash in enumerate(each.hashes(of_result=False)[1:], 1):
-                moment = live[place]
-                if has_no_other_view(moment) and not moment.is_shared():  # type: ignore[no-untyped-call]
-                    old, moment.data = moment.data, spares[place]
+                moment, new = live[place], spares[place]
+                if not _can_move(moment):
+                    replaced.append((moment.clone(), old_hash))
+                    copies.append((moment, new))
+                elif kept and kept.room_of(moment) is not None:
+                    spares[place] = kept.move(moment, new)
                 else:
-                    old = moment.clone()
-                    note_allocated([old])
-                    copies.append((moment, spares[place]))
-                spares[place] = trade(moment, old) if trade else old
-                if spares[place] is old:
-                    replaced.append((old, old_hash))
+                    spares[place], moment.data = moment.data, new
+                    replaced.append((spares[place], old_hash))
         copy_on_threads([(_bytes_of(target), _bytes_of(source)) for target, source in copies])
-        self._replaced = replaced
+        self._replaced, self._spares = replaced, all_spares
 
     def has_undone_a_change(self) -> bool:
         """Whether the last update replaced a moment that had been written to. It is said once."""
@@ -206,6 +203,26 @@ class EarlySweep:
         with self._rereading:
             self._has_undone |= any(hash_array_alone(as_array(old)) != was for old, was in self._replaced)
             self._replaced = []
+
+
+def step_into_copy(planned: list[Swept], mean: MeanReader, kept: TensorCopies) -> list[Pass]:
+    """Where it can, steps moments into the memory of their copies, and keeps the old as the copies."""
+    passes: list[Pass] = []
+    moves: list[tuple[Tensor, Tensor]] = []
+    for swept in planned:
+        weights, *moments = swept.written
+        rooms = [room for each in moments if _can_move(each) and (room := kept.room_of(each)) is not None]
+        if moments and len(rooms) == len(moments) and weights.nbytes >= LEAST_TENSOR_BYTES:
+            passes.append(Pass(swept, [weights, *rooms]))
+            moves += zip(moments, rooms, strict=True)
+    sweep.work_off_together(deque(piece for each in passes for piece in each.pieces()), mean)
+    for moment, room in moves:
+        kept.move(moment, room)
+    return passes
+
+
+def _can_move(moment: Tensor) -> bool:
+    return has_no_other_view(moment) and not moment.is_shared()  # type: ignore[no-untyped-call]
 
 
 def _bytes_of(tensor: Tensor) -> NDArray[Any]:

@@ -9,14 +9,14 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
-from headrace.trainer.gradients.gradients import Gradients
+from headrace.trainer.gradients.gradients import Gradients, MeanReader
 from headrace.trainer.optimizer import optimizing, sweep
 from headrace.trainer.optimizer.hyperparameters import Hyperparameters
 from headrace.trainer.optimizer.schedulers import Scheduling
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks
 
-# Called before anything is written. It makes live what it has stepped already of these, and returns that.
-TakeEarly = Callable[[list[sweep.Swept]], list[sweep.Pass]]
+# It is called before anything is written. It may step some of the planned parameters, and returns those.
+StepFirst = Callable[[list[sweep.Swept], MeanReader | None], list[sweep.Pass]]
 
 
 class Stepping:
@@ -50,7 +50,7 @@ class Stepping:
         return [*self.tensors(), *groups, *rates]
 
     def step_optimizer(
-        self, vector: NDArray[Any], hooks: StepHooks = NO_HOOKS, take_early: TakeEarly = lambda _: []
+        self, vector: NDArray[Any], hooks: StepHooks = NO_HOOKS, step_first: StepFirst = lambda *_: []
     ) -> list[tuple[Tensor, int]]:
         """Returns the tensors that it has hashed on the way, if any, with their hashes."""
         optimizer, gradients = self.optimizer, self.gradients
@@ -58,10 +58,11 @@ class Stepping:
             read_only = not hooks and optimizing.only_reads_gradients(optimizer)
             may_split = torch.get_num_threads() > 1 and optimizing.is_thread_proof(optimizer)
             planned = self._plan(vector) if read_only and self.may_sweep else []
-            early = take_early(planned)
+            mean = gradients.piece_reader(vector, self._clip_norm) if planned else None
+            stepped = step_first(planned, mean)
             with optimizing.as_written(), nullcontext() if may_split else optimizing.on_one_thread():
-                if planned:
-                    return self._sweep(vector, planned, early)
+                if mean:
+                    return self._sweep(vector, mean, planned, stepped)
                 if read_only and self.hides_mean:
                     optimizing.step_stand_ins(optimizer, gradients.stand_ins(vector, self._clip_norm))
                 else:  # any thread could write to a parameter's own `.grad`
@@ -76,12 +77,11 @@ class Stepping:
         return [each for each in sweep.plan(self.optimizer, self.gradients.parameters) if flags[each.number]]
 
     def _sweep(
-        self, vector: NDArray[Any], planned: list[sweep.Swept], early: list[sweep.Pass]
+        self, vector: NDArray[Any], mean: MeanReader, planned: list[sweep.Swept], stepped: list[sweep.Pass]
     ) -> list[tuple[Tensor, int]]:
         """The optimizer itself steps the parameters that are not planned."""
-        gradients, done = self.gradients, {each.swept.number for each in early}
-        mean = gradients.piece_reader(vector, self._clip_norm)
-        passes = early + sweep.step_in_place((each for each in planned if each.number not in done), mean)
+        gradients, done = self.gradients, {each.swept.number for each in stepped}
+        passes = stepped + sweep.step_in_place((each for each in planned if each.number not in done), mean)
         if counts := [each.steps for each in planned if each.steps is not None]:
             torch._foreach_add_(counts, 1)
         used = gradients.flags_in(vector).nonzero()[0].tolist()

@@ -47,18 +47,19 @@ class TensorCopies:
         self._forms: list[_Form] = []
         self._copies: list[Tensor] = []
         self._knew_peak = False
+        self._is_moving = False  # if that was interrupted, a copy may share its tensor's memory
         self._owed: dict[int, tuple[int, Tensor]] = {}  # by `id`: the place of its copy, and the tensor
 
     def keep(self, tensors: list[Tensor], knows_peak: bool, later: Iterable[Tensor] = ()) -> None:
         """`knows_peak` says that a gradient has been computed, so PyTorch has reserved what a pass needs.
 
-        Those in `later` must not be written to until `trade` or `complete` has taken them.
+        Those in `later` must not be written to until `move` or `complete` has taken them.
         """
         self._owed, put_off = {}, {*map(id, later)}
         tensors = [*map(local, tensors)]
         forms = [*map(_Form.of, tensors)]
         knows_peak = knows_peak and not all(each.is_cpu for each in tensors)  # the host's need not move
-        if (forms, knows_peak) != (self._forms, self._knew_peak):
+        if (forms, knows_peak) != (self._forms, self._knew_peak) or self._is_moving:
             self._forms, self._copies = [], []  # first, so that the old and the new are never held together
             roomy = {d for d in {form.device for form in forms} if knows_peak and has_room(d, tensors)}
             self._copies = [
@@ -66,17 +67,23 @@ class TensorCopies:
                 for each in tensors
             ]
             self._forms, self._knew_peak = forms, knows_peak
+            self._is_moving = False
             note_allocated(each for each in self._copies if type(each) is Tensor)
         self._owed = {id(each): (place, each) for place, each in enumerate(tensors) if id(each) in put_off}
         now = [place for place, each in enumerate(tensors) if id(each) not in put_off]
         _copy([self._copies[place] for place in now], [tensors[place] for place in now])
 
-    def trade(self, tensor: Tensor, old: Tensor) -> Tensor:
-        """The tensor has moved out of `old`, which can be its copy. Returns the memory that is then spare."""
-        place, _ = self._owed.pop(id(tensor), (None, None))
-        if place is not None:
-            self._copies[place], old = old, self._copies[place]
-        return old
+    def room_of(self, tensor: Tensor) -> Tensor | None:
+        """The memory for a copy that is still owed, which is free until then."""
+        return self._copies[self._owed[id(tensor)][0]] if id(tensor) in self._owed else None
+
+    def move(self, tensor: Tensor, new: Tensor) -> Tensor:
+        """Gives an owed tensor new memory, and keeps the old as its copy. Returns its `room_of`."""
+        self._is_moving, (place, _) = True, self._owed[id(tensor)]
+        room, self._copies[place] = self._copies[place], tensor.data
+        del self._owed[id(tensor)]
+        tensor.data, self._is_moving = new, False
+        return room
 
     def complete(self) -> None:
         owed = self._owed.values()
@@ -139,15 +146,14 @@ class AgreedCopy:
         self._fixed: list[Tensor] = []  # a hook may put other tensors in these buffers' places
         self._settled_extras: list[Any] = []
         self._averaged = 0
-        self._copies = TensorCopies()
-        self.trade, self.complete = self._copies.trade, self._copies.complete
+        self.tensors = TensorCopies()
         self._in_place: list[Tensor] = []
         self._sparse: list[tuple[Tensor, Tensor]] = []  # each with its copy
         self._moments: dict[Tensor, dict[str, Any]] | None = None  # None if they are a part of the rest
         self._rest = b""
 
-    def renew(self, knows_peak: bool, later: Iterable[Tensor] = ()) -> None:
-        """See `TensorCopies.keep`."""
+    def renew(self, knows_peak: bool, owes_moments: bool = False) -> None:
+        """`owes_moments` is for a step that may leave their old memory behind: see `TensorCopies.keep`."""
         self._fixed = [buffer.current for buffer in self._buffers.fixed]
         self._settled_extras = self._extras.settled  # which is replaced, and never written to
         statistics = [statistic.settled for statistic in self._buffers.statistics]
@@ -161,11 +167,11 @@ class AgreedCopy:
         self._sparse = [(each, each.detach().clone()) for each in tensors if each.layout is not torch.strided]
         with self._moments_aside():
             self._rest, others = snapshot.flatten(self._stepping.state(), canonical=False)
-        self._copies.keep([*self._in_place, *others], knows_peak, later)
+        self.tensors.keep([*self._in_place, *others], knows_peak, moments if owes_moments else ())
 
     def put_back(self) -> None:
         """The model has the statistics and the extra state once they are reverted."""
-        others = self._copies.put_back(self._in_place)
+        others = self.tensors.put_back(self._in_place)
         for tensor, kept in self._sparse:
             with torch.autograd.grad_mode._unsafe_preserve_version_counter(tensor):  # as in `_copy`
                 copy_sparse(tensor, kept)

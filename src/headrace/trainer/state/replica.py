@@ -29,11 +29,12 @@ from headrace.core.trace import Recorder
 from headrace.storage import snapshot
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.device import Device
+from headrace.trainer.gradients.gradients import MeanReader
 from headrace.trainer.gradients.streaming import GradientStream
 from headrace.trainer.interfaces import GradientSink, Saving, StateChanged
 from headrace.trainer.optimizer import optimizing, sweep
 from headrace.trainer.optimizer.ahead import AheadStepper, check_fitness
-from headrace.trainer.optimizer.early import EarlySweep
+from headrace.trainer.optimizer.early import EarlySweep, step_into_copy
 from headrace.trainer.optimizer.progress import applying
 from headrace.trainer.optimizer.settings import ScriptSettings
 from headrace.trainer.optimizer.shadow import unfit
@@ -100,12 +101,9 @@ class TorchReplica:
         self.update_under_way: Decision | None = None
         self._cleared_at, self._has_submitted, self.state_bytes = _autograd_position(), False, 0
         self.early: EarlySweep | None = None
-        may_step_early = bool(
-            step_ahead is not False
-            and (self._moments and self._stepping.may_sweep)
-            and (not hooks and clip_norm is None)
-            and sweep.takes_most_moments(optimizer, trained)
-        )
+        may_sweep = self._moments is not None and self._stepping.may_sweep and not hooks
+        self._sweeps_moments = may_sweep and sweep.takes_most_moments(optimizer, trained)
+        may_step_early = self._sweeps_moments and step_ahead is not False and clip_norm is None
         self.ahead = AheadStepper(optimizer, gradients) if step_ahead and not may_step_early else None
         self._settings = ScriptSettings(self, self._stepping)
         self._settings.take()
@@ -264,12 +262,12 @@ class TorchReplica:
         finally:
             self.update_under_way = None
             if self._copy:  # if it raised before its step, the script may write to the moments next
-                self._copy.complete()
+                self._copy.tensors.complete()
 
     def _apply(self, vector: NDArray[Any], loss: float, token: int, decision: Decision | None) -> None:
         state = self.state
         state.form.check_strides()
-        take_early = partial(self._take_early, token, self._moments.checked if self._moments else {})
+        step_first = partial(self._step_first, token, self._moments.checked if self._moments else {})
         if self._moments:
             self._moments.forget()
         has_grown = self._stepping.adopt()
@@ -285,7 +283,7 @@ class TorchReplica:
             if self.ahead:
                 self.ahead.flip(user_code_follows=self._scheduler is not None or bool(state.extras.settled))
             else:
-                hashed = self._stepping.step_optimizer(vector, self._hooks, take_early)
+                hashed = self._stepping.step_optimizer(vector, self._hooks, step_first)
                 if hashed and self._moments and not state.extras.settled:
                     self._moments.note_step(hashed)
                 self._clear_gradients()
@@ -298,16 +296,18 @@ class TorchReplica:
             state.average.update()
         state.settle()  # a step hook may have written to a buffer
 
-    def _take_early(
-        self, token: int, checked: dict[int, int], planned: list[sweep.Swept]
+    def _step_first(
+        self, token: int, checked: dict[int, int], planned: list[sweep.Swept], mean: MeanReader | None
     ) -> list[sweep.Pass]:
-        if self.early is None:
-            return []
-        if results := self.early.results(token, planned, checked):
-            self.early.make_live(results, self._copy.trade if self._copy else None)
-        if self._copy:
-            self._copy.complete()
-        return results
+        kept, passes = self._copy.tensors if self._copy else None, []
+        if self.early and (passes := self.early.results(token, planned, checked)):
+            self.early.make_live(passes, kept)
+        if kept and mean:
+            done = {each.swept.number for each in passes}
+            passes += step_into_copy([each for each in planned if each.number not in done], mean, kept)
+        if kept:
+            kept.complete()
+        return passes
 
     @property
     def has_step_hooks(self) -> bool:
@@ -315,9 +315,7 @@ class TorchReplica:
 
     def keep_copy(self) -> None:
         self._copy = self._copy or self.state.new_copy()
-        # The update that follows leaves those moments' memory behind, which is their copy for nothing.
-        later = self.early.moments_under_way() if self.early else []
-        self._copy.renew(self._has_submitted, later)
+        self._copy.renew(self._has_submitted, owes_moments=self._sweeps_moments and not self.ahead)
 
     def drop_copy(self) -> None:
         self._copy = None

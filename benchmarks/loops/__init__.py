@@ -1,0 +1,1 @@
+"""Real models through each kind of training loop, against DDP. See main.py."""
