@@ -26,7 +26,7 @@ def start_trace(run_dir: Path, output: Path) -> subprocess.Popen[bytes]:
 
 
 def end_of_round_ms(trace: Path) -> dict[str, float]:
-    """From the last trainer's entry into `step` until the last process ends each stage, in the median round."""
+    """From the last trainer's entry into `step` until the last process ends each stage: the medians."""
     rounds: dict[int, dict[str, int]] = defaultdict(lambda: defaultdict(int))
     for event in json.loads(trace.read_bytes())["traceEvents"]:
         if (name := event["name"]) in (*STAGES, "step", "forward"):

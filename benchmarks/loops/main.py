@@ -1,7 +1,7 @@
 """The time of a step for an FNO and a transformer, through a plain loop, Lightning and Accelerate.
 
-The products are real, on one thread a trainer. Each ratio is to a plain loop under DDP with the same model and
-optimizer, so a framework's own work counts against Headrace. The means are not checked here: `step` does that.
+The products are real, on one thread a trainer. Each ratio is to a plain loop under DDP with the same model
+and optimizer, so a framework's own work counts against Headrace. Only `step` checks the means.
 """
 
 import argparse

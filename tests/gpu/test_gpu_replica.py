@@ -70,7 +70,7 @@ def test_an_update_is_repeated_from_a_copy_on_the_device_or_the_host(
     for version in (1, 2, 3):
         first, second = twice(replica, np.abs(mean_of(replica, version)))
         assert first == second
-        places = {copy.device for copy in replica._copy._copies._copies}
+        places = {copy.device for copy in replica._copy.tensors._copies}
         assert (device in places) == (device.type == "cpu" or (has_room and version > 1))
         train([pair], device)
     assert all(tensor.device == device for tensor in (*model.parameters(), *model.buffers()))

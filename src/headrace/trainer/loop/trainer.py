@@ -72,8 +72,9 @@ class Trainer:
         after_step: Likewise, just after. These two may change the gradients, the model and the optimizer,
             and must change nothing else, since an update may be computed twice.
         scaler: A `torch.amp.GradScaler`, which `step` then owns too. A gradient that overflows is missed.
-        step_ahead: Step the optimizer during the backward pass, on a hidden copy. It is faster for a large
-            model on a CPU, and takes more memory. Only PyTorch's own optimizers gain from it.
+        step_ahead: Step the optimizer during the backward pass, into a hidden copy. It is faster for a large
+            model on a CPU, and takes more memory. By default Adam, AdamW and SGD do so where memory and cores
+            are spare. With true, any of PyTorch's own optimizers always does; with false, none.
         restart_schedule: On a resume, begin this script's schedule as it is built, with the run's weights and
             moments. That happens once, however often the script is run. Another number does it again.
         replace_weights: Make this script's weights, optimizer and scheduler the run's next version, in place
@@ -109,9 +110,9 @@ class Trainer:
         before_step: StepHook | None = None,
         after_step: StepHook | None = None,
         scaler: Any = None,
-        # A version took 654 ms in place of 669 with 25 M parameters, and 2,396 in place of 2,552 with 100 M.
-        # It is off because it lost with 1 M (94 against 81), and takes 6.2 copies of the model in place of
-        # 3.0. Turn it on for a large model on a CPU with cores to spare. See journal/stepping-ahead.md.
+        # True gains about the optimizer's time. It is not the default because it takes a copy of the state,
+        # however large, and adds work where no core is spare. Turn it on for a large model on a CPU that has
+        # both to spare. See journal/early-step.md, and stepping-ahead.md for the other optimizers.
         step_ahead: bool | None = None,
         restart_schedule: bool | int = False,
         replace_weights: bool | int = False,
