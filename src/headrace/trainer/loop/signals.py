@@ -12,6 +12,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from importlib import import_module
 from types import FrameType
 from typing import Any
 
@@ -19,6 +20,8 @@ from typing import Any
 ENDING = [
     signal.Signals[f"SIG{name}"] for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2", "ALRM", "XCPU")
 ]
+# `signal` tries to make an enum of each handler, which took a sixth of the time of a backward pass's hooks.
+_plain = import_module("_signal")
 
 
 @dataclass(eq=False)
@@ -68,7 +71,7 @@ class Calls:
 class _Hold:
     def __init__(self) -> None:
         self.handlers: dict[int, Callable[..., Any]] = {
-            number: handler for number in ENDING if callable(handler := signal.getsignal(number))
+            number: handler for number in ENDING if callable(handler := _plain.getsignal(number))
         }
         self.is_on, self._pid = False, os.getpid()
         self._pending: dict[int, FrameType | None] = {}
@@ -108,14 +111,14 @@ def held() -> Iterator[None]:
     try:
         _holds.innermost, hold.is_on = hold, True
         for number in hold.handlers:
-            signal.signal(number, hold.intercept)
+            _plain.signal(number, hold.intercept)
         yield
     finally:
         try:
             _holds.innermost = outer
             for number, handler in hold.handlers.items():
-                if signal.getsignal(number) == hold.intercept:  # or the user's code has set another
-                    signal.signal(number, handler)
+                if _plain.getsignal(number) == hold.intercept:  # or the user's code has set another
+                    _plain.signal(number, handler)
         finally:
             hold.lift()
 
