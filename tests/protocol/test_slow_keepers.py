@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from headrace.core.messages import Heartbeat, LeaderReach
+from headrace.core.messages import Heartbeat
 from headrace.core.records import CommitPointer
 from headrace.protocol.log.election import KeeperTicked, LeadStore
 from headrace.protocol.log.peers import HEARTBEAT_S, HeartbeatHeard, Peers, PeersTicked
@@ -10,22 +10,22 @@ from headrace.protocol.log.swap import SwapEnded
 from tests.protocol.test_election import LAST_HEARD, Standby
 
 
-def hear(peers, seconds, throttled, accused_by_2, busy_s=0.0):
+def hear(peers, seconds, throttled, accused_by_2, busy_share=0.0):
     """Keeper 1 hears keepers 0 and 2, of which the throttled send every fourth heartbeat. Yields the time."""
     for beat in range(20, 20 + round(seconds / HEARTBEAT_S)):
         now = beat * HEARTBEAT_S
         for keeper, accused in (0, None), (2, accused_by_2):
             if keeper not in throttled or beat % 4 == 0:
-                reach = LeaderReach(busy_s=busy_s)
-                heartbeat = Heartbeat(keeper, False, LAST_HEARD, 0, sent_at=now, reach=reach, accused=accused)
+                heartbeat = Heartbeat(keeper, False, LAST_HEARD, 0, sent_at=now, accused=accused)
+                heartbeat.worked_s = busy_share * now
                 peers.step(HeartbeatHeard(heartbeat, same_link=beat > 20), now)
         peers.step(PeersTicked(), now)
         yield now
 
 
-def found_slow(throttled, accused_by_2, busy_s=0.0):
+def found_slow(throttled, accused_by_2, busy_share=0.0):
     peers = Peers(3, 1, CommitPointer())
-    return {peers.slow(now) for now in hear(peers, 3, throttled, accused_by_2, busy_s)} - {None}
+    return {peers.slow(now) for now in hear(peers, 3, throttled, accused_by_2, busy_share)} - {None}
 
 
 def test_a_keeper_is_slow_only_if_a_majority_find_it_slower_than_another():
@@ -35,8 +35,8 @@ def test_a_keeper_is_slow_only_if_a_majority_find_it_slower_than_another():
 
 
 def test_a_leader_is_not_slow_for_being_as_late_as_a_large_run_would_make_any():
-    assert not found_slow({0}, accused_by_2=0, busy_s=3 * HEARTBEAT_S)
-    assert found_slow({0}, accused_by_2=0, busy_s=HEARTBEAT_S / 10) == {0}
+    assert not found_slow({0}, accused_by_2=0, busy_share=1.0)
+    assert found_slow({0}, accused_by_2=0, busy_share=0.3) == {0}
 
 
 def test_the_leader_asks_for_the_lead_of_etcd_ever_more_rarely_and_only_from_a_slow_keeper():

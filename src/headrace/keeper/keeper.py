@@ -76,6 +76,7 @@ class Keeper(Receiver):
         store_waiting: Callable[[], str] = lambda: "",
         high_water: int = 0,
         by_hand: bool = False,
+        worked_s: Callable[[], float] = lambda: 0.0,
     ) -> None:
         """Without a `compactor`, segments are not compacted while this keeper is in charge.
 
@@ -84,7 +85,8 @@ class Keeper(Receiver):
         self._compactor, self._store_waiting = compactor, store_waiting
         self._store_error, self._held_open = store_error, held_open
         self._host, self._config, self._on_closed = host, config, on_closed
-        self._peers = PeerLinks(host, disk, config.run.keepers, index, config.run.id)
+        self._peers = PeerLinks(host, disk, config.run.keepers, index, config.run.id, worked_s)
+        self.send_overdue_heartbeats = self._peers.send_if_overdue
         self._members = store
         self._store = CheckedStore(host, store, self._peers, mend_store, config.run.id)
         self._blobs = BlobStore(host, disk, self._peers)

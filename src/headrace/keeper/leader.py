@@ -121,7 +121,6 @@ log = logging.getLogger(__name__)
 TICK_S = 0.02
 # A survey reads every stager's status, so in a large grid the next one waits for so long a stager.
 SURVEY_GAP_S, REVIEW_GAP_S = 1e-5, 4e-5  # when reports call for one, and when only the time does
-BUSY_S_A_STAGER, BUSY_S_A_FEEDER = 5e-4, 5e-5  # the longest turn of a sound leader's loop: journal/control.md
 UNCALLED_S = 2.0
 MAKE_WAY_AFTER_S = 60.0  # of leading with a hung disk
 HUNG_DISK = "a copy of the checkpoint: mend the disk of keeper {}, which hangs, or start the other keepers"
@@ -264,8 +263,6 @@ class Leader:
             is_uncalled=self._clock() - self._called_at > UNCALLED_S,
             feeder=self._admission.children.some_address(),
             lacks_after=self._checkpoints.restores.lacks_after,
-            busy_s=BUSY_S_A_STAGER * len(self._membership.members)
-            + BUSY_S_A_FEEDER * len(self._admission.reports),
         )
 
     def end(self) -> None:

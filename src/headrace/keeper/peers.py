@@ -23,14 +23,22 @@ from headrace.protocol.log.peers import (
 from headrace.storage.interfaces import Disk
 
 MAX_BACKLOG_BYTES = 64 << 10
+OVERDUE_S = 1.2 * HEARTBEAT_S
 
 
 class PeerLinks(Receiver):
     """It is also the `PeerView` of the blob store and of repair."""
 
     def __init__(
-        self, host: Host, disk: Disk, addresses: tuple[str, ...], index: int, run_id: int = 0
+        self,
+        host: Host,
+        disk: Disk,
+        addresses: tuple[str, ...],
+        index: int,
+        run_id: int = 0,
+        worked_s: Callable[[], float] = lambda: 0.0,
     ) -> None:
+        self._worked_s, self._sent_at = worked_s, host.now()
         self._host, self._disk, self.index, self.addresses = host, disk, index, addresses
         self.others = {peer: address for peer, address in enumerate(addresses) if peer != index}
         self.clock = AwakeClock(host, 2 * HEARTBEAT_S)
@@ -85,16 +93,27 @@ class PeerLinks(Receiver):
         for effect in self.machine.step(event, self.clock()):
             match effect:
                 case SendHeartbeats():
-                    heartbeat = self.machine.heartbeat(self._host.now())
-                    for link in self._links.values():
-                        if link.backlog < MAX_BACKLOG_BYTES:
-                            link.send(heartbeat)
+                    self._send_heartbeats()
                 case WriteNote(pointer):
                     self._disk.note(pointer, partial(self._on_written, pointer, self._host.now()))
                 case PointerCopied():
                     action, self._on_copied = self._on_copied, None
                     assert action is not None
                     action()
+
+    def send_if_overdue(self) -> None:
+        """Call between any two callbacks. One turn of a large run's loop can have hundreds, such as a new
+        leader's handshakes with its relays, and timers wait for them all. The standbys would take over.
+        """
+        if self._host.now() - self._sent_at > OVERDUE_S:
+            self._send_heartbeats()
+
+    def _send_heartbeats(self) -> None:
+        self._sent_at = self._host.now()
+        heartbeat = self.machine.heartbeat(self._sent_at, self._worked_s())
+        for link in self._links.values():
+            if link.backlog < MAX_BACKLOG_BYTES:
+                link.send(heartbeat)
 
     def _on_written(self, pointer: CommitPointer, began: float, ok: bool) -> None:
         self.step(NoteWritten(pointer, ok, self._host.now() - began))

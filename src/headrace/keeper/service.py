@@ -6,6 +6,7 @@ import gc
 import logging
 import os
 import sys
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
@@ -93,7 +94,9 @@ def _serve(run: Run, index: int, resume: int | None, hold: Path | None) -> None:
         store_waiting=lambda: member.waiting or member.trouble,
         high_water=high_water(run),
         by_hand=hold is None,  # a launcher always names one
+        worked_s=time.process_time,
     )
+    world.loop.between_callbacks = keeper.send_overdue_heartbeats
     HighWaterWriter(run, index, world, lambda: (keeper.pointer, keeper.pointer_on_disk))
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     GarbageCollector(world, lambda: keeper.leader.commit_log.pointer.term if keeper.leader else None)

@@ -28,6 +28,7 @@ class Loop:
         self._after_poll: list[Action] = []
         self._failure: BaseException | None = None
         self._stopping = False
+        self.between_callbacks: Action | None = None  # for what cannot wait until a long turn has ended
 
     def after(self, delay_s: float, action: Action) -> None:
         if delay_s > 0:
@@ -97,6 +98,8 @@ class Loop:
         if self._failure is None:
             try:
                 action()
+                if self.between_callbacks:
+                    self.between_callbacks()
             except BaseException as failure:
                 self._failure = failure
                 self._uv.stop()

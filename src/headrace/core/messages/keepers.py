@@ -20,7 +20,6 @@ class LeaderReach(Struct, array_like=True, frozen=True):
     is_uncalled: bool = False  # no request has come to it lately
     feeder: Name = ""  # the address of one that it hears, by way of which others can join
     lacks_after: int | None = None  # the latest version that it has, if a node out of reach may hold more
-    busy_s: float = 0.0  # the run's size alone may make its heartbeats so late, as it would any leader's
 
 
 class Heartbeat(Message):
@@ -36,6 +35,7 @@ class Heartbeat(Message):
     reach: LeaderReach = LeaderReach()  # if it leads
     accused: int | None = None  # the keeper that it finds slow: see protocol/log/slow_keepers.py
     syncs_s: tuple[Seconds, Seconds] | None = None  # the least and the median of its disk's latest
+    worked_s: float = 0.0  # its processor time so far: tells a keeper that is busy from one that is throttled
 
 
 class Knock(Message):

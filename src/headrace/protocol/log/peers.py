@@ -186,7 +186,7 @@ class Peers:
         """Grows for as long as any other keeper gets on with its copy."""
         return sum(self._progress.values())
 
-    def heartbeat(self, sent_at: float) -> Heartbeat:
+    def heartbeat(self, sent_at: float, worked_s: float = 0.0) -> Heartbeat:
         own, noted = self._own, _last_segment(self.noted)
         return Heartbeat(
             self.index,
@@ -201,6 +201,7 @@ class Peers:
             own.reach,
             self._accused,
             (min(self._notes_s) / 2, self.sync_s) if len(self._notes_s) == self._notes_s.maxlen else None,
+            worked_s,
         )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:
@@ -236,7 +237,9 @@ class Peers:
             last, heard_at = self._heard[heartbeat.keeper]
             if (delay_s := now - heard_at - (heartbeat.sent_at - last.sent_at)) < LONGEST_DELAY_S:
                 self._delays.note(delay_s, now)
-            sent_late_s = heartbeat.sent_at - last.sent_at - HEARTBEAT_S - heartbeat.reach.busy_s
+            # A large run's work would make any leader late, so only the time without a core counts.
+            worked_s = heartbeat.worked_s - last.worked_s
+            sent_late_s = heartbeat.sent_at - last.sent_at - max(HEARTBEAT_S, worked_s)
             self._stumbles.note(heartbeat.keeper, sent_late_s, delay_s, now)
         self._heard[heartbeat.keeper] = heartbeat, now
         self._progress[heartbeat.keeper] = max(heartbeat.progress, self._progress.get(heartbeat.keeper, 0))
