@@ -4,13 +4,13 @@ from itertools import count
 
 from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
 from headrace.core.messages import BatchRef, Load, Message, Part, Slot, Status, Update
+from headrace.core.messages.rows import RowSummary
 from headrace.core.records import Decision
 from headrace.core.samples import PutId, Span
 from headrace.protocol.effects import Propose
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine
 from headrace.protocol.round.round import Reported, Round
-from headrace.protocol.round.rows import RowSummary
 from headrace.protocol.round.survey import Surveyed
 from headrace.protocol.round.waiting import Waiting
 from tests.protocol.rig import STATE, sealed
@@ -38,7 +38,7 @@ class OneRound:
         self._statuses |= {status.stager: status for status in statuses}
         self.machine.step(Reported(list(statuses)), now)
         survey = Surveyed(
-            [RowSummary(list(self._statuses.values()))],
+            [RowSummary.of(list(self._statuses.values()))],
             self._routes,
             self.members,
             STATE,
@@ -46,7 +46,7 @@ class OneRound:
             0.001,
             False,
             self.rows_are_whole,
-            RowSummary([]),
+            RowSummary.of([]),
         )
         self.proposed += [effect for effect in self.machine.step(survey, now) if isinstance(effect, Propose)]
         return self.machine.phase.name, sorted(self.machine.planned.partials) if self.machine.planned else []

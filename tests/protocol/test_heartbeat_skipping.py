@@ -10,7 +10,7 @@ HEARTBEAT_S, GAP_S = 0.16, 0.32
 def heartbeats(stagers, versions_until_s, suspected=()):
     """When heartbeats go out in 10 s, if a version is decided every GAP_S until then."""
     seen = dict.fromkeys(range(stagers), SimpleNamespace(status=None))
-    membership = SimpleNamespace(seen=seen, heartbeat_s=HEARTBEAT_S)
+    membership = SimpleNamespace(seen=seen, heartbeat_s=HEARTBEAT_S, needy=set())
     skipping, sent, due_at = HeartbeatSkipping(0.0), [], 0.0
     for now in (tick / 50 for tick in range(500)):
         tick = LeaderTicked((), min(now, versions_until_s) // GAP_S * GAP_S, all_take_part=not suspected)

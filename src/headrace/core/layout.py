@@ -39,16 +39,16 @@ def gather_racks(rows: list[list[T]], rack_of: Callable[[T], str], free: set[T],
     """
     counts, free = [Counter(map(rack_of, row)) for row in rows], set(free)
 
-    def cheapest(g: int, rack: str) -> tuple[int, int]:
-        """The cost of moving a member of this rack out of row g, and its column."""
-        costs = ((member not in free, -c) for c, member in enumerate(rows[g]) if rack_of(member) == rack)
-        cost, column = min(costs)
-        return cost, -column
+    def cheapest_in(row: list[T]) -> dict[str, tuple[int, int]]:
+        """By rack: the cost of moving a member of it out of this row, and its column."""
+        dearest_first = sorted(enumerate(row), key=lambda placed: placed[1] in free)
+        return {rack_of(member): (member not in free, column) for column, member in dearest_first}
 
+    cheapest = list(map(cheapest_in, rows))
     while True:
         options = []
         for gain, g, ours, h, theirs in _exchanges(counts):
-            (cost, c), (other_cost, d) = cheapest(g, ours), cheapest(h, theirs)
+            (cost, c), (other_cost, d) = cheapest[g][ours], cheapest[h][theirs]
             if cost + other_cost <= most_moved:
                 options.append((cost + other_cost, -gain, g, c, h, d))
                 if not cost + other_cost:
@@ -59,6 +59,7 @@ def gather_racks(rows: list[list[T]], rack_of: Callable[[T], str], free: set[T],
         rows[g][c], rows[h][d] = rows[h][d], rows[g][c]
         counts[g], counts[h] = Counter(map(rack_of, rows[g])), Counter(map(rack_of, rows[h]))
         free.update((rows[g][c], rows[h][d]))
+        cheapest[g], cheapest[h] = cheapest_in(rows[g]), cheapest_in(rows[h])
         most_moved -= cost
 
 

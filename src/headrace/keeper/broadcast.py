@@ -6,9 +6,13 @@ heartbeat. An assignment is the leader's whole state for that group, so a lost o
 """
 
 from collections.abc import Callable
+from typing import cast
+
+from msgspec import Raw, msgpack
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
+from headrace.core.layout import Layout
 from headrace.core.messages import (
     Assignment,
     EventBatches,
@@ -27,7 +31,9 @@ from headrace.core.messages.assignment import (
     RunWeights,
     SampleOrders,
 )
+from headrace.core.messages.rows import RowSummary
 from headrace.core.metrics import StagerMetrics
+from headrace.core.records import Phase
 from headrace.keeper.flow.admission import Admission
 from headrace.keeper.flow.balance import Handovers, find_laggards
 from headrace.keeper.log_writer import LogWriter
@@ -39,6 +45,31 @@ from headrace.protocol.round.coordinator import Coordinator
 from headrace.protocol.run.membership import Membership
 
 MAX_BACKLOG_BYTES = 1 << 20
+
+
+class Sharing:
+    """How samples are to be shared out. In a large grid that stands for several assignments."""
+
+    def __init__(self, membership: Membership, rounds: Coordinator) -> None:
+        self._membership, self._rounds, self._pairing = membership, rounds, Handovers()
+        self.wanted, self.handovers, self.laggards = dict[int, float](), dict[int, list[int]](), set[int]()
+        self.consumers = 0
+        self._grounds: object = None
+        self._due_at = 0.0
+
+    def update(self, admission: Admission, last_samples: bool, now: float) -> None:
+        rounds, sidelined = self._rounds, self._rounds.sidelined()
+        grounds = rounds.layout.epoch, rounds.suspected, sidelined, last_samples
+        if grounds == self._grounds and now < self._due_at:
+            return
+        self._grounds, self._due_at = grounds, now + self._membership.reading_gap_s
+        statuses = {status.stager: status for status in rounds.statuses()}
+        self.laggards = sidelined | find_laggards(statuses) if last_samples else set()
+        self.handovers = self._pairing.update(statuses, admission.stocks, self.laggards, now)
+        self.wanted = admission.demand_weights(
+            {s: each for s, each in statuses.items() if s not in sidelined}
+        )
+        self.consumers = sum(status.node.trainers > 0 for status in statuses.values())
 
 
 class Broadcaster(Receiver):
@@ -64,7 +95,11 @@ class Broadcaster(Receiver):
         self._relay_on: dict[Link, int] = {}
         self._epochs: dict[Link, int] = {}
         self._told: dict[Link, int] = {}  # the heartbeat of the last assignment that each was sent
-        self._handovers = Handovers()
+        self._summaries: dict[Link, RowSummary | None] = {}  # the last that came on each
+        self._sharing = Sharing(membership, rounds)
+        self._chosen: dict[int, list[int]] = {}  # by row: its relays, which in a large grid's calm stand
+        self._chosen_in = (0, 0)  # for this epoch and heartbeat
+        self._layout = -1, Raw()
         self._serial = 0
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
@@ -73,10 +108,18 @@ class Broadcaster(Receiver):
             if self._tracer.trace:
                 for status in message.statuses:
                     self._tracer.recorder.note_status(status.stager, status.number)
+            if row := message.row:
+                row.summary = self._summaries[link] = row.summary or self._summaries.get(link)
             self._on_statuses(message)
+            for each in message.event_batches:
+                self._take_batches(each)
         elif isinstance(message, Trace):
             self._tracer.pass_on(message)
-        elif isinstance(message, EventBatches) and message.writer in self._membership.members:
+        elif isinstance(message, EventBatches):
+            self._take_batches(message)
+
+    def _take_batches(self, message: EventBatches) -> None:
+        if message.writer in self._membership.members:
             self._writer.step(BatchesArrived(message.writer, message.durable, message.event_batches))
             if message.metrics:
                 self._on_metrics(message.writer, message.metrics)
@@ -85,7 +128,7 @@ class Broadcaster(Receiver):
         if relay := self._relay_on.pop(link, None):
             del self.links[relay]
             self.relays.forget(relay)
-        for table in (self._epochs, self._told):
+        for table in (self._epochs, self._told, self._summaries):
             table.pop(link, None)
 
     def close(self) -> None:
@@ -109,36 +152,41 @@ class Broadcaster(Receiver):
         assert published is not None
         self._serial, now = self._serial + 1, self._clock()
         self._tracer.recorder.note_assignment(self._serial)
-        statuses = {status.stager: status for status in rounds.statuses()}
-        answering = (
-            {status.stager: status for status in membership.answering(now)} if rounds.suspected else statuses
-        )
+        statuses = answering = dict[int, Status]()  # they matter only while some stager asks for something
+        if membership.needy or leave_answers:
+            statuses = answering = {status.stager: status for status in rounds.statuses()}
+            if rounds.suspected:
+                answering = {status.stager: status for status in membership.answering(now)}
         silent, suspected = membership.silent(now), sorted(rounds.suspected)
         returning, relieved = rounds.returning(now), tuple(sorted(rounds.relieved))
         donors = Donors(answering, commit_log.pointer)
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
-        terms = rounds.vote.terms
-        has_replica = not rounds.vote.is_stuck and any(status.node.replicas for status in answering.values())
+        terms, pulse_s = rounds.vote.terms, membership.pulse_s(rounds.cycle_s)
+        packs_rows = membership.is_large and commit_log.log_state.phase is Phase.RUNNING
+        has_replica = not rounds.vote.is_stuck and self._has_replica(silent)
         if not commit_log.is_starting_afresh:  # I13: no stager acts on first weights that may never land
             self._restore = commit_log.log_state.restore
-        sidelined = rounds.sidelined()
-        laggards = sidelined | find_laggards(statuses) if last_samples else set()
-        handovers = self._handovers.update(statuses, admission.stocks, laggards, now)
-        wanted = admission.demand_weights({s: each for s, each in statuses.items() if s not in sidelined})
+        sharing = self._sharing
+        sharing.update(admission, last_samples, now)
+        wanted, handovers, laggards = sharing.wanted, sharing.handovers, sharing.laggards
         undo_at = commit_log.log_state.stop_undo_at
         past = commit_log.log_state.past.for_stagers(
-            sum(status.node.trainers > 0 for status in statuses.values()),
+            sharing.consumers,
             carry_over_s,
             carry_over_s if undo_at is None else undo_at - self._host.wall(),
         )
         self._dismiss(self.links.keys() - membership.seen.keys())
+        if self._chosen_in != (rounds.layout.epoch, membership.heartbeat) or not membership.is_large:
+            self._chosen_in, self._chosen = (rounds.layout.epoch, membership.heartbeat), {}
         for g, group in enumerate(rounds.layout.groups):
             members = [member.id for member in group]
-            chosen = self._link_relays(members, silent, now)
-            own = [statuses[member] for member in members if member in statuses]
+            chosen = self._chosen.get(g)
+            if not chosen or not silent.isdisjoint(members) or not self.links.keys() >= set(chosen):
+                chosen = self._chosen[g] = self._link_relays(members, silent, now)
+            own = [statuses[member] for member in members if member in statuses] if statuses else []
             # One that is left out of rounds must still catch up, or it could never take part again.
-            heard = [answering[member] for member in members if member in answering]
+            heard = [answering[member] for member in members if member in answering] if answering else []
             near = [status for status in own if status.stager not in rounds.relieved]
             leavers = [leaver.trainer for status in heard for leaver in status.node.leavers]
             assignment = Assignment(
@@ -154,7 +202,8 @@ class Broadcaster(Receiver):
                 state=commit_log.pointer.state if rounds.layout.model else 0,
                 vote=terms,
                 trace=self._tracer.trace,
-                pulse_s=membership.pulse_s(rounds.cycle_s),
+                pulse_s=pulse_s,
+                packs_rows=packs_rows,
                 durable={member: published.event_batches.get(member, 0) for member in members},
                 round=RoundOrders(
                     suspected=suspected,
@@ -210,6 +259,13 @@ class Broadcaster(Receiver):
                 if relay == assignment.first_relay or self._told.get(link) != assignment.heartbeat:
                     self._send(link, assignment)
 
+    def _has_replica(self, silent: set[int]) -> bool:
+        members, all_count = self._membership.members, not self._rounds.suspected
+        return any(
+            seen.status and seen.status.node.replicas and (all_count or (s in members and s not in silent))
+            for s, seen in self._membership.seen.items()
+        )
+
     def _dismiss(self, relays: set[int]) -> None:
         for relay in sorted(relays):
             link = self.links[relay]
@@ -220,9 +276,15 @@ class Broadcaster(Receiver):
         if link.backlog < MAX_BACKLOG_BYTES:
             if self._epochs.get(link) != assignment.epoch:
                 self._epochs[link] = assignment.epoch
-                link.send(NewLayout(self._rounds.layout))
+                link.send(self._new_layout())
             self._told[link] = assignment.heartbeat
             link.send(assignment)
+
+    def _new_layout(self) -> NewLayout:
+        """It is encoded once for all relays."""
+        if (layout := self._rounds.layout).epoch != self._layout[0]:
+            self._layout = layout.epoch, Raw(msgpack.encode(layout))
+        return NewLayout(cast(Layout, self._layout[1]))
 
     def _link_relays(self, members: list[int], silent: set[int], now: float) -> list[int]:
         """Relays are taken from the end of the row, where there is least summing."""

@@ -83,11 +83,11 @@ from headrace.protocol.round.coordinator import (
     SurveyDue,
     TraceMark,
     TracePhase,
+    Unpack,
     VersionDecided,
 )
 from headrace.protocol.round.round import Reported
 from headrace.protocol.run.membership import (
-    LARGE_GRID,
     AdoptLayout,
     DismissAll,
     HeartbeatBegan,
@@ -232,7 +232,7 @@ class Leader:
         self._old_versions = OldVersions(host, commit_log, blobs)
         self._checkpoint_links: CheckpointLinks | None = None
         self._phase = commit_log.pointer.phase  # as last published
-        self._feeders_due_at = self._confirmed_at = self._called_at = 0.0
+        self._feeders_due_at = self._confirmed_at = self._called_at = self._unpacked_at = 0.0
         self._survey_due_at = self._review_due_at = float("-inf")
         self._checking_since = float("inf")  # see _has_checked_last_commit
         self._leavers = Leavers(commit_log, self._has_looked)
@@ -304,9 +304,16 @@ class Leader:
             self.writer.submit(Confirm(), partial(self._answer, link, with_history))
 
     def _on_statuses(self, report: GroupReport) -> None:
-        self._step_membership(StatusesHeard(report.statuses, report.accused))
+        if report.row:  # first, so that statuses which it has too do not outdate its summary
+            self._step_rounds(report.row)
+        if report.statuses or report.accused:
+            self._step_membership(StatusesHeard(report.statuses, report.accused))
         if report.accused:
             self._step_rounds_and_announce(Review(self._is_frozen))
+
+    def _unpack(self) -> None:
+        self._unpacked_at = self._clock()
+        self._step_rounds(Unpack())
 
     def _settle_orphan(self, trainer: int, gradient: int, base: int) -> int | None:
         """See `OrphanSettled`. None if it is too soon to say."""
@@ -335,19 +342,24 @@ class Leader:
     def _on_decided(self) -> None:
         self._gaps.look(self._is_frozen)
         self._gaps.note_version()
+        if self._rounds.is_pacing_due(self._clock()):
+            self._unpack()
         self._step_rounds_and_announce(VersionDecided())
 
     def _on_woken(self) -> None:
         if (wait_s := self._survey_due_at - self._host.now()) > 0:
             return self._host.after(wait_s, self._on_woken)
         self._step_rounds_and_announce(SurveyDue(self._is_frozen))
-        if (stagers := len(self._membership.seen)) > LARGE_GRID:
-            self._survey_due_at = self._host.now() + SURVEY_GAP_S * stagers
+        if self._membership.is_large:
+            self._survey_due_at = self._host.now() + SURVEY_GAP_S * len(self._membership.seen)
 
     def _tick(self) -> None:
         self._host.after(min(TICK_S, self._membership.heartbeat_s / 2), self._tick)
         rounds, now = self._rounds, self._clock()
         self._tracer.tick()
+        # A round that takes long may be stuck, which only the statuses can show.
+        if now > max(self._unpacked_at, rounds.decided_at) + self._membership.heartbeat_s:
+            self._unpack()
         urgent = False
         if self._host.now() >= self._review_due_at:
             self._review_due_at = self._host.now() + REVIEW_GAP_S * len(self._membership.seen)
@@ -369,6 +381,7 @@ class Leader:
             self.writer.submit(Confirm(), lambda: None)
 
     def _on_heartbeat(self) -> None:
+        self._unpack()
         shutdown, admission, now = self._shutdown, self._admission, self._now()
         if self.commit_log.log_state.phase in (Phase.RUNNING, Phase.DRAINING):
             outlook = Outlook(
@@ -420,6 +433,7 @@ class Leader:
             self._announce()
 
     def _step_checkpoints(self, event: ScheduleEvent) -> None:
+        self._unpack()
         self._carry_out(self._checkpoints.step(event, self._now()))
 
     def _step_shutdown(self, event: ShutdownEvent) -> None:
@@ -434,7 +448,10 @@ class Leader:
                     self._step_rounds(effect)
                 case Then(event):
                     announce |= self._step_rounds(event)
-                case AdoptLayout() | SetModel():
+                case AdoptLayout():
+                    self._unpack()  # the rows are about to be replaced
+                    self._step_membership(effect)
+                case SetModel() | StatusesHeard():
                     self._step_membership(effect)
                 case Restored():
                     self._step_checkpoints(effect)

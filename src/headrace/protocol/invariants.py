@@ -138,8 +138,8 @@ class Invariants:
 
     def delivered(self, receiver: Process, message: Message, now: float) -> None:
         match message:
-            case messages.GroupReport(statuses):
-                for status in statuses:
+            case messages.GroupReport(statuses, row=row):
+                for status in (*statuses, *(row.unpack() if row else ())):
                     self._on_status(receiver, status, now)
             case Slice() if message.stage == MEAN:
                 self._attempts[message.attempt].copied[message.lo] = message.hi - message.lo

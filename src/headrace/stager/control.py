@@ -24,6 +24,7 @@ from headrace.core.messages import (
 )
 from headrace.core.metrics import StagerMetrics
 from headrace.protocol.run.vigilance import PulseWatch
+from headrace.stager.row_reports import RowPacker
 from headrace.stager.view import View
 
 MAX_BACKLOG_BYTES = 1 << 20  # beyond this a peer is not reading, and the next message will do as well
@@ -32,6 +33,7 @@ SILENCE_S = 1.0
 LAST_JOIN_GAP_S = 1.0
 JOIN_TIMEOUT_S = 3.0
 STALE_LINK_S = 10.0
+MANY_ROWS = 12
 MOST_MISSED_HEARTBEATS = 3  # by a relay that is only a little slower than the other
 
 
@@ -56,6 +58,7 @@ class GroupRelay(Receiver):
         self._dialled_at: dict[int, float] = {}
         self._latest: dict[int, Status] = {}
         self._unsent: dict[int, Status] = {}
+        self._packer, self._event_batches = RowPacker(), list[EventBatches]()
         self._flush_at = float("inf")
         self.pulses = PulseWatch()
         keeper.receiver = self
@@ -84,11 +87,16 @@ class GroupRelay(Receiver):
             link.finish()
 
     def pass_up(self, message: Status | EventBatches | Trace) -> None:
+        assignment = self.assignment
+        if isinstance(message, EventBatches) and assignment and assignment.packs_rows:
+            self._event_batches.append(
+                message
+            )  # a message of its own would cost the leader more than it does
+            return self._flush_within(assignment.heartbeat_s / 4)
         if not isinstance(message, Status):
             if self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
                 self.keeper.send(message)
             return
-        assignment = self.assignment
         if assignment is None or message.term != assignment.term:
             return
         before = self._latest.get(message.stager)
@@ -99,9 +107,21 @@ class GroupRelay(Receiver):
             delay_s = (
                 0 if before and self._is_urgent(before, message, assignment) else assignment.heartbeat_s / 16
             )
+        self._flush_within(delay_s)
+
+    def _flush_within(self, delay_s: float) -> None:
+        def flush() -> None:
+            if self._flush_at == due or not self._packs:  # a large grid has no report that is not yet due
+                self._flush()
+
         if (due := self._view.host.now() + delay_s) < self._flush_at:
             self._flush_at = due
-            self._view.host.after(delay_s, self._flush)
+            self._view.host.after(delay_s, flush)
+
+    @property
+    def _packs(self) -> bool:
+        assignment = self.assignment
+        return assignment is not None and assignment.packs_rows and assignment.first_relay == self._view.me
 
     def look_for_silences(self) -> None:
         if accused := self.pulses.tick(len(self._mates)):
@@ -111,7 +131,10 @@ class GroupRelay(Receiver):
         """Whether the round may be waiting for just this: a group's last gradient, or its first results."""
         unawaited = {*assignment.round.suspected, *assignment.round.relieved}
         statuses = [other for mate, other in self._latest.items() if mate not in unawaited]
-        if status.sums.share and status.sums.share != before.sums.share and (routes := self._view.routes):
+        # A version needs one whole result anyway. Among many rows, a second comes just after the first.
+        is_one_of_many = len(self._layout.groups) > MANY_ROWS
+        has_new_share = status.sums.share and status.sums.share != before.sums.share
+        if has_new_share and not is_one_of_many and (routes := self._view.routes):
             sharers = {
                 other.stager
                 for other in statuses
@@ -120,7 +143,7 @@ class GroupRelay(Receiver):
             if sharers >= routes.owners_by_group.get(self._view.group, set()):
                 return True
         if status.sums.update and status.sums.update != before.sums.update:
-            return sum(other.sums.update == status.sums.update for other in statuses) <= 2
+            return sum(other.sums.update == status.sums.update for other in statuses) <= 2 - is_one_of_many
         finished = len(status.gradients.partials) > len(before.gradients.partials) or (
             status.gradients.partials and status.version > before.version
         )
@@ -132,8 +155,13 @@ class GroupRelay(Receiver):
         return bool(finished) and not any(awaited)
 
     def _flush(self, accused: tuple[int, ...] = ()) -> None:
-        if (self._unsent or accused) and self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
-            self.keeper.send(GroupReport(list(self._unsent.values()), accused))
+        event_batches, self._event_batches = self._event_batches, []
+        if (self._unsent or accused or event_batches) and self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
+            report = GroupReport(list(self._unsent.values()))
+            if self._unsent and self.assignment and self._packs:
+                report = self._packer.pack(report.statuses, self._latest.values(), self.assignment)
+            report.accused, report.event_batches = accused, tuple(event_batches)
+            self.keeper.send(report)
             self._unsent = {}
         self._flush_at = float("inf")
 
@@ -147,7 +175,7 @@ class GroupRelay(Receiver):
             self._epochs.pop(link, None)
             link.close()
         self._latest = {mate: status for mate, status in self._latest.items() if mate in self._mates}
-        self._dialled_at = {}
+        self._dialled_at, self._packer = {}, RowPacker()
 
     def _pass_down(self, assignment: Assignment) -> None:
         before, self.assignment = self.assignment, assignment

@@ -36,7 +36,8 @@ from headrace.core.messages.rounds import (
     WantSlices,
     Withdrawn,
 )
-from headrace.core.messages.status import Absent, Announcement, GroupReport, StagerPulse, Status
+from headrace.core.messages.status import Absent, Announcement, StagerPulse, Status
+from headrace.core.messages.rows import GroupReport
 from headrace.core.messages.catch_up import (
     LoggedUpdate,
     Snapshot,

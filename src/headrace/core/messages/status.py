@@ -143,10 +143,10 @@ class Status(Message):
     catch_up: CatchUpStatus
     samples: SampleStatus
 
-
-class GroupReport(Message):
-    statuses: list[Status]
-    accused: tuple[int, ...] = ()  # the members whose pulses have stopped since those
+    @property
+    def needs_help(self) -> bool:
+        """It waits for the leader to name a donor, or to give a verdict."""
+        return bool(self.catch_up.blank or self.catch_up.lacks or self.gradients.orphans)
 
 
 class StagerPulse(Message):

@@ -22,6 +22,7 @@ from statistics import median_low
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import Plan, Status
+from headrace.core.messages.rows import PackedRow, RowSummary
 from headrace.core.records import Decision, PartialSum, Phase
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.log.commit_log import CommitLog
@@ -37,13 +38,13 @@ from headrace.protocol.round.round import (
     Round,
     RoundPhase,
 )
-from headrace.protocol.round.rows import Rows, RowSummary
+from headrace.protocol.round.rows import Rows
 from headrace.protocol.round.slow_nodes import SlowNodes
 from headrace.protocol.round.stalls import earliest_stage, gaps_in
 from headrace.protocol.round.survey import Planned, Surveyed
 from headrace.protocol.round.vote import Turnout, Vote, Voters
 from headrace.protocol.round.waiting import Waiting
-from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine
+from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine, StatusesHeard
 
 LONGEST_BATCH_S = 1e6
 
@@ -63,6 +64,11 @@ class SurveyDue:
     """Answers `Wake`."""
 
     frozen: bool
+
+
+@dataclass(slots=True)
+class Unpack:
+    """Somebody is about to read statuses, so the membership is to hear those that came in a `PackedRow`."""
 
 
 @dataclass(slots=True)
@@ -107,7 +113,7 @@ class ReceiptsDue:
 
 CoordinatorEvent = (
     Reported | Review | SurveyDue | OrphanReported | RecordState | ProposeRestore | VersionDecided
-    | Reroute | Resurvey | ReceiptsDue | AbandonVote
+    | Reroute | Resurvey | ReceiptsDue | AbandonVote | PackedRow | Unpack
 )  # fmt: skip
 
 
@@ -142,7 +148,7 @@ class TraceMark:
 
 CoordinatorEffect = (
     Wake | Broadcast | Propose | RecordDigest | FileReceipts | AdoptLayout | OrphanSettled | Restored
-    | TracePhase | TraceMark | Notice | Then[CoordinatorEvent] | Soon[CoordinatorEvent]
+    | StatusesHeard | TracePhase | TraceMark | Notice | Then[CoordinatorEvent] | Soon[CoordinatorEvent]
 )  # fmt: skip
 
 
@@ -165,7 +171,7 @@ class Coordinator:
         self._rows = Rows(self.layout, self._status_of)
         self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
-        self.decided_at = now
+        self.decided_at = self._paced_at = now
         self.batch_s = self.like_s = 0.0  # see Assignment
         self._cycles_s: deque[float] = deque(maxlen=9)
         self._overheads_s: deque[float] = deque(maxlen=9)  # what recent rounds took beyond that
@@ -196,6 +202,10 @@ class Coordinator:
         """Of each member that has answered this leader, however old."""
         seen, members = self._membership.seen, self._membership.members
         return [each.status for stager, each in seen.items() if each.status and stager in members]
+
+    def is_pacing_due(self, now: float) -> bool:
+        """Whether batches and speeds are judged anew at this version. That reads every status."""
+        return now >= self._paced_at + self._membership.reading_gap_s
 
     def unconfirmed_s(self, now: float) -> float:
         """For how long something has been waiting for a second computation of the current version."""
@@ -238,10 +248,14 @@ class Coordinator:
     def step(self, event: CoordinatorEvent, now: float) -> list[CoordinatorEffect]:
         match event:
             case Reported(statuses):
-                self._rows.note_news(status.stager for status in statuses)
+                self._rows.hear(statuses)
                 sealed = (s.stager for s in statuses if s.gradients.partials and s.version == self.version)
                 self.slow_nodes.note_sealed(sealed, now)
                 return self._step_round(event, now)
+            case PackedRow():
+                return self._hear_packed(event, now)
+            case Unpack():
+                return [StatusesHeard(statuses)] if (statuses := self._rows.take_packed()) else []
             case Review(frozen):
                 return [] if self.deciding else self._review(frozen, now)
             case SurveyDue(frozen):
@@ -273,6 +287,13 @@ class Coordinator:
         self.vote.state = self._commit_log.pointer.state  # I3: a digest on record is never voted on again
         self.round = Round(self.version, self._commit_log.pointer.term, self._attempts, self._waiting)
         self._digest_sent = False  # to the commit log, for the version that this round builds on
+
+    def _hear_packed(self, packed: PackedRow, now: float) -> list[CoordinatorEffect]:
+        row = packed.summary
+        if not self._rows.hear_packed(packed) or row is None or row.version != self.version:
+            return []
+        self.slow_nodes.note_sealed((stager for stager, partials, _ in row.offers if partials), now)
+        return self._step_round(row, now)
 
     def _step_round(
         self, event: Event, now: float, why: str = "it lost a partial sum"
@@ -366,7 +387,7 @@ class Coordinator:
         rows = self._rows.without(left_out | {status.stager for status in sidelined})
         if sidelined and not any(row.has_gradients for row in rows):
             rows, sidelined = self._rows.without(left_out), []
-        return rows, RowSummary(sidelined)
+        return rows, RowSummary.of(sidelined)
 
     def _status_of(self, stager: int) -> Status | None:
         seen = self._membership.seen.get(stager)
@@ -384,14 +405,13 @@ class Coordinator:
         )
         # By node, so that a replica which a stager and its successor have both reported counts once.
         heard = (membership.seen[stager] for stager in members if stager in membership.seen)
-        by_node = {seen.member.node: seen.status for seen in heard if seen.status}
+        by_node = {seen.node: seen.status for seen in heard if seen.status}
         voters = Voters(by_node, answering, self._count_nodes())
         self.vote.count(voters, is_awaited, membership.patience_s, now)
 
     def _count_nodes(self) -> int:
         """Those that may have trainers, in reach or not."""
-        nodes = {seen.member.node for seen in self._membership.seen.values() if seen.may_have_trainers}
-        return len(nodes.union(self._commit_log.log_state.lost_nodes))
+        return len(self._membership.staffed_nodes().union(self._commit_log.log_state.lost_nodes))
 
     def _count_turnout(self, partials: list[PartialSum]) -> Turnout:
         trainers = sum(len(partial.contributions) for partial in partials)
@@ -509,20 +529,25 @@ class Coordinator:
 
     def _on_decided(self, now: float) -> list[CoordinatorEffect]:
         restored = [Restored()] if self.is_restoring else []
-        full_s = [status.gradients.batch_s for status in self.statuses() if status.gradients.batch_s > 0]
         self._cycles_s.append(now - self.decided_at)
-        self._overheads_s.append(max(0.0, now - self.decided_at - (self.batch_s or max(full_s, default=0.0))))
-        self.batch_s = min(choose_batch_s(full_s, median_low(self._overheads_s)), LONGEST_BATCH_S)
-        self.like_s = choose_like_s([status.gradients for status in self.statuses()])
+        if is_due := self.is_pacing_due(now):
+            self._pace_batches(now)
         self.decided_at = now
         self._open()
         effects: list[CoordinatorEffect] = [TraceMark("swapped", base=self.version - 1)]
-        effects += [TracePhase(self.round.phase.name), *self._judge_speeds(now)]
+        effects += [TracePhase(self.round.phase.name), *(self._judge_speeds(now) if is_due else ())]
         if layout := self._newer_layout():
             effects += [AdoptLayout(layout), Then(Reroute())]
         else:
             effects += self._reroute(now)
         return [*effects, *restored, Broadcast()]
+
+    def _pace_batches(self, now: float) -> None:
+        gradients, self._paced_at = [status.gradients for status in self.statuses()], now
+        full_s = [each.batch_s for each in gradients if each.batch_s > 0]
+        self._overheads_s.append(max(0.0, now - self.decided_at - (self.batch_s or max(full_s, default=0.0))))
+        self.batch_s = min(choose_batch_s(full_s, median_low(self._overheads_s)), LONGEST_BATCH_S)
+        self.like_s = choose_like_s(gradients)
 
     def _round_s(self) -> float:
         """What a round should take. A node that has been slow all along has held up every recent one."""

@@ -28,6 +28,10 @@ class Copies:
         if share:
             self._shares[stager] = share
 
+    @property
+    def has_whole(self) -> bool:
+        return bool(self._wholes)
+
     def in_stagers(self, needed: int) -> int:
         """The result's digest, if so many stagers agree on it; else 0."""
         return _agreed(self._wholes.values(), needed)

@@ -15,10 +15,10 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from headrace.core.messages import ATTEMPT_BITS, Plan, Status
+from headrace.core.messages.rows import RowSummary
 from headrace.core.records import Decision, PartialSum
 from headrace.protocol.effects import Broadcast, FileReceipts, Propose, RecordState, RoundEffect, Wake
 from headrace.protocol.round.copies import Copies
-from headrace.protocol.round.rows import RowSummary
 from headrace.protocol.round.survey import Candidates, Planned, Surveyed
 from headrace.protocol.round.waiting import Waiting
 
@@ -43,7 +43,7 @@ class GradientVoided:
     gradient: int
 
 
-Event = Surveyed | Reported | PlanFailed | GradientVoided
+Event = Surveyed | Reported | RowSummary | PlanFailed | GradientVoided
 
 
 class RoundPhase(Enum):
@@ -75,6 +75,8 @@ class Round:
         match event:
             case Reported(statuses):
                 return [Wake(now)] if self._hear(statuses) else []
+            case RowSummary():  # from a relay, in place of statuses
+                return [Wake(now)] if event.offers and self.phase is not RoundPhase.SUMMING else []
             case PlanFailed():
                 return self._drop_plan()
             case Surveyed():
@@ -112,7 +114,7 @@ class Round:
                 if status.sums.attempt == planned.attempt:
                     planned.copies.hear(status.stager, status.sums.update, status.sums.share)
             if self.phase is RoundPhase.SUMMING:
-                return bool(planned.copies.in_groups() or planned.copies.in_stagers(1))
+                return bool(planned.copies.has_whole or planned.copies.in_groups())
         return is_timely
 
     def _on_survey(self, survey: Surveyed, now: float) -> list[RoundEffect]:
@@ -143,33 +145,28 @@ class Round:
         return found
 
     def _sift(self, row: RowSummary, survey: Surveyed) -> Candidates:
-        found = Candidates()
-        for status in row.statuses:
-            if status.version != self.base:
-                # Those who were in the last round, and have not reported since, are expected in this one.
-                found.unannounced += status.gradients.working + len(status.gradients.partials)
+        if row.version != self.base:
+            return Candidates(unannounced=row.expected_later)
+        found = Candidates(unannounced=row.unannounced, has_offers=bool(row.offers))
+        for stager, partials, announcements in row.offers:
+            if stager not in survey.members:  # I4: a dead stager's samples are reported as dropped
                 continue
-            found.unannounced += max(
-                0, status.gradients.working - sum(a.trainers for a in status.gradients.announced)
-            )
-            found.has_offers |= bool(status.gradients.partials or status.gradients.announced)
-            if status.stager not in survey.members:  # I4: a dead stager's samples are reported as dropped
-                continue
-            for partial in status.gradients.partials:
+            for partial in partials:
                 if partial.state != survey.state:  # I3: a version builds on one set of weights
                     continue
                 if self._is_void(partial):  # I5: a voided gradient never counts, as it was called missed
                     continue
-                found.sealed[partial.id], found.stagers[partial.id] = partial, status.stager
+                found.sealed[partial.id], found.stagers[partial.id] = partial, stager
                 found.submitted += len(partial.contributions)
-            for announced in status.gradients.announced:
+            for announced in announcements:
                 if announced.state == survey.state:
-                    found.open[announced.id], found.stagers[announced.id] = announced, status.stager
+                    found.open[announced.id], found.stagers[announced.id] = announced, stager
                     found.submitted += announced.submitted
         return found
 
     def _is_void(self, partial: PartialSum) -> bool:
-        return any(c.number <= self._void.get(c.trainer, 0) for c in partial.contributions)
+        void = self._void
+        return bool(void) and any(c.number <= void.get(c.trainer, 0) for c in partial.contributions)
 
     def _has_lost_a_partial(self, candidates: Candidates) -> bool:
         return self.planned is not None and not self.planned.partials.keys() <= candidates.stagers.keys()

@@ -1,49 +1,70 @@
 """One summary for each row of the grid, which the leader reads in place of the row's statuses.
 
 The leader surveys the round at every tick and after most reports, and a report brings news of only one row.
-So a row is summed up once, when it has changed. A summary never changes, so whatever is worked out from one
-holds for as long as the same one is given.
+So a row is summed up once, when it has changed. In a large grid its relay does that (stager/row_reports.py).
+The relay's summary is used only if it is of just the members that count, and of the latest status that is
+known of each. So it is always the one that the leader would have made.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
 from headrace.core.layout import Layout
 from headrace.core.messages import Status
-from headrace.core.messages.status import GradientStatus
-
-
-class RowSummary:
-    def __init__(self, statuses: list[Status]) -> None:
-        self.statuses = statuses
-        gradients = [status.gradients for status in statuses]
-        self.has_gradients = any(each.working or each.announced or each.partials for each in gradients)
-        self.computes_s = sorted(each.compute_s for each in gradients if each.compute_s)
-        self.missing_rounds = [status for status in statuses if _is_missing_rounds(status.gradients)]
-        self.with_replicas = [status.stager for status in statuses if status.node.replicas]
-
-
-def _is_missing_rounds(gradients: GradientStatus) -> bool:
-    return bool(gradients.misses or gradients.extension_s) or any(each.misses for each in gradients.announced)
+from headrace.core.messages.rows import PackedRow, RowSummary
 
 
 class Rows:
     def __init__(self, layout: Layout, status_of: Callable[[int], Status | None]) -> None:
-        self._members = [[member.id for member in group] for group in layout.groups]
-        self._row_of = {stager: row for row, members in enumerate(self._members) for stager in members}
         self._status_of = status_of
+        # By row and member: the number of its latest status, packed or not.
+        self._numbers = [
+            {member.id: status.number if (status := status_of(member.id)) else 0 for member in group}
+            for group in layout.groups
+        ]
+        self._row_of = {stager: row for row, members in enumerate(self._numbers) for stager in members}
         self._summaries: dict[int, RowSummary] = {}  # those that are up to date
+        self._packed: dict[int, list[PackedRow]] = {}  # until they are taken or superseded
         self._left_out: set[int] = set()
 
-    def note_news(self, stagers: Iterable[int]) -> None:
-        for stager in stagers:
-            self._summaries.pop(self._row_of.get(stager, -1), None)
+    def hear(self, statuses: list[Status]) -> None:
+        for status in statuses:
+            row = self._row_of.get(status.stager)
+            if row is not None and status.number > self._numbers[row][status.stager]:
+                self._numbers[row][status.stager] = status.number
+                self._summaries.pop(row, None)
+
+    def hear_packed(self, packed: PackedRow) -> bool:
+        """Whether its row's summary may have changed."""
+        if (row := self._row_of.get(next(iter(packed.numbers), 0))) is None:
+            return False
+        known, before = self._numbers[row], self._summaries.pop(row, None)
+        older = self._packed.get(row, ())
+        self._packed[row] = [*(each for each in older if not packed.supersedes(each.numbers)), packed]
+        counting = known
+        if not self._left_out.isdisjoint(known):
+            counting = {stager: number for stager, number in known.items() if stager not in self._left_out}
+        if packed.summary and len(packed.numbers) == len(counting) and packed.supersedes(counting):
+            known |= packed.numbers
+            self._summaries[row] = packed.summary
+            return packed.summary is not before
+        known |= {stager: max(number, packed.numbers.get(stager, 0)) for stager, number in known.items()}
+        return True
+
+    def take_packed(self) -> list[Status]:
+        """The caller has the membership hear them."""
+        packed, self._packed = self._packed, {}
+        return [status for of_row in packed.values() for each in of_row for status in each.unpack()]
 
     def without(self, left_out: set[int]) -> list[RowSummary]:
-        self.note_news(left_out ^ self._left_out)
+        for stager in left_out ^ self._left_out:
+            self._summaries.pop(self._row_of.get(stager, -1), None)
         self._left_out = left_out
-        return [self._summaries.get(row) or self._sum_up(row) for row in range(len(self._members))]
+        return [self._summaries.get(row) or self._sum_up(row) for row in range(len(self._numbers))]
 
     def _sum_up(self, row: int) -> RowSummary:
-        statuses = (self._status_of(stager) for stager in self._members[row] if stager not in self._left_out)
-        summary = self._summaries[row] = RowSummary([status for status in statuses if status])
+        known = self._numbers[row]
+        unpacked = (s for each in self._packed.get(row, ()) for s in each.unpack())
+        latest = {status.stager: status for status in unpacked if status.number == known.get(status.stager)}
+        statuses = (latest.get(s) or self._status_of(s) for s in known if s not in self._left_out)
+        summary = self._summaries[row] = RowSummary.of([status for status in statuses if status])
         return summary

@@ -18,7 +18,7 @@ node is remembered as *uncallable* until a stager there answers. It may go on tr
 
 import heapq
 import logging
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Collection, Container
 from dataclasses import dataclass
 from random import Random
@@ -38,6 +38,7 @@ from headrace.protocol.run.vigilance import Vigilance
 MIN_HEARTBEAT_S, MIN_PATIENCE_S, MAX_PATIENCE_S = 0.04, 0.08, 2.0
 EARLY_S = 0.005  # a heartbeat may go this early, or a tick that is just too soon would put it off by a tick
 STATUSES_PER_S = 3200  # heartbeats slow down so that the leader hears no more than this, counting each once
+READ_STATUSES_PER_S = 1600
 BUSY_BYTES_PER_S = 1e9  # a healthy stager may not answer for as long as one pass over the model takes
 DEAF_S = 1.5
 REMEMBERED_HEARTBEATS = 1024
@@ -129,6 +130,10 @@ class Seen:
     answered_at: float  # when the last heartbeat that it answered was sent
     status: Status | None = None
     slowest_s: float = 0.0  # of its recent answers; it fades
+    node: str = ""  # the member's
+
+    def __post_init__(self) -> None:
+        self.node = self.member.node
 
     @property
     def may_have_trainers(self) -> bool:
@@ -140,6 +145,9 @@ class Membership:
         """`commit_log` is only read. `now` counts only the time in which this process was running."""
         self._commit_log, self._config = commit_log, config
         self.seen: dict[int, Seen] = {}  # those in the layout that assignments go to
+        self.needy: set[int] = set()  # of those: their last status needs help
+        self._unheard: set[int] = set()
+        self._staffed: set[str] | None = None  # see `staffed_nodes`
         self.heartbeat = 0
         self.heartbeat_s, self.patience_s, self.answer_s = MIN_HEARTBEAT_S, MIN_PATIENCE_S, 0.0
         self._accused: set[int] = set()  # until their next status
@@ -167,6 +175,21 @@ class Membership:
         if not self._uncallable:
             return self._members
         return {stager: None for stager, each in self._members.items() if not self._is_uncallable(each)}
+
+    @property
+    def is_large(self) -> bool:
+        return len(self.seen) > LARGE_GRID
+
+    @property
+    def reading_gap_s(self) -> float:
+        """How long a choice may stand that takes a pass over all statuses, and that no round waits for."""
+        return self.is_large * len(self.seen) / READ_STATUSES_PER_S
+
+    def staffed_nodes(self) -> set[str]:
+        """Those that may have trainers."""
+        if self._staffed is None:
+            self._staffed = {seen.node for seen in self.seen.values() if seen.may_have_trainers}
+        return self._staffed
 
     @property
     def joining(self) -> set[str]:
@@ -209,8 +232,7 @@ class Membership:
 
     def suspected(self, now: float) -> set[int]:
         """The silent, and the ones that have not been heard from yet or have just been declared dead."""
-        unheard = {s for s, seen in self.seen.items() if seen.status is None or s not in self._members}
-        return self.silent(now) | unheard
+        return self.silent(now) | self._unheard | (self.seen.keys() - self._members.keys())
 
     def answering(self, now: float) -> list[Status]:
         """The statuses that are up to date, those of quarantined stagers included."""
@@ -228,7 +250,8 @@ class Membership:
 
     def is_deaf(self, now: float) -> bool:
         """No stager with a trainer has answered for a while, so another keeper might do better."""
-        return now - self._heard_trainer_at > DEAF_S
+        # Answers are counted at heartbeats, which in a large grid can be seconds apart.
+        return now - self._heard_trainer_at > DEAF_S + self.is_large * (MOST_SKIPPED + 1) * self.heartbeat_s
 
     def step(self, event: MembershipEvent, now: float) -> list[MembershipEffect]:
         match event:
@@ -245,7 +268,9 @@ class Membership:
                 return self._on_join(join, needed, now)
             case AdoptLayout(layout):
                 self.seen = {m.id: self.seen.get(m.id) or Seen(m, now) for m in layout.members()}
-                self._overdue_at = None
+                self._overdue_at = self._staffed = None
+                self._unheard = {stager for stager, seen in self.seen.items() if seen.status is None}
+                self.needy &= self.seen.keys()
                 self._accused &= self.seen.keys()
                 self._answers_s = deque(self._answers_s, maxlen=max(256, 2 * len(self.seen)))
                 return []
@@ -324,7 +349,11 @@ class Membership:
             seen.answered_at = max(seen.answered_at, sent_at)
             self._answers_s.append((now - sent_at, status.stager))
             seen.slowest_s = max(seen.slowest_s, now - sent_at)
-        seen.status = status
+        was_staffed, seen.status = seen.may_have_trainers, status
+        if was_staffed != seen.may_have_trainers:
+            self._staffed = None
+        (self.needy.add if status.needs_help else self.needy.discard)(status.stager)
+        self._unheard.discard(status.stager)
         self._accused.discard(status.stager)
         self._uncallable.discard(seen.member.name)
         return True
@@ -371,14 +400,21 @@ class Membership:
         if len(self._members) > LARGE_GRID and now < self._admit_at:
             return []
         newcomers, self._newcomers = self._newcomers.values(), {}
-        effects = [effect for member in newcomers for effect in self._enrol(member, needed, now)]
+        by_name, effects = defaultdict[str, list[int]](list), list[MembershipEffect]()
+        for member in self._members.values():
+            by_name[member.name].append(member.id)
+        for member in newcomers:
+            namesakes = [old for old in by_name[member.name] if old in self._members]
+            effects += self._enrol(member, namesakes, needed, now)
+            by_name[member.name].append(member.id)
         self._admit_at = now + len(self._members) / LAYOUT_MEMBERS_PER_S
         return effects + self._rearrange()
 
-    def _enrol(self, member: Member, needed: Container[int], now: float) -> list[MembershipEffect]:
+    def _enrol(
+        self, member: Member, namesakes: list[int], needed: Container[int], now: float
+    ) -> list[MembershipEffect]:
         """A restarted stager takes the place of a silent one of the same name at once."""
         effects: list[MembershipEffect] = []
-        namesakes = [old.id for old in self._members.values() if old.name == member.name]
         for old in self.silent(now).intersection(namesakes) if namesakes else ():
             # I4: a namesake does not replace a stager whose partial sum may be about to count.
             if old in needed:
@@ -444,11 +480,7 @@ class HeartbeatSkipping:
             return False
         if skipped >= FEWEST_SKIPPED and 0.3 < since_s / self._gap_s < 0.5:
             return False
-        statuses = (seen.status for seen in membership.seen.values())
-        return not any(
-            status and (status.catch_up.blank or status.catch_up.lacks or status.gradients.orphans)
-            for status in statuses
-        )
+        return not membership.needy
 
 
 class Quarantine:
