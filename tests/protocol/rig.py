@@ -68,7 +68,7 @@ class Leader:
         )
         self._membership = SimpleNamespace(
             seen={
-                member.id: SimpleNamespace(status=None, member=member, may_have_trainers=True)
+                member.id: SimpleNamespace(status=None, member=member, node=member.node)
                 for member in members
             },
             members={member.id for member in members},
@@ -77,6 +77,8 @@ class Leader:
             fallen_silent=lambda *_: set(self.silent),
             are_gone=lambda *_: True,
             answering=lambda now: self.rounds.statuses(),
+            staffed_nodes=lambda: {member.node for member in members},
+            reading_gap_s=0.0,
             patience_s=0.08,
             answer_s=0.001,
             heartbeat_s=0.04,

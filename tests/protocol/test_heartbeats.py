@@ -124,3 +124,21 @@ def test_the_leader_is_alert_only_while_pauses_outweigh_hiccups():
     assert haste_after(pauses=2, hiccups=0) > 1
     assert haste_after(pauses=1, hiccups=0) == haste_after(pauses=2, hiccups=2) == 1
     assert haste_after(pauses=100, hiccups=0, calm_s=10.0) == 1
+
+
+def test_a_large_grids_leader_is_not_deaf_between_heartbeats_that_it_skips_but_is_once_nobody_answers():
+    """It was, and then any stager that asked to join had it replaced."""
+    everybody = range(1, 2049)
+    leader = Leader(everybody)
+    membership = leader.membership
+    leader.heartbeat()
+    leader.hears(0.01, *everybody)
+    while leader.now < 10:
+        last, leader.now = membership.heartbeat, leader.now + TICK_S
+        membership.step(LeaderTicked((), leader.now // 0.1 * 0.1, all_take_part=True), leader.now)
+        if membership.heartbeat != last:
+            leader.hears(0.01, *everybody)
+        assert not membership.is_deaf(leader.now)
+    while leader.now < 18:
+        leader.heartbeat()
+    assert membership.is_deaf(leader.now)

@@ -1,12 +1,15 @@
 """A keeper that is heard, but late."""
 
 from itertools import pairwise
+from types import SimpleNamespace
 
 from headrace.core.messages import Heartbeat
 from headrace.core.records import CommitPointer
+from headrace.keeper.peers import PeerLinks
 from headrace.protocol.log.election import KeeperTicked, LeadStore
 from headrace.protocol.log.peers import HEARTBEAT_S, HeartbeatHeard, Peers, PeersTicked
 from headrace.protocol.log.swap import SwapEnded
+from headrace.transport.loop import Loop
 from tests.protocol.test_election import LAST_HEARD, Standby
 
 
@@ -48,3 +51,18 @@ def test_the_leader_asks_for_the_lead_of_etcd_ever_more_rarely_and_only_from_a_s
 
     assert [round(later - earlier) for earlier, later in pairwise(asked_at(0))] == [2, 4, 8, 16]
     assert not asked_at(2)
+
+
+def test_heartbeats_go_out_during_a_turn_of_the_loop_in_which_no_timer_fires():
+    loop, clock, sent = Loop(), [0.0], []
+    link = SimpleNamespace(backlog=0, send=sent.append)
+    host = SimpleNamespace(now=lambda: clock[-1], after=lambda *_: None, dial=lambda *_: link)
+    peers = PeerLinks(host, SimpleNamespace(noted=lambda: None), ("a:1", "b:1"), 0, worked_s=host.now)
+    loop.between_callbacks = peers.send_if_overdue
+    for _ in range(300):  # handshakes
+        loop.soon(lambda: clock.append(clock[-1] + 0.003))
+    loop.stop()
+    loop.run()
+    loop.close()
+    times = [*(heartbeat.sent_at for heartbeat in sent), clock[-1]]
+    assert max(later - earlier for earlier, later in pairwise(times)) < 2 * HEARTBEAT_S

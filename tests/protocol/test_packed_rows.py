@@ -1,0 +1,82 @@
+"""A relay's summary of its row, against the one that the leader would make from every status."""
+
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+from msgspec import msgpack
+
+from headrace.core.layout import Layout, Member
+from headrace.core.messages import GroupReport
+from headrace.core.messages.assignment import RoundOrders
+from headrace.core.messages.rows import PackedRow, RowSummary
+from headrace.protocol.round.rows import Rows
+from headrace.stager.row_reports import RowPacker
+from tests.protocol.rig import computing, sealed, status
+
+
+class Relay:
+    def __init__(self) -> None:
+        self._packer, self._latest, self._summary = RowPacker(), {}, None
+
+    def report(self, news, suspected=()) -> GroupReport:
+        """As the leader has it."""
+        self._latest |= {each.stager: each for each in news}
+        assignment = SimpleNamespace(round=RoundOrders(list(suspected)))
+        sent = self._packer.pack(news, self._latest.values(), assignment)
+        report = msgpack.decode(msgpack.encode(sent), type=GroupReport)
+        self._summary = report.row.summary = report.row.summary or self._summary
+        return report
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_summary_that_counts_is_always_of_the_latest_statuses_that_came_by_any_way(seed):
+    random, members = Random(seed), [1, 2, 3]
+    heard, come, left_out = {}, {}, set()
+    rows = Rows(Layout(1, (tuple(Member(n, f"node-{n}", "", "") for n in members),)), heard.get)
+    ways = [(Relay(), {}), (Relay(), {}), (None, {})]  # each with what it has yet to pass on
+
+    def keep_latest(table, statuses):
+        for each in statuses:
+            table[each.stager] = max(table.get(each.stager, each), each, key=lambda s: s.number)
+
+    for number in range(1, 400):
+        new = random.choice([status, computing, sealed])(random.choice(members))
+        new.number, new.version = number, (number + 3 * new.stager) // 40
+        for _, waiting in ways:
+            waiting[new.stager] = new
+        relay, waiting = random.choices(ways, [6, 1, 1])[0]
+        news = [waiting.pop(stager) for stager in list(waiting) if random.random() < 0.9]
+        keep_latest(come, news)
+        if relay:
+            report = relay.report(news, left_out if random.random() < 0.8 else [random.choice(members)])
+            rows.hear_packed(report.row)
+            news = report.statuses
+        news += rows.take_packed() if random.random() < 0.1 else []
+        keep_latest(heard, news)
+        rows.hear(news)
+        if random.random() < 0.05:
+            left_out = set(random.sample(members, random.randrange(2)))
+        truth = RowSummary.of([come[n] for n in members if n in come and n not in left_out])
+        assert msgpack.encode(rows.without(left_out)) == msgpack.encode([truth])
+    keep_latest(heard, rows.take_packed())
+    assert heard == come
+
+
+def test_only_answers_witnesses_and_a_row_that_needs_help_are_sent_unpacked():
+    relay, row = Relay(), range(1, 33)
+
+    def unpacked(statuses):
+        return [each.stager for each in relay.report(list(statuses)).statuses]
+
+    assert unpacked(map(status, row)) == list(row)
+    assert unpacked(map(computing, row)) == [1, 2]
+    assert unpacked(map(sealed, row)) == []
+    assert unpacked(sealed(n, attempt=5, update=9, replicas=int(n > 20)) for n in row) == [1, 2, 21, 22]
+    assert unpacked(status(n, lacks=int(n == 7)) for n in row) == list(row)
+    assert unpacked(map(status, row)) == [7]
+    assert unpacked(status(n, heartbeat=99) for n in row) == list(row)
+
+
+def test_packed_bytes_that_make_no_sense_are_no_statuses():
+    assert PackedRow({1: 1}, b"\x91\x01", None).unpack() == []
