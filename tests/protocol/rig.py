@@ -1,5 +1,6 @@
 """A leader's rounds over one row of stagers whose statuses a test writes by hand."""
 
+from itertools import count
 from random import Random
 from types import SimpleNamespace
 from typing import Any
@@ -57,6 +58,7 @@ def sealed(stager: int, **fields: Any) -> Status:
 class Leader:
     def __init__(self, stagers: int, elements: int = 100, recorded_state: int = STATE) -> None:
         self.now, self.silent, self.proposed = 0.0, set[int](), []
+        self._numbers = count(1)
         members = tuple(Member(n, f"node-{n}", "", "") for n in range(1, stagers + 1))
         commit_log = SimpleNamespace(
             pointer=SimpleNamespace(term=1, decision=Decision(0), state=recorded_state, commit=None),
@@ -68,8 +70,7 @@ class Leader:
         )
         self._membership = SimpleNamespace(
             seen={
-                member.id: SimpleNamespace(status=None, member=member, node=member.node)
-                for member in members
+                member.id: SimpleNamespace(status=None, member=member, node=member.node) for member in members
             },
             members={member.id for member in members},
             suspected=lambda now: set(self.silent),
@@ -89,7 +90,7 @@ class Leader:
         """These statuses arrive at that time. Returns the round's phase, and the partial sums in its plan."""
         self.now = now
         for each in statuses:
-            self._membership.seen[each.stager].status = each
+            self._membership.seen[each.stager].status, each.number = each, next(self._numbers)
         self._step(Reported(list(statuses)))
         self._step(Review(frozen=False))
         plan = self.rounds.plan_for(0)

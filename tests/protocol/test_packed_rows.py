@@ -23,7 +23,7 @@ class Relay:
         """As the leader has it."""
         self._latest |= {each.stager: each for each in news}
         assignment = SimpleNamespace(round=RoundOrders(list(suspected)))
-        sent = self._packer.pack(news, self._latest.values(), assignment)
+        sent = self._packer.pack(news, [self._latest[n] for n in sorted(self._latest)], assignment)
         report = msgpack.decode(msgpack.encode(sent), type=GroupReport)
         self._summary = report.row.summary = report.row.summary or self._summary
         return report

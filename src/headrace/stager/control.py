@@ -51,7 +51,7 @@ class GroupRelay(Receiver):
         self.assignment: Assignment | None = None
         self.closed = False
         self._layout = Layout()
-        self._placed = False  # that layout has us in it
+        self._row: list[int] = []  # ours, if that layout has us in it
         self._mates: dict[int, Member] = {}
         self._links: dict[int, Link] = {}
         self._epochs: dict[Link, int] = {}  # the layout that each mate has been sent
@@ -67,7 +67,7 @@ class GroupRelay(Receiver):
         match message:
             case NewLayout(layout) if link is self.keeper:
                 self._regroup(layout)
-            case Assignment() if link is self.keeper and self._placed and message.epoch == self._layout.epoch:
+            case Assignment() if link is self.keeper and self._row and message.epoch == self._layout.epoch:
                 self._pass_down(message)
             case Status() | EventBatches() | Trace():
                 self.pass_up(message)
@@ -159,7 +159,8 @@ class GroupRelay(Receiver):
         if (self._unsent or accused or event_batches) and self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
             report = GroupReport(list(self._unsent.values()))
             if self._unsent and self.assignment and self._packs:
-                report = self._packer.pack(report.statuses, self._latest.values(), self.assignment)
+                latest = [self._latest[member] for member in self._row if member in self._latest]
+                report = self._packer.pack(report.statuses, latest, self.assignment)
             report.accused, report.event_batches = accused, tuple(event_batches)
             self.keeper.send(report)
             self._unsent = {}
@@ -168,7 +169,7 @@ class GroupRelay(Receiver):
     def _regroup(self, layout: Layout) -> None:
         me = self._view.me
         group = next((group for group in layout.groups if any(member.id == me for member in group)), ())
-        self._placed = bool(group)
+        self._row = [member.id for member in group]
         self._layout, self._mates = layout, {member.id: member for member in group if member.id != me}
         for mate in [mate for mate in self._links if mate not in self._mates]:
             link = self._links.pop(mate)
