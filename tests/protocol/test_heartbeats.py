@@ -94,7 +94,8 @@ def test_a_stager_that_restarts_before_it_is_missed_is_replaced_as_soon_as_it_is
     leader = Leader()
     leader.heartbeat()
     leader.hears(0.001, *STAGERS)
-    leader.membership._enrol(Member(4, "node-3", "", ""), (), leader.now)
+    leader.membership._newcomers[4] = Member(4, "node-3", "", "")
+    leader.membership._admit((), leader.now)
     leader.heartbeat()
     leader.hears(0.001, *(STAGERS if lives else (1, 2)))
     while leader.now < 0.6:
