@@ -47,7 +47,7 @@ from headrace.protocol.run.membership import Membership
 MAX_BACKLOG_BYTES = 1 << 20
 
 
-class Sharing:
+class Apportioning:
     """How samples are to be shared out. In a large grid that stands for several assignments."""
 
     def __init__(self, membership: Membership, rounds: Coordinator) -> None:
@@ -96,7 +96,7 @@ class Broadcaster(Receiver):
         self._epochs: dict[Link, int] = {}
         self._told: dict[Link, int] = {}  # the heartbeat of the last assignment that each was sent
         self._summaries: dict[Link, RowSummary | None] = {}  # the last that came on each
-        self._sharing = Sharing(membership, rounds)
+        self._sharing = Apportioning(membership, rounds)
         self._chosen: dict[int, list[int]] = {}  # by row: its relays, which in a large grid's calm stand
         self._chosen_in = (0, 0)  # for this epoch and heartbeat
         self._layout = -1, Raw()
