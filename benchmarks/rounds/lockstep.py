@@ -4,6 +4,7 @@ A conductor holds them between rounds, so that making gradients and checking res
 Each gradient repeats its own row of small whole numbers, so the right mean is known to everybody.
 """
 
+import os
 import socket
 import sys
 import time
@@ -40,7 +41,8 @@ class Turn(msgspec.Struct):
 
 
 def _address(directory: Path) -> str:
-    return f"\0headrace-benchmark-{directory.name}"
+    """A file, which any network namespace can reach, by a path that is short enough for a socket."""
+    return f"/proc/self/fd/{os.open(directory, os.O_PATH)}/conductor"
 
 
 class Conductor:

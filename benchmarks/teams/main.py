@@ -27,6 +27,7 @@ import numpy as np
 import psutil
 
 import headrace
+from benchmarks.teams import stripes
 from benchmarks.teams.trainer import NODES, Case, Step
 from headrace.launch.team import team_command
 
@@ -206,11 +207,14 @@ def _median_s(steps: list[Step]) -> float:
 
 def main(argv: list[str]) -> dict[str, Any]:
     parser = argparse.ArgumentParser("python -m benchmarks teams", description=__doc__)
-    parser.add_argument("--only", nargs="+", choices=CASES, default=["100m", "1b"])
+    parser.add_argument("--only", nargs="+", choices=[*CASES, "stripes"], default=["stripes", "100m", "1b"])
     parser.add_argument("--links", nargs="+", type=int, default=[1, 2], help="those to try for the peer")
     parser.add_argument("--short", action="store_true", help="leave out the stager's cost, and the commits'")
     options, result = parser.parse_args(argv), {}
     for name in options.only:
+        if name == "stripes":
+            result |= stripes.main([])
+            continue
         result |= measure(
             name, [] if options.short else ["commits" if name == "1b" else "cost"], options.links
         )

@@ -33,6 +33,14 @@ def test_a_large_model_costs_twice_its_size_on_the_wire_at_any_scale():
         assert (slow - fast) / 1000 * 1e8 == pytest.approx(2 * 400e6, rel=0.05)
 
 
+def test_two_cards_carry_a_large_models_round_as_one_of_twice_the_rate_does_with_more_sockets():
+    two, large = parse_config(b'staging.cards = ["ib0", "ib1"]'), replace(SMALL, parameters=100_000_000)
+    striped, doubled = predict(two, large, Network(1e8, 0)), predict(Config(), large, Network(2e8, 0))
+    assert striped.round_ms == doubled.round_ms
+    assert striped.sockets["stager"] == doubled.sockets["stager"] + 4 + 4  # to its peers; listeners
+    assert predict(two, SMALL, Network(1e8, 0)).round_ms == predict(Config(), SMALL, Network(1e8, 0)).round_ms
+
+
 def test_bfloat16_shortens_a_round_and_latency_lengthens_it():
     halved = parse_config(b'training.wire_dtype = "bfloat16"')
     job, slow = replace(SMALL, compute_s=0.05), Network(1e8, 1e-4)

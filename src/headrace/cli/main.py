@@ -112,7 +112,7 @@ def plan(
     layers: Annotated[int, Option(min=1, help="Of equal size; their gradients leave one by one.")] = 24,
     step_ahead: Annotated[bool, Option("--step-ahead", help="As in Trainer(step_ahead=True).")] = False,
     node_gb: Annotated[float, Option(min=0.1, help="The memory of each node.")] = 256,
-    link_gbit_s: Annotated[float, Option(min=1e-6, help="Each node's link, each way.")] = 25,
+    link_gbit_s: Annotated[float, Option(min=1e-6, help="Each network card, each way.")] = 25,
     slowest_link_gbit_s: Annotated[
         float, Option(min=1e-6, show_default=False, help="Of any trainer node, if some get less than that.")
     ] = 1e6,

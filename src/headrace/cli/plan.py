@@ -24,6 +24,7 @@ from headrace.keeper.relays import RELAYS
 from headrace.producer.rank import MIN_CAPACITY_BYTES, STEPS_OF_ROOM
 from headrace.protocol.log.checkpoint_history import MOST_KEPT
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
+from headrace.stager.view import needs_threads
 
 STAGER_BYTES_S = 600e6  # samples, from the socket into a batch
 COPY_BYTES_S = 5e9
@@ -78,7 +79,7 @@ def _predict(config: Config, job: Job, network: Network) -> Prediction:
     members = [Member(number + 1, "", "", "") for number in range(job.nodes)]
     layout = Layout(1, arrange((), members, config.staging.group_size), ModelSpec(elements, "float32", 0))
     routes = Routes(layout, ())
-    stages = stages_of(routes, network)
+    stages = stages_of(routes, network, _cards_used(config, routes))
     exchange_s = 2 * sum(map(busiest, stages))  # the mean comes back the way that the gradients went
     round_s = tail_s(job, routes.model.nbytes, exchange_s, 2 * sum(map(bool, stages)), network)
     cycle_s = job.compute_s + round_s
@@ -176,6 +177,10 @@ def describe(prediction: Prediction, job: Job) -> str:
     )
 
 
+def _cards_used(config: Config, routes: Routes) -> int:
+    return max(1, len(config.staging.cards) * needs_threads(routes))
+
+
 def _checkpoints_bytes(config: Config, each: float) -> float:
     """The history, the latest, and one that is being stored."""
     return min(config.training.history_bytes(each) // each + 2, MOST_KEPT + 1) * each
@@ -217,12 +222,12 @@ def _sockets(config: Config, job: Job, routes: Routes, stages: tuple[Stage, Stag
     links = {
         "feeder": {"stagers": lanes, "tree": children + 1, "ranks": job.ranks, "listeners": 2},
         "stager": {
-            "gradients": max(map(len, peers.values()), default=0),
+            "gradients": _cards_used(config, routes) * max(map(len, peers.values()), default=0),
             "shuffle": 2 * (width - 1),
             "as a relay": width + relays - 1,
             "feeders": min(MAX_FEEDER_LINKS, job.feeders),
             "trainers": job.on_a_node,
-            "listeners": 3,
+            "listeners": 3 + 2 * len(config.staging.cards),
         },
         "keeper": {
             "relays": relays * len(routes.groups),

@@ -20,7 +20,7 @@ from headrace.protocol.round.vote import SMALL_RUN_NODES
 # Costs on one core, as measured on loopback.
 MESSAGE_S = 0.0002
 SWAP_S = 0.005
-SLICE_BYTES_S = 2e9  # a stager's slices, each way, however fast its link is
+SLICE_BYTES_S = 2e9  # a stager's slices, each way on each network card, however fast that is
 STAGE_S, STAGE_BYTES_S = 0.0013, 700e6  # for one slice to be sent, checked, summed and handed between threads
 SUM_BYTES_S = 7.6e9  # of the gradients of a node's several trainers, on four threads
 ADOPT_BYTES_S = 5e9  # of weights: what is left after the decision for a trainer that steps ahead
@@ -103,9 +103,9 @@ class Job(Struct, frozen=True):
 
 
 class Network(Struct, frozen=True):
-    link_bytes_s: float
+    link_bytes_s: float  # of one network card
     round_trip_s: float
-    slowest_link_bytes_s: float = math.inf  # of any trainer node, if that is less
+    slowest_link_bytes_s: float = math.inf  # of any trainer node's cards together, if that is less
 
 
 Stage = dict[tuple[int, int], float]  # how long the slices take that go from one stager to another
@@ -155,14 +155,14 @@ def checkpoint_cost(config: Config, job: Job, network: Network, exchange_share: 
     return CheckpointCost(checked_s + max(saved_s, job.compute_s) + stored_s, delays_s)
 
 
-def stages_of(routes: Routes, network: Network) -> tuple[Stage, Stage]:
+def stages_of(routes: Routes, network: Network, cards: int) -> tuple[Stage, Stage]:
     """From members to owners, and from owners to roots.
 
     Every node sends to its row, so that stage waits for the slowest link. Roots have usual ones.
     """
     itemsize = routes.model.nbytes / routes.model.elements
     slices_bytes = [(hi - lo) * itemsize for lo, hi in map(routes.bounds, range(routes.slices))]
-    usual_bytes_s = min(network.link_bytes_s, SLICE_BYTES_S)
+    usual_bytes_s = cards * min(network.link_bytes_s, SLICE_BYTES_S)
     slowest_bytes_s = min(network.slowest_link_bytes_s, usual_bytes_s)
     rows: Stage = defaultdict(float)
     columns: Stage = defaultdict(float)

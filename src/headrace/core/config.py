@@ -14,6 +14,7 @@ MB = 1 << 20
 Positive = Annotated[float, Meta(gt=0, le=1e9)]
 Size = Annotated[float, Meta(ge=0, le=1e9)]  # in MB; 0 leaves it to memory_budget.py
 LEAST_MEMORY_MB = 128
+MOST_CARDS = 16
 Weight = Annotated[float, Meta(ge=1e-9, le=1e9)]
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
 HeldOutDraw = Literal["digits", "dealt", "lattice", "rank"]
@@ -105,9 +106,15 @@ class StagingSettings(Section, frozen=True):
     carry_over_mb: Annotated[float, Meta(ge=0, le=1e9)] = 256.0  # each stager's save at a close
     carry_over_s: Annotated[float, Meta(ge=1, le=1e6)] = 30.0
     carry_over_dir: Annotated[str, Meta(pattern=r"^[^\x00]*$")] = ""  # in place of the run's own directory
+    # Gradients are striped over these network cards: two carry nearly twice what one does. None is named
+    # by default, since a card may lead to a network that the run should stay off. Name them if the training
+    # nodes have several fast ones. See journal/stripes.md.
+    cards: Annotated[tuple[str, ...], Meta(max_length=MOST_CARDS)] = ()
 
     def __post_init__(self) -> None:
         _check_memory(self.memory_mb)
+        if len({card for card in self.cards if re.fullmatch(r"[\w.:-]{1,15}", card)}) < len(self.cards):
+            raise ValueError('name each network card once, and in full, as in cards = ["ib0", "ib1"]')
 
 
 class TrainingSettings(Section, frozen=True):

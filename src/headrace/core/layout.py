@@ -89,7 +89,7 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     @property
     def node(self) -> str:
         """The same for each stager that runs there. A name alone will not do, as cloned machines share it."""
-        return f"{self.name} at {self.address.rpartition(':')[0]}"
+        return f"{self.name} at {self.address.partition(',')[0].rpartition(':')[0]}"
 
 
 class ModelSpec(Struct, frozen=True, array_like=True):

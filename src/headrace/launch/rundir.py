@@ -45,6 +45,7 @@ NOTES = {
     "reservoir_mb": "Each stager's room for seen samples from the whole run, to replay; 0 goes by memory_mb.",
     "stock": 'What limits unseen samples under overload: "steps" (a few steps\' worth), or "memory".',
     "group_size": "Stagers in a group; 0 picks it from their number.",
+    "cards": 'The network cards that a training node stripes gradients over, such as ["ib0", "ib1"].',
     "feeder_links": "The most stagers that a feeder sends to at a time.",
     "held_out_mb": "Each stager's room for held-out samples from the whole run; 0 goes by memory_mb.",
     "carry_over_mb": "The most that each stager saves for the next job; with 0, no sample is written.",

@@ -14,6 +14,7 @@ from headrace.core.run import Run, check_settled, node_name, rack_name
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
 from headrace.stager.stager import Stager
 from headrace.storage.sample_files import Folder
+from headrace.transport.cards import addresses_of
 from headrace.transport.host import RealHost, own_address
 from headrace.transport.logs import start_logging
 from headrace.transport.machine import node_bytes
@@ -30,7 +31,7 @@ SWITCH_S = 0.0005  # the longest that a link's thread waits for the interpreter 
 def serve(run: Run, node: str | None, host: str | None) -> bool:
     """One incarnation of a stager. True if it ended by being declared lost."""
     sys.setswitchinterval(SWITCH_S)
-    world, arena, endings = RealHost(run), Arena(), []
+    world, arena, endings = RealHost(run, cards=addresses_of(run.config.staging.cards)), Arena(), []
 
     def end(expelled: bool) -> None:
         endings.append(expelled)
@@ -52,8 +53,8 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
     )
     ip = own_address(run, host)
     world.listen_as(RoleNames(run, "stager", node), stager.trainers, limit=SEATS, share_fd=arena.fd)
-    address = world.listen(f"{ip}:0", stager, limit=MAX_PEER_LINKS)
-    intake = world.listen(f"{ip}:0", stager, limit=MAX_FEEDER_LINKS)
+    address = world.listen_on_cards(ip, stager, limit=MAX_PEER_LINKS)
+    intake = world.listen_on_cards(ip, stager, limit=MAX_FEEDER_LINKS)
     log.info("Stager %x is listening at %s", stager.view.me, address)
     stager.start(node_name(node), address, intake, rack_name())
     last_assignment = stager.view.assignment

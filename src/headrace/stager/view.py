@@ -29,6 +29,11 @@ THREADS_FROM_BYTES = 512 << 10  # a smaller slice is sent or summed in less time
 THREADS_FROM_SLICES = 16  # of that size. The loop moves a smaller model in a few ms: journal/cheap-slices.md
 
 
+def needs_threads(routes: Routes) -> bool:
+    """Whether the model and its slices are large enough to be moved and summed on threads, and striped."""
+    return routes.model.nbytes >= THREADS_FROM_BYTES * max(routes.slices, THREADS_FROM_SLICES)
+
+
 class View:
     def __init__(
         self,
@@ -67,10 +72,7 @@ class View:
 
     @property
     def uses_threads(self) -> bool:
-        """Whether the model and its slices are large enough to be moved and summed on threads."""
-        if (routes := self.routes) is None:
-            return False
-        return routes.model.nbytes >= THREADS_FROM_BYTES * max(routes.slices, THREADS_FROM_SLICES)
+        return self.routes is not None and needs_threads(self.routes)
 
     def make_room_for(self, models: Models) -> str:
         """Shrink the buffers' budget so that these replicas fit. Returns why they cannot, if they cannot.

@@ -3,12 +3,14 @@
 import socket
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from random import Random
 
 from headrace.core.host import Link, Receiver
 from headrace.core.run import Run
+from headrace.transport.cards import Cards
+from headrace.transport.detours import Detours
 from headrace.transport.link import LinkContext, SocketLink
 from headrace.transport.listener import Listener
 from headrace.transport.loop import Loop
@@ -75,7 +77,8 @@ class Names:
 class RealHost:
     """Give several hosts one `loop`, such as the first one's, and running any of them runs them all."""
 
-    def __init__(self, run: Run, loop: Loop | None = None) -> None:
+    def __init__(self, run: Run, loop: Loop | None = None, cards: Sequence[str] = ()) -> None:
+        """`cards` are the IP addresses of the network cards to listen on too, and to stripe links over."""
         self._owns_loop = loop is None
         self.loop = loop = loop or Loop()
         self.random = Random()
@@ -83,18 +86,22 @@ class RealHost:
         self.after, self.in_thread = loop.after, loop.in_thread
         self.watch, self.unwatch = loop.watch, loop.unwatch
         self.run, self.stop = loop.run, loop.stop
-        self._network = LinkContext(loop, run.link_key, contexts(run), run.config.run.lost_after_s)
+        self._network = LinkContext(
+            loop, run.link_key, contexts(run), run.config.run.lost_after_s, cards=Cards(cards)
+        )
         self._bulk_under_tls = run.config.run.tls == "all"
-        self._names = Names(loop)
+        self._names, self._detours = Names(loop), Detours(loop)
         self._listeners: list[Listener] = []
 
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
         link = SocketLink(self._network, address, receiver, tls=self._bulk_under_tls or not bulk)
         self._names.find(address, link.connect)
+        if "," in address:
+            self._detours.watch(link)
         return link
 
     def sockets(self) -> int:
-        return len(self._network.links)
+        return sum(len(link.striping.stripes) if link.striping else 1 for link in self._network.links)
 
     def listen(self, address: str, receiver: Receiver, *, limit: int, share_fd: int | None = None) -> str:
         """Returns the address as bound, which differs if the port was 0.
@@ -104,6 +111,12 @@ class RealHost:
         listener = Listener(self._network, address, receiver, limit, share_fd)
         self._listeners.append(listener)
         return listener.address
+
+    def listen_on_cards(self, ip: str, receiver: Receiver, *, limit: int) -> str:
+        """As `listen`, at a free port of `ip` and of each network card. Returns an address of them all."""
+        ips = [ip, *self._network.cards.own]
+        bound = {each: self.listen(f"{each}:0", receiver, limit=limit) for each in dict.fromkeys(ips) if each}
+        return ",".join(bound.get(each, "") for each in ips)
 
     def listen_as(self, names: RoleNames, receiver: Receiver, *, limit: int, share_fd: int) -> None:
         """As `listen`, at each of a role's names on its node."""

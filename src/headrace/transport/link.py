@@ -13,20 +13,34 @@ import ssl
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Receiver
-from headrace.core.messages import Dismiss, Expelled, FeederJoin, Message, Redirect, StagerJoin, Unavailable
+from headrace.core.messages import (
+    AddStripe,
+    Dismiss,
+    Expelled,
+    FeederJoin,
+    FrameNumber,
+    Message,
+    Redirect,
+    StagerJoin,
+    Unavailable,
+    WantStripes,
+)
 from headrace.transport import sockets
+from headrace.transport.cards import Cards, Connecting, NetworkPath
 from headrace.transport.frames import READ_BYTES, BadFrame, Inbox, Outbox
 from headrace.transport.handshake import MAX_SIGNED_BYTES, Handshake, Refused, UnprovedGreetings
-from headrace.transport.link_threads import LinkThreads
 from headrace.transport.logs import ThrottledLog, log
 from headrace.transport.loop import Loop
 from headrace.transport.rate_caps import BULK_BYTES, Flow, RateCaps
+from headrace.transport.stripe import TcpStripe, Traffic, traffic_of
+from headrace.transport.striping import Striping, StripingContext
 from headrace.transport.tls import Contexts, Stream
 
 TICK_S = 0.25
@@ -37,6 +51,7 @@ READS_A_TURN, BYTES_A_TURN = 16, 1 << 20
 # Requests to join, and their short answers. They hold only ids, names, addresses and reasons, so they may be
 # signed rather than encrypted, in a handshake: see handshake.py.
 NEED_NO_SECRECY = (FeederJoin, StagerJoin, Redirect, Unavailable, Expelled, Dismiss)
+ONLY_FOR_THREADS = (WantStripes, FrameNumber)  # without threads a link stays one connection
 
 
 @dataclass
@@ -50,10 +65,13 @@ class LinkContext:
     complain: ThrottledLog = field(default_factory=ThrottledLog)
     links: set["SocketLink"] = field(default_factory=set)
     greetings: UnprovedGreetings = field(default_factory=UnprovedGreetings)
+    cards: Cards = field(default_factory=Cards)
     rate_caps: RateCaps = field(init=False)
+    striping: StripingContext = field(init=False)
 
     def __post_init__(self) -> None:
         self.rate_caps = RateCaps(self.loop)
+        self.striping = StripingContext(self.loop, self.cards, self.rate_caps)
 
 
 class SocketLink:
@@ -80,7 +98,10 @@ class SocketLink:
         self._finishing = self._awaits_room = self._will_read_on = self._ticking = self._held = False
         self._parked = False  # held, and not watched
         self._wants_threads = False
-        self._threads: LinkThreads | None = None  # once these have the socket, `_sock` is None
+        self._connecting: Connecting | None = None
+        self.paths: list[NetworkPath] = []  # by which it was dialled
+        self._path: NetworkPath | None = None  # the one that answered
+        self.striping: Striping | None = None  # once its threads have the socket, `_sock` is None
         self._ticks = 0
         network.links.add(self)
         self._keep_ticking()
@@ -90,7 +111,7 @@ class SocketLink:
 
     @property
     def backlog(self) -> int:
-        return self._threads.backlog if self._threads else self._outbox.nbytes
+        return self.striping.threads.backlog if self.striping else self._outbox.nbytes
 
     @property
     def received(self) -> int:
@@ -98,15 +119,17 @@ class SocketLink:
 
         A reading thread takes a payload in one system call, so then the kernel is asked.
         """
-        if self._threads:
-            with suppress(OSError):
-                self._received = max(self._received, sockets.tcp_info(self._threads.sock).bytes_received)
+        if self.striping:
+            self._received = max(self._received, sum(s.traffic().received for s in self.striping.stripes))
         return self._received
 
+    def traffic(self) -> Traffic:
+        """Of its first connection."""
+        return traffic_of(next(iter(self.striping.stripes)).sock if self.striping else self._sock)
+
     def send(self, message: Message, *payload: Any) -> None:
-        if self._sending and self._threads:
-            self._threads.send(message, payload)
-            self._watch_rate()
+        if self._sending and self.striping:
+            self.striping.send(message, payload)
         elif self._sending:
             self._outbox.add(message, payload)
             if self._outbox.nbytes >= BULK_BYTES:
@@ -132,27 +155,29 @@ class SocketLink:
 
         That happens at the next read, since this may be called in the middle of one.
         """
-        self._wants_threads = True
-        if self.proved:
+        if self.proved and not self._wants_threads:
             self._read_on_soon()
+        self._wants_threads = True
 
     def cancel(self, keep: Callable[[Message], bool]) -> None:
         """Withdraw queued frames. Without threads, frames are small and go straight to the kernel."""
-        if self._threads:
-            self._threads.cancel(keep)
+        if self.striping:
+            self.striping.threads.cancel(keep)
 
     def close(self) -> None:
         if self.closed:
             return
         self.closed, self._sending = True, False
         self._outbox.clear()
-        if self._threads:
-            self._threads.stop()
+        if self.striping:
+            self.striping.stop()
+        if self._connecting:
+            self._connecting.abandon()
         if self._sock is not None:
             self._loop.unwatch(self._sock.fileno())
             self._loop.unwatch_writable(self._sock.fileno())
             sockets.close(self._sock)
-        self._sock = self._inbox = self._handshake = self._steps = self._threads = None
+        self._sock = self._inbox = self._handshake = self._steps = self.striping = self._connecting = None
         self._network.links.discard(self)
         if self._tell_listener:
             self._tell_listener(self)
@@ -166,8 +191,8 @@ class SocketLink:
         elif self.proved:
             self._ticks = 0
             self._keep_ticking()
-            if self._threads:
-                self._threads.finish()
+            if self.striping:
+                self.striping.threads.finish()
             elif not self._outbox.nbytes:
                 self._shut(socket.SHUT_WR)
 
@@ -175,17 +200,13 @@ class SocketLink:
 
     def connect(self, endpoint: sockets.Endpoint | OSError) -> None:
         """Connect to the endpoint that the address was resolved to."""
-        if self.closed:
-            return
-        try:
-            if isinstance(endpoint, OSError):
-                raise OSError(*endpoint.args)
-            self._sock = sock = sockets.connect(endpoint, self._network.lost_after_s)
-        except OSError as error:
-            log.debug("Cannot dial %s: %s", self.peer, error)
-            self._loop.after(0, self._go_down)
+        if isinstance(endpoint, OSError):
+            self._loop.after(0, partial(self.go_down, endpoint))
+        elif "," in self.peer:  # its owner may yet ask for threads
+            order = partial(self._network.cards.in_order, self.peer, endpoint)
+            self._loop.soon(lambda: self._connect_by(order(prefer_cards=self._wants_threads)))
         else:
-            self._loop.watch_writable(sock.fileno(), lambda: self._on_connected(sock))
+            self._connect_by([NetworkPath(endpoint)])
 
     def accept(self, sock: socket.socket, share_fd: int | None, tell: Callable[["SocketLink"], None]) -> None:
         """`tell` is called once the link is proved, and once it is closed."""
@@ -208,18 +229,16 @@ class SocketLink:
         if overdue:
             self._refuse("it stayed silent while others were waiting")
 
-    def _on_connected(self, sock: socket.socket) -> None:
-        if self.closed:
-            return
-        self._loop.unwatch_writable(sock.fileno())
-        try:
-            sockets.check_connected(sock)
-        except OSError as error:
-            self._go_down(error)
-        else:
-            self._handshake = Handshake(sock, self._network.key)
-            tls = self._network.tls.dialer if self._dials_with_tls else None
-            self._begin(sock, self._handshake.dial(tls, self._frames_to_sign()))
+    def _connect_by(self, paths: list[NetworkPath]) -> None:
+        if not self.closed:
+            self.paths, calls = paths, (self._on_connected, self.go_down)
+            self._connecting = Connecting(self._loop, paths, self._network.lost_after_s, *calls)
+
+    def _on_connected(self, sock: socket.socket, path: NetworkPath) -> None:
+        self._sock, self._path, self._connecting = sock, path, None
+        self._handshake = Handshake(sock, self._network.key)
+        tls = self._network.tls.dialer if self._dials_with_tls else None
+        self._begin(sock, self._handshake.dial(tls, self._frames_to_sign()))
 
     def _begin(self, sock: socket.socket, steps: Iterator[None]) -> None:
         self._steps = steps
@@ -238,14 +257,14 @@ class SocketLink:
             if self._tell_listener and not self._handshake.greeted:
                 self._refuse("it hung up without a greeting")
             else:
-                self._go_down(error)
+                self.go_down(error)
         else:
             self._on_handshake_ended(self._handshake)
 
     def _on_handshake_ended(self, handshake: Handshake) -> None:
         if handshake.answer:
             self._deliver_signed(handshake.answer)
-            self._go_down("the peer answered and hung up")
+            self.go_down("the peer answered and hung up")
         elif handshake.request and self._tell_listener:
             self._deliver_signed(handshake.request)
             if self._finishing and (answer := self._frames_to_sign()):
@@ -297,13 +316,12 @@ class SocketLink:
         elif self._tell_listener and not self.proved:
             self._refuse("it did not finish the handshake in time")
         else:
-            self._go_down("timed out")
+            self.go_down("timed out")
 
     # Carrying frames.
 
     def _watch_rate(self) -> None:
-        sock = self._threads.sock if self._threads else self._sock
-        if self.proved and sock is not None and sock.family != socket.AF_UNIX:
+        if self.proved and (sock := self._sock) is not None and sock.family != socket.AF_UNIX:
             self._network.rate_caps.watch(sock, self._flow)
 
     def _write(self) -> None:
@@ -335,12 +353,12 @@ class SocketLink:
         # uvloop reports a failed socket only once. So never count on being called again: read until
         # the socket says that it is empty, or else book another turn.
         self._will_read_on = False
-        if self._wants_threads and self._sock and self._inbox and self._sending:
-            return self._start_threads(self._sock, self._inbox)
         allowance = BYTES_A_TURN
         for _ in range(READS_A_TURN):
             if (sock := self._sock) is None:
                 return
+            if self._inbox and self._is_due_for_threads():
+                return self._start_threads()
             if self._held:
                 self._parked = True
                 return self._loop.unwatch(sock.fileno())
@@ -351,11 +369,11 @@ class SocketLink:
             except ssl.SSLError as error:
                 return self._refuse(f"TLS rejected what it sent ({error.reason})")
             except OSError as error:
-                return self._go_down(error)
-            if not count:
-                return self._go_down("the peer hung up")
+                return self.go_down(error)
             self._received += count
             self._deliver()
+            if not count:
+                return self.go_down("the peer hung up")
             allowance -= count
             if allowance <= 0:
                 break
@@ -367,7 +385,7 @@ class SocketLink:
             self._loop.soon(self._read)
 
     def _deliver(self) -> None:
-        while self._inbox:
+        while self._inbox and not self._is_due_for_threads():
             try:
                 arrived = self._inbox.pop(self._place)
             except BadFrame as error:
@@ -376,8 +394,11 @@ class SocketLink:
                 return self._refuse("there is no memory for what it would send")
             if arrived is None or not self._inbox:  # `place` may have closed the link
                 return
-            self._known = True
-            self.receiver.on_message(self, *arrived)
+            if not self._known and isinstance(arrived[0], AddStripe):
+                return self._join(arrived[0])
+            if not isinstance(arrived[0], ONLY_FOR_THREADS):
+                self._known = True
+                self.receiver.on_message(self, *arrived)
             del arrived  # so that its memory can take the next payload
 
     def _place(self, message: Message, nbytes: int) -> Bytes:
@@ -386,12 +407,41 @@ class SocketLink:
 
     # Carrying frames on threads.
 
-    def _start_threads(self, sock: Stream, inbox: Inbox) -> None:
-        self._loop.unwatch(sock.fileno())
-        self._loop.unwatch_writable(sock.fileno())
-        outbox, self._outbox, self._sock, self._inbox = self._outbox, Outbox(), None, None
-        calls = self._place_for_thread, self._on_frame, self._on_threads_ended
-        self._threads = LinkThreads(self._loop, sock, inbox, outbox, *calls)
+    @property
+    def card(self) -> str:
+        return self._path.card if self._path else self.peer.rpartition(":")[0]
+
+    def become_stripe(self) -> TcpStripe:
+        stripe = self._give_up_socket()
+        self.close()
+        return stripe
+
+    def _is_due_for_threads(self) -> bool:
+        return self._wants_threads and self.proved and self._sending
+
+    def _start_threads(self) -> None:
+        paths = self._network.cards.to_stripe_over(self.peer, self._path) if self._path else []
+        calls = self.dial_beside, self._place_for_thread, self._on_frame, self._on_threads_ended
+        self.striping = Striping(self._network.striping, self._give_up_socket(), paths, *calls)
+
+    def _give_up_socket(self) -> TcpStripe:
+        assert self._sock and self._inbox
+        self._loop.unwatch(self._sock.fileno())
+        self._loop.unwatch_writable(self._sock.fileno())
+        stripe = TcpStripe(self._sock, self._inbox, self._outbox, self.card)
+        self._outbox, self._sock, self._inbox = Outbox(), None, None
+        return stripe
+
+    def dial_beside(self, path: NetworkPath, receiver: Receiver) -> "SocketLink":
+        link = SocketLink(self._network, self.peer, receiver, tls=self._dials_with_tls)
+        link._connect_by([path])
+        return link
+
+    def _join(self, asked: AddStripe) -> None:
+        if self.proved and (joined := self._network.striping.named.get(asked.link)):
+            joined.admit(self, asked)
+        else:
+            self.go_down("it would join a link that is gone")
 
     def _place_for_thread(self, message: Message, nbytes: int) -> Bytes:
         if self.closed or self._finishing:
@@ -409,7 +459,7 @@ class SocketLink:
         if isinstance(failure, BadFrame | ssl.SSLError | MemoryError):
             self._refuse(str(failure) or "there is no memory for what it would send")
         elif failure is None or isinstance(failure, OSError):
-            self._go_down(failure or "the peer hung up")
+            self.go_down(failure or "the peer hung up")
         else:
             raise failure
 
@@ -431,9 +481,9 @@ class SocketLink:
             self._inbox = None  # whatever else it says is thrown away
             self._stop_sending()
         else:
-            self._go_down(reason)
+            self.go_down(reason)
 
-    def _go_down(self, why: object = "it never came up") -> None:
+    def go_down(self, why: object = "it never came up") -> None:
         if not self.closed:
             log.debug("The link with %s is down: %s", self.peer, why)
             self.close()

@@ -1,135 +1,160 @@
-"""Two threads that carry one link's frames, each blocking in the kernel, outside the interpreter lock.
+"""The threads that carry one link's frames: two for each stripe, blocking outside the interpreter lock.
 
-This is the only code that moves the bytes of a large model between nodes, so another transport, such as RDMA,
-would replace just this. The threads decide nothing: the reader asks where a payload goes and hands each whole
-frame to the event loop, and the writer sends what the loop has queued. A peer that is paused blocks only the
-threads of its own link.
+The threads decide nothing. A reader asks where a payload goes, and hands each whole frame to the event loop.
+The writers share one queue, and whichever is free takes the next frame, so a faster stripe carries more. A
+peer that is paused blocks only the threads of its own link.
+
+A link that may have several stripes numbers its frames as they leave the queue. Payloads land in any order,
+and frames are delivered by their numbers. Nothing is sent twice: if one stripe breaks, the link is down.
 """
 
-import socket
 import threading
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from typing import Any
 
 from headrace.core.columns import Bytes
-from headrace.core.messages import Message
-from headrace.transport.frames import Inbox, Outbox
-from headrace.transport.loop import Loop
-from headrace.transport.tls import Stream
+from headrace.core.messages import FrameNumber, Message
+from headrace.transport.frames import BadFrame
+from headrace.transport.loop import Action, Loop
+from headrace.transport.stripe import Frame, Place, Stripe
 
-MOST_UNDELIVERED = 64  # frames that are read and wait for the loop; then the reader waits too
+MOST_UNDELIVERED = 64  # frames of one stripe that are read, and wait for the loop or for their turn
 
 
 class LinkThreads:
-    """Takes over a proved socket, with whatever was read from it or queued for it so far.
-
-    `place` is called on the reading thread. `deliver` and, once, `ended` are called on the loop.
-    """
+    """`place` is called on the reading threads; `deliver` and `ended` on the loop, until `stop`."""
 
     def __init__(
         self,
         loop: Loop,
-        sock: Stream,
-        inbox: Inbox,
-        outbox: Outbox,
-        place: Callable[[Message, int], Bytes],
+        place: Place,
         deliver: Callable[[Message, Bytes], None],
         ended: Callable[[Exception | None], None],
     ) -> None:
-        self._loop, self.sock, self._outbox = loop, sock, outbox
-        self._place, self._deliver, self._ended = place, deliver, ended
+        self._loop, self._place, self._deliver, self._ended = loop, place, deliver, ended
         self._changed = threading.Condition(threading.Lock())
-        self._queue: deque[tuple[Message, tuple[Any, ...], int]] = deque()
+        self._queue: deque[tuple[Frame, int]] = deque()
         self._queued_bytes = 0
-        self._finishing = self._stopped = False
-        self._running = 2
-        self._room = threading.Semaphore(MOST_UNDELIVERED)
-        sock.setblocking(True)
-        inbox.whole_payloads = isinstance(sock, socket.socket)
-        for name, work in ("reader", partial(self._read, inbox)), ("writer", self._write):
-            threading.Thread(target=self._run, args=(work,), name=f"headrace-{name}", daemon=True).start()
+        self._is_numbering = self._finishing = self._stopped = False
+        self._running: dict[Stripe, int] = {}  # how many of its threads are
+        self._next_to_send, self._next_to_deliver = 0, -1
+        self._early: dict[int, Action] = {}
 
     @property
     def backlog(self) -> int:
-        return self._queued_bytes + self._outbox.nbytes
+        return self._queued_bytes + sum(stripe.backlog for stripe in self._running)
 
-    def send(self, message: Message, payload: tuple[Any, ...]) -> None:
+    def number_frames(self) -> None:
+        """A second stripe may be added only once the peer has had a frame that was sent after this call."""
+        self._is_numbering = True
+
+    def add(self, stripe: Stripe) -> None:
+        self._running[stripe] = 2
+        for name, work in ("headrace-reader", self._read), ("headrace-writer", self._write):
+            threading.Thread(target=self._run, args=(work, stripe), name=name, daemon=True).start()
+
+    def send(self, message: Message, payload: tuple[Any, ...] = ()) -> None:
         nbytes = sum(memoryview(part).nbytes for part in payload) + 64  # and about this much for the message
         with self._changed:
-            if not self._stopped:
-                self._queue.append((message, payload, nbytes))
+            if not self._stopped and not self._finishing:
+                self._queue.append(((message, payload), nbytes))
                 self._queued_bytes += nbytes
                 self._changed.notify()
 
     def cancel(self, keep: Callable[[Message], bool]) -> None:
         with self._changed:
-            self._queue = deque(frame for frame in self._queue if keep(frame[0]))
-            self._queued_bytes = sum(nbytes for _, _, nbytes in self._queue)
+            self._queue = deque((frame, nbytes) for frame, nbytes in self._queue if keep(frame[0]))
+            self._queued_bytes = sum(nbytes for _, nbytes in self._queue)
 
     def finish(self) -> None:
         """Send what is queued, and then the end of the stream."""
         with self._changed:
             self._finishing = True
-            self._changed.notify()
+            self._changed.notify_all()
 
     def stop(self) -> None:
-        """Whichever thread ends last closes the socket, so its number is never reused under the other."""
+        """A stripe is closed by the last of its threads, so its number is never reused under the other."""
         with self._changed:
             self._stopped, self._queue, self._queued_bytes = True, deque(), 0
-            self._changed.notify()
-            if self._running:
-                with suppress(OSError):
-                    self.sock.shutdown(socket.SHUT_RDWR)
+            self._changed.notify_all()
+            for stripe, running in self._running.items():
+                if running:
+                    stripe.fence()
+        while self._early:
+            self._early.popitem()[1]()  # which now only frees its reader
 
-    def _run(self, work: Callable[[], None]) -> None:
+    def _run(self, work: Callable[[Stripe], None], stripe: Stripe) -> None:
         try:
-            work()
+            work(stripe)
         finally:
             with self._changed:
-                self._running -= 1
-                if not self._running:
-                    self.sock.close()
+                self._running[stripe] -= 1
+                if not self._running[stripe]:
+                    stripe.close()
 
-    def _read(self, inbox: Inbox) -> None:
+    def _read(self, stripe: Stripe) -> None:
         failure: Exception | None = None
+        room, number, end = threading.Semaphore(MOST_UNDELIVERED), None, None
         try:
-            while True:
-                while arrived := inbox.pop(self._place):
-                    self._room.acquire()
-                    self._loop.post(partial(self._hand_on, *arrived))
-                    del arrived  # so that its memory can take another payload
-                if self._stopped or not inbox.read(self.sock):
-                    break
+            while end is None and (arrived := stripe.read(self._place)):
+                if isinstance(mark := arrived[0], FrameNumber):
+                    if number is not None and mark.number <= number:
+                        raise BadFrame("its frames are out of order")
+                    number, end = mark.number, mark.number if mark.is_end else None
+                else:
+                    room.acquire()
+                    self._post(number, partial(self._hand_on, room, *arrived))
+                del arrived  # so that its memory can take another payload
         except Exception as error:
             failure = error.with_traceback(None)  # the traceback would keep a payload's memory alive
-        self._loop.post(partial(self._ended, failure))
+        self._post(end, partial(self._end, failure))
 
-    def _hand_on(self, message: Message, payload: Bytes) -> None:
-        self._room.release()
-        self._deliver(message, payload)
+    def _post(self, number: int | None, action: Action) -> None:
+        self._loop.post(action if number is None else partial(self._in_turn, number, action))
 
-    def _write(self) -> None:
-        outbox = self._outbox
+    def _in_turn(self, number: int, action: Action) -> None:
+        if self._next_to_deliver < 0:  # earlier ones were delivered before this end had threads
+            self._next_to_deliver = number
+        if self._stopped:
+            action()
+        else:
+            self._early[number] = action  # every stripe tells of the end, under the same number
+        while self._next_to_deliver in self._early:
+            self._next_to_deliver += 1
+            self._early.pop(self._next_to_deliver - 1)()
+
+    def _hand_on(self, room: threading.Semaphore, message: Message, payload: Bytes) -> None:
+        room.release()
+        if not self._stopped:
+            self._deliver(message, payload)
+
+    def _end(self, failure: Exception | None) -> None:
+        if not self._stopped:
+            self._ended(failure)
+
+    def _write(self, stripe: Stripe) -> None:
         try:
-            while outbox.nbytes or self._take_next():
-                outbox.write(self.sock)
-            self.sock.shutdown(socket.SHUT_WR)
+            stripe.write()  # what it had been given before
+            while frames := self._take_next():
+                stripe.write(*frames)
+                del frames  # a payload is let go as soon as it is sent
+            if self._is_numbering and not self._stopped:
+                stripe.write((FrameNumber(self._next_to_send, is_end=True), ()))
+            stripe.finish()
         except OSError:
-            outbox.clear()
-            with self._changed, suppress(OSError):
-                self._queue, self._queued_bytes = deque(), 0
-                self.sock.shutdown(socket.SHUT_RDWR)  # the reader then finds the link down, and says so
+            self.cancel(lambda _: False)  # the reader finds the link down, and says so
 
-    def _take_next(self) -> bool:
+    def _take_next(self) -> list[Frame]:
         with self._changed:
             while not self._queue:
                 if self._stopped or self._finishing:
-                    return False
+                    return []
                 self._changed.wait()
-            message, payload, nbytes = self._queue.popleft()
+            frame, nbytes = self._queue.popleft()
             self._queued_bytes -= nbytes
-        self._outbox.add(message, payload)
-        return True
+            if not self._is_numbering:
+                return [frame]
+            self._next_to_send += 1
+            return [(FrameNumber(self._next_to_send - 1), ()), frame]

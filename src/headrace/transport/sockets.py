@@ -1,5 +1,5 @@
 """Socket helpers: resolving addresses, listening, connecting, and the options that every socket gets. An
-address is "host:port" or "@abstract".
+address is "host:port" or "@abstract". A stager's may go on with those of its network cards: see cards.py.
 """
 
 import errno
@@ -18,9 +18,10 @@ from headrace.transport.tls import Stream
 BACKLOG = 8192  # the kernel lowers it to net.core.somaxconn
 LOCAL_BUFFER_BYTES = 4 << 20  # and this to net.core.wmem_max
 _LAST_DATA_SENT = struct.Struct("44xI")  # in struct tcp_info
-_TCP_INFO = struct.Struct("16xI4xI40xI48xQQ8xII")  # snd_mss, unacked, rtt, bytes_*, notsent_bytes, min_rtt
+_TCP_INFO = struct.Struct("3xB12xI4xI40xI48xQQ8xII")  # probes, mss, unacked, rtt, bytes_*, notsent, min_rtt
 # From Linux 6.15. By default a lost packet with none behind it is sent again only after 0.2 s.
 TCP_RTO_MIN_US, LEAST_RETRANSMIT_US = 45, 20_000
+IP_BIND_ADDRESS_NO_PORT = 24
 
 
 class TcpInfo(NamedTuple):
@@ -30,6 +31,7 @@ class TcpInfo(NamedTuple):
     bytes_received: int
     rtt_s: float
     least_rtt_s: float
+    probes: int = 0  # unanswered, of those that TCP makes while it cannot send
 
 
 class Endpoint(NamedTuple):
@@ -44,7 +46,7 @@ def resolve(address: str, *, look_up: bool = True) -> Endpoint:
     """
     if address.startswith("@"):
         return Endpoint(socket.AF_UNIX, "\0" + address[1:])
-    host, _, port = address.rpartition(":")
+    host, _, port = address.partition(",")[0].rpartition(":")
     if not port.isdecimal() or len(port) > 5 or int(port) > 65535:
         raise OSError(errno.EINVAL, "write the address as host:port")
     flags = 0 if look_up else socket.AI_NUMERICHOST
@@ -104,11 +106,14 @@ def listen(address: str) -> socket.socket:
     return sock
 
 
-def connect(endpoint: Endpoint, lost_after_s: float) -> socket.socket:
+def connect(endpoint: Endpoint, lost_after_s: float, source: str = "") -> socket.socket:
     """Begin to connect. Once the socket is writable, call `check_connected`."""
     sock = _new(endpoint.family)
     try:
         tune(sock, lost_after_s)
+        if source:
+            sock.setsockopt(socket.IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1)
+            sock.bind((source, 0))
         with suppress(BlockingIOError):
             sock.connect(endpoint.target)
     except OSError:
@@ -168,8 +173,8 @@ def unanswered_s(sock: Stream) -> float:
 def tcp_info(sock: Stream) -> TcpInfo:
     """Raises OSError if the socket is closed, or is not TCP. What an old kernel does not tell is 0."""
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size).ljust(_TCP_INFO.size, b"\0")
-    segment, segments, rtt_us, acked, received, unsent, least_us = _TCP_INFO.unpack(info)
-    return TcpInfo(segment * segments, unsent, acked, received, rtt_us / 1e6, least_us / 1e6)
+    probes, segment, segments, rtt_us, acked, received, unsent, least_us = _TCP_INFO.unpack(info)
+    return TcpInfo(segment * segments, unsent, acked, received, rtt_us / 1e6, least_us / 1e6, probes)
 
 
 def _new(family: socket.AddressFamily) -> socket.socket:

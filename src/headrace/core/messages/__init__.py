@@ -99,6 +99,7 @@ from headrace.core.messages.following import (
     WantHeldOut,
 )
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
+from headrace.core.messages.stripes import AddStripe, FrameNumber, WantStripes
 
 __all__ = [
     "ATTEMPT_BITS",
@@ -106,6 +107,7 @@ __all__ = [
     "PARTNERS",
     "Abandon",
     "Absent",
+    "AddStripe",
     "Announcement",
     "Answer",
     "Ask",
@@ -132,6 +134,7 @@ __all__ = [
     "FileChunk",
     "Follow",
     "Following",
+    "FrameNumber",
     "GoBack",
     "Gradient",
     "GroupReport",
@@ -187,6 +190,7 @@ __all__ = [
     "WantPast",
     "WantSlices",
     "WantSnapshot",
+    "WantStripes",
     "WantTrace",
     "WantUpdates",
     "Withdrawn",

@@ -92,6 +92,8 @@ class GradientLinks(Receiver):
         stale = {stager for stager, since in self._suspected_since.items() if view.clock() - since > STALE_S}
         for link, peer in list(self._peers.items()):
             view.slices_from.look(link, peer)
+            if view.uses_threads:  # the link may be older than our knowledge of the model
+                link.use_threads()
             if (
                 link.backlog > limit
                 or peer in stale
