@@ -100,6 +100,7 @@ from headrace.core.messages.following import (
     WantHeldOut,
 )
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
+from headrace.core.messages.stripes import AddStripe, FrameNumber, WantStripes
 
 __all__ = [
     "ATTEMPT_BITS",
@@ -107,6 +108,7 @@ __all__ = [
     "PARTNERS",
     "Abandon",
     "Absent",
+    "AddStripe",
     "Announcement",
     "Answer",
     "Ask",
@@ -133,6 +135,7 @@ __all__ = [
     "FileChunk",
     "Follow",
     "Following",
+    "FrameNumber",
     "GoBack",
     "Gradient",
     "GroupReport",
@@ -188,6 +191,7 @@ __all__ = [
     "WantPast",
     "WantSlices",
     "WantSnapshot",
+    "WantStripes",
     "WantTrace",
     "WantUpdates",
     "Withdrawn",
