@@ -36,7 +36,8 @@ from headrace.core.messages.rounds import (
     WantSlices,
     Withdrawn,
 )
-from headrace.core.messages.status import Absent, Announcement, GroupReport, StagerPulse, Status
+from headrace.core.messages.status import Absent, Announcement, StagerPulse, Status
+from headrace.core.messages.rows import GroupReport
 from headrace.core.messages.catch_up import (
     LoggedUpdate,
     Snapshot,
@@ -99,6 +100,7 @@ from headrace.core.messages.following import (
     WantHeldOut,
 )
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
+from headrace.core.messages.stripes import AddStripe, FrameNumber, WantStripes
 
 __all__ = [
     "ATTEMPT_BITS",
@@ -106,6 +108,7 @@ __all__ = [
     "PARTNERS",
     "Abandon",
     "Absent",
+    "AddStripe",
     "Announcement",
     "Answer",
     "Ask",
@@ -132,6 +135,7 @@ __all__ = [
     "FileChunk",
     "Follow",
     "Following",
+    "FrameNumber",
     "GoBack",
     "Gradient",
     "GroupReport",
@@ -187,6 +191,7 @@ __all__ = [
     "WantPast",
     "WantSlices",
     "WantSnapshot",
+    "WantStripes",
     "WantTrace",
     "WantUpdates",
     "Withdrawn",
