@@ -13,7 +13,7 @@ from headrace.trainer.state import replica as replicas
 from tests.trainer.test_sweep import Pair, arrive
 
 pytestmark = pytest.mark.skipif(not rules.NATIVE, reason="the kernel is for x86-64 with AVX2")
-LARGE = {0, 4, 5}  # the parameters that the kernel can step
+LARGE = {0, 4, 5, 7}  # the parameters that the kernel can step
 
 
 @pytest.fixture

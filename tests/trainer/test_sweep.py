@@ -1,5 +1,6 @@
 """An optimizer that is stepped and hashed in pieces gives plain PyTorch's bits, and the same digest."""
 
+import random
 from functools import partial
 
 import numpy as np
@@ -45,7 +46,7 @@ class Pair:
             change(model)
             groups = [{"params": [*model][:3], "lr": 0.03}, {"params": [*model][3:-1]}, {"params": model[-1]}]
             if kind is not optim.SGD:
-                groups[0]["betas"], groups[2]["betas"] = (0.6, 0.9), (0.4, 0.9)
+                groups[0]["betas"], groups[2]["betas"] = (0.6, 0.9), (0.0, 0.9)
             optimizer = kind(groups, **options)
             return model, optimizer, schedule and schedule(optimizer)
 
@@ -167,7 +168,7 @@ def overlapping(model):
     model[3].data = model[4].data[:5]
 
 
-@pytest.mark.parametrize(("change", "swept"), [(transposed, {4, 5}), (overlapping, set())])
+@pytest.mark.parametrize(("change", "swept"), [(transposed, {4, 5, 7}), (overlapping, set())])
 def test_other_layouts_are_stepped_whole(change, swept, pieces):
     pair = Pair(change=change, fused=True)
     for number in range(3):
@@ -199,3 +200,35 @@ def test_a_bit_that_flips_after_its_piece_was_hashed_fails_the_check(is_digested
     assert not is_digested or pair.replica.digest() == held
     pair.own[0][0].data.view(torch.int32)[-1, -1].bitwise_xor_(1)
     assert pair.replica.check_digest() != held != pair.replica.digest()
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_random_settings_and_awkward_values_give_plain_pytorchs_bits(seed, monkeypatch):
+    """Many short tensors, so that the ends of PyTorch's vectors meet zeros of both signs and denormals."""
+    monkeypatch.setattr(sweep, "LEAST_BYTES", 0)
+    draw, pick = np.random.default_rng(seed), random.Random(seed).choice
+
+    def awkward(count):
+        return (draw.standard_normal(count) * draw.choice([0, 0, 1e-42, 1e-21, 1, 1, 1e9], count)).astype(
+            "f4"
+        )
+
+    kind, way = pick(rules.KNOWN), pick([{}, {"fused": True}, {"fused": True}, {"foreach": True}])
+    options = {"lr": pick([0, 1e-3, 0.7]), "weight_decay": pick([0, 0.01]), **way}
+    if kind is optim.SGD:
+        options |= {"momentum": pick([0, 0.9]), "dampening": pick([0, 0.5])}
+    else:
+        options |= {"betas": (pick([0.0, 0.3, 0.5, 0.9, 0.9]), pick([0.0, 0.999])), "eps": pick([1e-8, 1])}
+    dtype = "f4" if "fused" in way else pick(["f4", "c8"])
+    firsts = [awkward(2 * count).view(dtype) for count in draw.integers(32, 400, 30)]
+    own, plain = (nn.ParameterList(map(torch.tensor, firsts)) for _ in range(2))
+    ours, theirs = (kind(model.parameters(), **options) for model in (own, plain))
+    replica = TorchReplica(own, ours, step_ahead=False)
+    for _ in range(4):
+        gradients = [awkward(first.nbytes // 4) for first in firsts]
+        for weight, gradient in zip(plain, gradients, strict=True):
+            weight.grad = torch.tensor(gradient.view(dtype))
+        theirs.step()
+        replica.apply(np.concatenate([*gradients, np.ones(len(firsts), "f4")]), 1.0)
+        assert device.digest([*own, ours.state_dict()]) == device.digest([*plain, theirs.state_dict()])
+        assert replica.digest() == device.digest(replica.state.digested())

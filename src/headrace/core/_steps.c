@@ -64,12 +64,15 @@ INLINE float moved(Rule rule, float w, float m, float root) {
 INLINE void adam(Rule rule, float *restrict w, float *restrict m, float *restrict v, float *restrict g, int n, int tail) {
     for (int i = 0; i < n - tail; i++) v[i] = fmaf(rule.take_square * g[i], g[i], v[i] * rule.keep_square);
     for (int i = n - tail; i < n; i++) v[i] = fmaf(v[i], rule.keep_square, rule.take_square * g[i] * g[i]);
+    /* From a half on, `lerp` starts from the gradient. */
+    if (rule.take < 0.5f) for (int i = 0; i < n; i++) m[i] = fmaf(rule.take, g[i] - m[i], m[i]);
+    else {
+        for (int i = 0; i < n - tail; i++) m[i] = fmaf(rule.take - 1, g[i] - m[i], g[i]);
+        for (int i = n - tail; i < n; i++) m[i] = fmaf(-(g[i] - m[i]), 1 - rule.take, g[i]);
+    }
     Run roots;
     if (rule.roots) rule.roots(n, v, roots, MKL_MODE);
-    for (int i = 0; i < n; i++) {
-        m[i] = fmaf(rule.take, g[i] - m[i], m[i]);
-        w[i] = moved(rule, w[i], m[i], rule.roots ? roots[i] : sqrtf(v[i]));
-    }
+    for (int i = 0; i < n; i++) w[i] = moved(rule, w[i], m[i], rule.roots ? roots[i] : sqrtf(v[i]));
 }
 
 INLINE void sgd(Rule rule, float *restrict w, float *restrict m, float *restrict g, int n) {

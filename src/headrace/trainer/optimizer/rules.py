@@ -57,11 +57,14 @@ def rule_for(kind: type, group: dict[str, Any], is_complex: bool, count: float) 
     numbers = [*(group[name] for name in TRIED_SETTINGS if name in group), *group.get("betas", ())]
     if not all(isinstance(each, int | float) for each in numbers) or any(map(group.get, NOT_REPRODUCED)):
         return None
-    if ("betas" in group) == (kind is SGD) or (kind is not SGD and group["betas"][0] <= 0.501):
-        return None  # from a half on, `lerp` has another formula
-    if 0 < group["weight_decay"] < 1e-30:
+    if ("betas" in group) == (kind is SGD) or 0 < group["weight_decay"] < 1e-30:
+        return None
+    is_hasty = kind is not SGD and np.float32(1 - group["betas"][0]) >= 0.5  # `lerp` then has another formula
+    # For these two the kernel gives a rare zero another sign, which the trial could miss.
+    if (is_hasty and not group["fused"]) or (kind is SGD and group.get("fused")):
         return None
     switches = tuple((name, group.get(name)) for name in ("fused", "foreach", "decoupled_weight_decay"))
+    switches += (("betas", (0.3 if is_hasty else 0.8, 0.7)),)
     zeros = tuple(name for name in ("weight_decay", "momentum") if group.get(name) == 0)
     way = _way_that_matches(kind, switches, zeros, is_complex)
     return way and _rule(kind, group, is_complex, count, way)
@@ -99,7 +102,8 @@ def _way_that_matches(
     draw, dtype = np.random.default_rng(0), np.complex64 if is_complex else np.float32
 
     def random(length: int) -> torch.Tensor:
-        return torch.from_numpy(draw.standard_normal(length << is_complex, np.float32).view(dtype))
+        values = draw.standard_normal(length << is_complex, np.float32)
+        return torch.from_numpy((values * (draw.random(len(values)) < 0.6)).view(dtype))  # zeros have signs
 
     def arrays() -> list[list[Any]]:
         written = [[each, *(optimizer.state[each][name] for name in moments_of(group))] for each in weights]
@@ -108,7 +112,7 @@ def _way_that_matches(
     weights, gradients = ([*map(random, TRIED_LENGTHS)] for _ in range(2))
     optimizer = kind(weights)
     group = optimizer.param_groups[0]
-    tried = TRIED_SETTINGS | {"betas": (0.8, 0.7)} | dict(switches) | dict.fromkeys(zeros, 0)
+    tried = TRIED_SETTINGS | dict(switches) | dict.fromkeys(zeros, 0)
     group.update({name: value for name, value in tried.items() if name in group})
     try:
         with optimizing.as_written(), torch.device("cpu"):
