@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import cast
 
 from msgspec import Raw, msgpack
+from msgspec.structs import replace
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
@@ -52,23 +53,32 @@ class Apportioning:
 
     def __init__(self, membership: Membership, rounds: Coordinator) -> None:
         self._membership, self._rounds, self._pairing = membership, rounds, Handovers()
-        self.wanted, self.handovers, self.laggards = dict[int, float](), dict[int, list[int]](), set[int]()
+        self.orders: list[SampleOrders] = []  # by row
         self.consumers = 0
         self._grounds: object = None
         self._due_at = 0.0
 
-    def update(self, admission: Admission, last_samples: bool, now: float) -> None:
+    def update(self, admission: Admission, last_samples: bool, phase: Phase, now: float) -> None:
         rounds, sidelined = self._rounds, self._rounds.sidelined()
-        grounds = rounds.layout.epoch, rounds.suspected, sidelined, last_samples
+        grounds = rounds.layout.epoch, rounds.suspected, sidelined, last_samples, admission.stocks, phase
         if grounds == self._grounds and now < self._due_at:
             return
         self._grounds, self._due_at = grounds, now + self._membership.reading_gap_s
         statuses = {status.stager: status for status in rounds.statuses()}
-        self.laggards = sidelined | find_laggards(statuses) if last_samples else set()
-        self.handovers = self._pairing.update(statuses, admission.stocks, self.laggards, now)
-        self.wanted = admission.demand_weights(
-            {s: each for s, each in statuses.items() if s not in sidelined}
-        )
+        laggards = sidelined | find_laggards(statuses) if last_samples else set()
+        handovers = self._pairing.update(statuses, admission.stocks, laggards, now)
+        wanted = admission.demand_weights({s: each for s, each in statuses.items() if s not in sidelined})
+        self.orders = [
+            SampleOrders(
+                last_samples=last_samples,
+                demand_weights={member: wanted[member] for member in members if member in wanted},
+                handovers={member: handovers[member] for member in members if member in handovers},
+                laggards=tuple(member for member in members if member in laggards),
+                burst_bytes=admission.burst_bytes,
+                stocking=admission.stocking(members),
+            )
+            for members in ([member.id for member in group] for group in rounds.layout.groups)
+        ]
         self.consumers = sum(status.node.trainers > 0 for status in statuses.values())
 
 
@@ -168,8 +178,7 @@ class Broadcaster(Receiver):
         if not commit_log.is_starting_afresh:  # I13: no stager acts on first weights that may never land
             self._restore = commit_log.log_state.restore
         sharing = self._sharing
-        sharing.update(admission, last_samples, now)
-        wanted, handovers, laggards = sharing.wanted, sharing.handovers, sharing.laggards
+        sharing.update(admission, last_samples, commit_log.pointer.phase, now)
         undo_at = commit_log.log_state.stop_undo_at
         past = commit_log.log_state.past.for_stagers(
             sharing.consumers,
@@ -208,7 +217,7 @@ class Broadcaster(Receiver):
                 round=RoundOrders(
                     suspected=suspected,
                     relieved=relieved,
-                    returning=tuple(member for member in members if member in returning),
+                    returning=tuple(filter(returning.__contains__, members)),
                     plan=rounds.plan_for(g),
                     cutoff=rounds.cutoff,
                     closes_in_s=rounds.round.closes_in_s(now),
@@ -243,16 +252,7 @@ class Broadcaster(Receiver):
                     leave_answers={each: leave_answers[each] for each in leavers if each in leave_answers},
                 ),
                 joining=JoiningTerms(error=error, model_may_change=model_may_change, weights=weights),
-                samples=SampleOrders(
-                    last_samples=last_samples,
-                    trains_on=trains_on,
-                    demand_weights={member: wanted[member] for member in members if member in wanted},
-                    handovers={member: handovers[member] for member in members if member in handovers},
-                    laggards=tuple(member for member in members if member in laggards),
-                    burst_bytes=admission.burst_bytes,
-                    stocking=admission.stocking(members),
-                    past=past,
-                ),
+                samples=replace(sharing.orders[g], trains_on=trains_on, past=past),
             )
             for relay in chosen:
                 link = self.links[relay]

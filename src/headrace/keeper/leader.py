@@ -119,8 +119,7 @@ from headrace.storage.repair import CheckpointRepair
 log = logging.getLogger(__name__)
 
 TICK_S = 0.02
-# A survey reads every stager's status, so in a large grid the next one waits for so long a stager.
-SURVEY_GAP_S, REVIEW_GAP_S = 1e-5, 4e-5  # when reports call for one, and when only the time does
+REVIEW_GAP_S = 6e-5  # for each stager, since a review passes over them all
 UNCALLED_S = 2.0
 MAKE_WAY_AFTER_S = 60.0  # of leading with a hung disk
 HUNG_DISK = "a copy of the checkpoint: mend the disk of keeper {}, which hangs, or start the other keepers"
@@ -233,7 +232,7 @@ class Leader:
         self._checkpoint_links: CheckpointLinks | None = None
         self._phase = commit_log.pointer.phase  # as last published
         self._feeders_due_at = self._confirmed_at = self._called_at = self._unpacked_at = 0.0
-        self._survey_due_at = self._review_due_at = float("-inf")
+        self._review_due_at = float("-inf")
         self._checking_since = float("inf")  # see _has_checked_last_commit
         self._leavers = Leavers(commit_log, self._has_looked)
 
@@ -333,11 +332,17 @@ class Leader:
             self._serving, self._reopen = True, False
             self._step_rounds(Review(self._is_frozen))
             self._tick()
-        elif self._step_rounds(Review(self._is_frozen)) or phase is not self._phase:
+        elif self._review_published() or phase is not self._phase:
             self._announce()
             if phase is not self._phase or not self._admission.crowded:
                 self._admission.broadcast()
         self._phase = phase
+
+    def _review_published(self) -> bool:
+        """A large grid has a segment for each version's receipts, and its reviews can wait for their turn."""
+        published, rounds = self.commit_log.published, self._rounds
+        is_news = published is not None and published.layout.epoch != rounds.layout.epoch
+        return (is_news or not self._membership.is_large) and self._step_rounds(Review(self._is_frozen))
 
     def _on_decided(self) -> None:
         self._gaps.look(self._is_frozen)
@@ -346,12 +351,9 @@ class Leader:
             self._unpack()
         self._step_rounds_and_announce(VersionDecided())
 
-    def _on_woken(self) -> None:
-        if (wait_s := self._survey_due_at - self._host.now()) > 0:
-            return self._host.after(wait_s, self._on_woken)
-        self._step_rounds_and_announce(SurveyDue(self._is_frozen))
-        if self._membership.is_large:
-            self._survey_due_at = self._host.now() + SURVEY_GAP_S * len(self._membership.seen)
+    def _on_woken(self, at: float) -> None:
+        if self._rounds.awaits_wake(at) or not self._membership.is_large:
+            self._step_rounds_and_announce(SurveyDue(self._is_frozen))
 
     def _tick(self) -> None:
         self._host.after(min(TICK_S, self._membership.heartbeat_s / 2), self._tick)
@@ -465,7 +467,7 @@ class Leader:
                     self.writer.submit(effect, self._announce)
                 # Timers.
                 case Wake(at):
-                    self._host.after(max(0.0, at - self._clock()), self._on_woken)
+                    self._host.after(max(0.0, at - self._clock()), partial(self._on_woken, at))
                 case Soon(event):
                     self._host.after(0, partial(self._step_rounds_and_announce, event))
                 # Links and files.

@@ -19,6 +19,7 @@ class RowSummary(Struct, array_like=True, eq=False):
     offers: list[tuple[int, list[PartialSum], list[Announcement]]]  # that build on it, each with its stager
     unannounced: int  # trainers that are expected to offer one too
     expected_later: int  # trainers that a round on a later version should expect
+    unsealed: int  # of the offers
     has_gradients: bool
     computes_s: list[float]
     missing_rounds: list[Status]
@@ -27,7 +28,7 @@ class RowSummary(Struct, array_like=True, eq=False):
     @staticmethod
     def of(statuses: list[Status]) -> "RowSummary":
         row = RowSummary(
-            max((status.version for status in statuses), default=-1), [], 0, 0, False, [], [], []
+            max((status.version for status in statuses), default=-1), [], 0, 0, 0, False, [], [], []
         )
         for status in statuses:
             own = status.gradients
@@ -39,6 +40,7 @@ class RowSummary(Struct, array_like=True, eq=False):
                 row.unannounced += max(0, own.working - sum(each.trainers for each in own.announced))
                 if own.partials or own.announced:
                     row.offers.append((status.stager, own.partials, own.announced))
+                    row.unsealed += len(own.announced)
             row.has_gradients |= bool(own.working or own.announced or own.partials)
             if own.compute_s:
                 row.computes_s.append(own.compute_s)

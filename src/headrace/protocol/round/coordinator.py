@@ -47,6 +47,7 @@ from headrace.protocol.round.waiting import Waiting
 from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine, StatusesHeard
 
 LONGEST_BATCH_S = 1e6
+GATHERING_S_A_STAGER = 2e-5
 
 
 # Events. `frozen` is true while no update may be made: the run is closing, or a retrain is taking it over.
@@ -203,6 +204,10 @@ class Coordinator:
         seen, members = self._membership.seen, self._membership.members
         return [each.status for stager, each in seen.items() if each.status and stager in members]
 
+    def awaits_wake(self, at: float) -> bool:
+        """False if an earlier `Wake` has taken the place of this one."""
+        return at == self._wake_at
+
     def is_pacing_due(self, now: float) -> bool:
         """Whether batches and speeds are judged anew at this version. That reads every status."""
         return now >= self._paced_at + self._membership.reading_gap_s
@@ -307,8 +312,10 @@ class Coordinator:
                 case Broadcast():
                     effects.append(effect)
                 case Wake(at) if at < self._wake_at:
-                    self._wake_at = at
-                    effects.append(effect)
+                    at += 0.0 if isinstance(event, Surveyed) else self._gathering_s()
+                    if at < self._wake_at:
+                        self._wake_at = at
+                        effects.append(Wake(at))
                 case RecordState():
                     effects += self._record_state(now)
                 case FileReceipts(partials):
@@ -321,6 +328,13 @@ class Coordinator:
                     self._turnout = self._count_turnout(partials)
                     effects.append(Propose(*self._annotated(decision, partials)))
         return effects
+
+    def _gathering_s(self) -> float:
+        """A survey passes over every gradient. So in a large grid news waits for more, unless it is the last."""
+        if not self._membership.is_large or self.round.phase is RoundPhase.SUMMING:
+            return 0.0
+        is_last = self._rows.are_all_in(self.version, sealed=self.round.planned is not None)
+        return 0.0 if is_last else GATHERING_S_A_STAGER * len(self._membership.seen)
 
     def _annotated(self, decision: Decision, partials: list[PartialSum]) -> tuple[Decision, list[PartialSum]]:
         previous = self._commit_log.pointer.decision

@@ -106,7 +106,7 @@ class RoundDeadline:
         self._heavy.hear(candidates.open, self._grace_s, now)
         heavy_at = [self._due_at[p] for p in self._heavy.awaited_until if p in candidates.stagers]
         self._usual_due_at = max([statistics.median_high(due_at), *heavy_at]) if due_at else None
-        trainers = max(1, candidates.trainers_in(candidates.stagers) + candidates.unannounced)
+        trainers = max(1, candidates.trainers + candidates.unannounced)
         worst_s = self._history.lateness.worst_of(trainers)
         self._spread_s = max(self._least_grace_s, survey.answer_s, SLIP_SHARE * self.compute_s, worst_s)
         self._gradient_s = self.compute_s / trainers

@@ -162,6 +162,7 @@ class Round:
                 if announced.state == survey.state:
                     found.open[announced.id], found.stagers[announced.id] = announced, stager
                     found.submitted += announced.submitted
+        found.trainers = found.trainers_in(found.stagers)
         return found
 
     def _is_void(self, partial: PartialSum) -> bool:

@@ -61,6 +61,14 @@ class Rows:
         self._left_out = left_out
         return [self._summaries.get(row) or self._sum_up(row) for row in range(len(self._numbers))]
 
+    def are_all_in(self, base: int, sealed: bool) -> bool:
+        """Whether every trainer that is expected has begun on this version, or is `sealed` too."""
+        rows = (self._summaries.get(row) or self._sum_up(row) for row in reversed(range(len(self._numbers))))
+        return not any(
+            row.unannounced or (sealed and row.unsealed) if row.version == base else row.expected_later
+            for row in rows
+        )
+
     def _sum_up(self, row: int) -> RowSummary:
         known = self._numbers[row]
         unpacked = (s for each in self._packed.get(row, ()) for s in each.unpack())

@@ -34,6 +34,7 @@ class Candidates:
     stagers: dict[int, int] = field(default_factory=dict)  # of both kinds
     unannounced: int = 0  # trainers that are expected, but have not started
     submitted: int = 0  # gradients
+    trainers: int = 0  # in both kinds
     has_offers: bool = False  # some partial sum builds on this version, whether or not it can count
 
     def add(self, other: "Candidates") -> None:
@@ -42,6 +43,7 @@ class Candidates:
         self.stagers |= other.stagers
         self.unannounced += other.unannounced
         self.submitted += other.submitted
+        self.trainers += other.trainers
         self.has_offers |= other.has_offers
 
     def trainers_in(self, partials: Iterable[int]) -> int:
