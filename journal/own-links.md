@@ -53,3 +53,10 @@ The pace with faults at 25 M is still far from the target of 0.9. Among 64 nodes
 | From 4 on, together | 0.05 to 0.09 | 45% | 0.022 | 0.040 |
 
 We had guessed that heavy ranks drop more in a flood. It is the other way: of the heaviest fifth's samples 10.1% were used, and of the lightest fifth's 8.1%. Presumably theirs are still arriving when the rest have been evicted.
+
+## The second visit's questions, written before the machines were borrowed
+
+3. A link that is slow from the start has since been dealt with, in the model and in namespaces. Neither has 64 trainers of 25 M parameters on real TCP. Does a trainer now keep 0.9 of its pace with the three faults? What is the peer's goodput, given time to open its streams?
+4. Only if that holds: at 512 nodes with a link each, what is the pace, and does bug 747 show at 10 M parameters, now that the leader is no longer overwhelmed? 64 nodes did not show it before either, so they cannot say.
+
+The third needs 64 training machines of 2 cores, three keepers and one simulation machine. The fourth needs 512.

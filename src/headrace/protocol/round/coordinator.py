@@ -330,7 +330,7 @@ class Coordinator:
         return effects
 
     def _gathering_s(self) -> float:
-        """A survey passes over every gradient. So in a large grid news waits for more, unless it is the last."""
+        """A survey passes over every gradient. So a large grid's news waits for more, if any is due."""
         if not self._membership.is_large or self.round.phase is RoundPhase.SUMMING:
             return 0.0
         is_last = self._rows.are_all_in(self.version, sealed=self.round.planned is not None)
