@@ -14,6 +14,8 @@
 
 `transport/stripe.py` is what RDMA would implement: `write`, `read`, `finish`, `traffic`, `fence` and `close`. A test runs the threads over queues in place of sockets. Dialling and the rate caps still know that it is TCP.
 
+A receiver at first took the number of the first frame that it saw for the start. Only the order of the handshake made that safe, and the test over queues lost frames in two runs of five. It is now told where to start.
+
 Cards are named in `staging.cards`. Finding them unasked could put a run on a network that it should stay off.
 
 ## Two capped cards

@@ -51,7 +51,6 @@ READS_A_TURN, BYTES_A_TURN = 16, 1 << 20
 # Requests to join, and their short answers. They hold only ids, names, addresses and reasons, so they may be
 # signed rather than encrypted, in a handshake: see handshake.py.
 NEED_NO_SECRECY = (FeederJoin, StagerJoin, Redirect, Unavailable, Expelled, Dismiss)
-ONLY_FOR_THREADS = (WantStripes, FrameNumber)  # without threads a link stays one connection
 
 
 @dataclass
@@ -82,7 +81,7 @@ class SocketLink:
         self.receiver = receiver
         self.peer = peer
         self.proved = self.closed = False
-        self._received = 0
+        self._received = self._next_number = 0
         self._flow = Flow()
         self._network, self._loop = network, network.loop
         self._dials_with_tls = tls
@@ -396,7 +395,9 @@ class SocketLink:
                 return
             if not self._known and isinstance(arrived[0], AddStripe):
                 return self._join(arrived[0])
-            if not isinstance(arrived[0], ONLY_FOR_THREADS):
+            if isinstance(arrived[0], FrameNumber):
+                self._next_number = arrived[0].number + 1
+            elif not isinstance(arrived[0], WantStripes):  # without threads a link stays one connection
                 self._known = True
                 self.receiver.on_message(self, *arrived)
             del arrived  # so that its memory can take the next payload
@@ -422,7 +423,9 @@ class SocketLink:
     def _start_threads(self) -> None:
         paths = self._network.cards.to_stripe_over(self.peer, self._path) if self._path else []
         calls = self.dial_beside, self._place_for_thread, self._on_frame, self._on_threads_ended
-        self.striping = Striping(self._network.striping, self._give_up_socket(), paths, *calls)
+        self.striping = Striping(
+            self._network.striping, self._give_up_socket(), self._next_number, paths, *calls
+        )
 
     def _give_up_socket(self) -> TcpStripe:
         assert self._sock and self._inbox

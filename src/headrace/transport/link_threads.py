@@ -32,14 +32,16 @@ class LinkThreads:
         place: Place,
         deliver: Callable[[Message, Bytes], None],
         ended: Callable[[Exception | None], None],
+        first_number: int = 0,
     ) -> None:
+        """The numbers below `first_number` were read before this end had threads."""
         self._loop, self._place, self._deliver, self._ended = loop, place, deliver, ended
         self._changed = threading.Condition(threading.Lock())
         self._queue: deque[tuple[Frame, int]] = deque()
         self._queued_bytes = 0
         self._is_numbering = self._finishing = self._stopped = False
         self._running: dict[Stripe, int] = {}  # how many of its threads are
-        self._next_to_send, self._next_to_deliver = 0, -1
+        self._next_to_send, self._next_to_deliver = 0, first_number
         self._early: dict[int, Action] = {}
 
     @property
@@ -115,8 +117,6 @@ class LinkThreads:
         self._loop.post(action if number is None else partial(self._in_turn, number, action))
 
     def _in_turn(self, number: int, action: Action) -> None:
-        if self._next_to_deliver < 0:  # earlier ones were delivered before this end had threads
-            self._next_to_deliver = number
         if self._stopped:
             action()
         else:

@@ -92,6 +92,7 @@ class Striping(Receiver):
         self,
         context: StripingContext,
         first: TcpStripe,
+        first_number: int,
         paths: list[NetworkPath],
         dial: Callable[[NetworkPath, Receiver], JoiningLink],
         place: Place,
@@ -101,7 +102,7 @@ class Striping(Receiver):
         """The end that accepted the link has no `paths`. The last three are as for `LinkThreads`."""
         self._context, self._paths, self._dial = context, paths, dial
         self._deliver, self._ended = deliver, ended
-        self.threads = LinkThreads(context.loop, place, self._on_frame, ended)
+        self.threads = LinkThreads(context.loop, place, self._on_frame, ended, first_number)
         self.stripes: dict[TcpStripe, StripeHealth] = {}
         self._name = secrets.randbits(62) if paths else None
         self._joining: dict[Link, tuple[JoiningLink, str]] = {}  # with the card
