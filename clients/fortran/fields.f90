@@ -5,7 +5,7 @@ module headrace_fields
     use headrace_binding, only: c_field, max_axes
     implicit none
     private
-    public :: field_list, add_field, add_offsets, read_origin, mistake_in
+    public :: field_list, add_field, add_offsets, read_origin, mistake_in, is_in_doubt
 
     integer, parameter :: max_fields = 32, max_name = 255
     integer, parameter :: empty_or_unbounded = -1, none = 0, no_array = 1, bad_components = 3, no_last_bound = 4
@@ -22,7 +22,7 @@ module headrace_fields
     !> It points into itself, so it must have the TARGET attribute.
     type :: field_list
         integer(c_int) :: count, mistake  ! the first that was met
-        logical :: is_mesh  ! then it is not taken to be empty where that is in doubt, as particles are
+        logical :: may_be_unbounded(max_fields)  ! it is described as empty
         type(c_field) :: fields(max_fields)
         character(max_name + 2, c_char) :: names(max_fields)  ! with room to be too long, and refused
         integer(c_int64_t) :: strides(max_axes, max_fields)
@@ -74,8 +74,9 @@ contains
         list%fields(at)%name = c_loc(list%names(at))
 #ifdef FOR_GFORTRAN
         if (list%mistake == none .and. rank(array) > 0) call headrace_check_own(array, list%mistake)
-        if (list%mistake == empty_or_unbounded) list%mistake = merge(no_last_bound, none, list%is_mesh)
 #endif
+        list%may_be_unbounded(at) = list%mistake == empty_or_unbounded
+        if (list%may_be_unbounded(at)) list%mistake = none
     end subroutine
 
     !> `offsets` has one set, or several of one length, end to end. By default every array has the first.
@@ -115,6 +116,29 @@ contains
         if (axes > 0) call headrace_check_own(origin, list%mistake)
 #endif
     end subroutine
+
+    !> Whether an array may be unbounded, and nothing in the put says that it is empty: not `empty`, not its offsets,
+    !> which the library checks against its length, and not another array that surely has no samples.
+    logical function is_in_doubt(list, empty)
+        type(field_list), intent(in) :: list
+        logical, intent(in), optional :: empty
+        logical :: has_no_rows, is_ragged
+        integer :: at
+        is_in_doubt = .false.
+        if (present(empty)) then
+            if (empty) return
+        end if
+        do at = 1, list%count
+            has_no_rows = list%fields(at)%ndim > 0 .and. list%fields(at)%shape(1) == 0
+            is_ragged = c_associated(list%fields(at)%offsets)
+            if (list%may_be_unbounded(at)) then
+                is_in_doubt = is_in_doubt .or. .not. (has_no_rows .and. is_ragged)
+            else if (has_no_rows .and. .not. is_ragged) then
+                is_in_doubt = .false.
+                return
+            end if
+        end do
+    end function
 
     !> Blank unless the fields have a fault that the C library could not see.
     function mistake_in(list, component_axes) result(mistake)

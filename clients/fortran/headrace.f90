@@ -18,7 +18,7 @@ module headrace
         private
         type(c_ptr) :: handle = c_null_ptr
         logical :: has_given_up = .false.  ! a call without `stat` has failed
-        character(:), allocatable :: meshes  ! the kinds that have a `tile`, each between two nulls
+        logical :: has_doubt = .false.  ! such a put was refused, though its array may only have been empty
     contains
         procedure :: open => open_producer, close => close_producer, member => member_of
         procedure :: reserve, staged, free
@@ -139,10 +139,6 @@ contains
             json = c_text(attributes, "")
             declared%attributes = c_loc(json)
         end if
-        if (present(tile) .and. .not. is_mesh(self, kind)) then
-            if (.not. allocated(self%meshes)) self%meshes = c_null_char
-            self%meshes = self%meshes//c_text(kind, "")
-        end if
         if (fits) then
             call report(self, c_declare(self%handle, c_text(kind, ""), declared), stat, errmsg)
         else
@@ -164,6 +160,7 @@ contains
     !> `component_axes` says for each field how many of its last axes are components, as in `u(nx, ny, 3)`.
     !> With `offsets`, sample i of an array is `array(..., offsets(i) + 1 : offsets(i + 1))`. If the fields differ in
     !> that, `offsets` has several sets end to end, and `ragged` has the number of each field's, or 0 for none.
+    !> `empty` says that an array which looks empty is so. gfortran passes an empty `particles%x` just as it does `a(0:*)`.
     subroutine put_fields(self, step, name1, array1, name2, array2, name3, array3, name4, array4, name5, array5, &
                           name6, array6, name7, array7, name8, array8, name9, array9, name10, array10, &
                           name11, array11, name12, array12, name13, array13, name14, array14, name15, array15, &
@@ -171,7 +168,7 @@ contains
                           name21, array21, name22, array22, name23, array23, name24, array24, name25, array25, &
                           name26, array26, name27, array27, name28, array28, name29, array29, name30, array30, &
                           name31, array31, name32, array32, kind, origin, component_axes, offsets, ragged, &
-                          receipt, stat, errmsg)
+                          receipt, stat, errmsg, empty)
         class(headrace_producer), intent(inout) :: self
         class(*), intent(in) :: step
         character(*), intent(in), optional :: name1, name2, name3, name4, name5, name6, name7, name8, name9, name10, &
@@ -188,6 +185,7 @@ contains
         type(headrace_receipt), intent(out), optional :: receipt
         integer, intent(out), optional :: stat
         class(*), intent(inout), optional, target :: errmsg  ! a text among the arrays shifts the lengths of CHARACTER(*)
+        logical, intent(in), optional :: empty
         type(field_list), target :: list
         type(headrace_receipt) :: got
         character(:, c_char), allocatable, target :: name
@@ -204,7 +202,6 @@ contains
         end if
         list%count = 0
         list%mistake = 0
-        list%is_mesh = is_mesh(self, kind)
         call add_field(list, name1, array1, component_axes)
         call add_field(list, name2, array2, component_axes)
         call add_field(list, name3, array3, component_axes)
@@ -251,6 +248,8 @@ contains
         end if
         if (mistake_in(list, component_axes) /= "") then
             call fail(self, HEADRACE_BAD_ARGUMENT, trim(mistake_in(list, component_axes)), stat, message)
+        else if (is_in_doubt(list, empty)) then
+            call refuse_in_doubt(self, stat, message)
         else
             call report(self, c_put(self%handle, wide(step), named, placed, origin_axes, list%fields, list%count, got), &
                         stat, message)
@@ -281,6 +280,7 @@ contains
         integer(c_int) :: how
         how = finished
         if (present(abort)) how = merge(aborted, finished, abort)
+        if (self%has_doubt) how = aborted
         call report(self, c_close(self%handle, how), stat, errmsg)
     end subroutine
 
@@ -290,13 +290,6 @@ contains
         call c_free(self%handle)
         self%handle = c_null_ptr
     end subroutine
-
-    logical function is_mesh(self, kind)
-        class(headrace_producer), intent(in) :: self
-        character(*), intent(in), optional :: kind
-        is_mesh = allocated(self%meshes)
-        if (is_mesh) is_mesh = index(self%meshes, c_null_char//c_text(kind, "default")) > 0
-    end function
 
     !> An integer of any kind. Anything else becomes a number that every call refuses.
     pure integer(c_int64_t) function wide(number)
@@ -331,6 +324,22 @@ contains
         if (status == HEADRACE_OK) return
         call c_f_pointer(c_message(), letters, [c_length(c_message())])
         call fail(self, int(status), transfer(letters, repeat(" ", size(letters))), stat, errmsg)
+    end subroutine
+
+    !> A sound program meets this in mid-run, as a rank runs out of particles. So its later puts are still handed over.
+    subroutine refuse_in_doubt(self, stat, errmsg)
+        class(headrace_producer), intent(inout) :: self
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        character(*), parameter :: fix = "Tell `put` when an expression or a component is empty, as `empty=(n == 0)`, " &
+            //"or give an assumed-size array its last bound: gfortran passes both alike."
+        if (present(errmsg)) errmsg = fix
+        if (present(stat)) then
+            stat = HEADRACE_BAD_ARGUMENT
+        else if (.not. (self%has_doubt .or. self%has_given_up)) then
+            self%has_doubt = .true.
+            write (error_unit, "(3a)") "headrace: ", fix, " This rank hands over its other puts, but will end as aborted."
+        end if
     end subroutine
 
     subroutine fail(self, status, message, stat, errmsg)

@@ -8,8 +8,17 @@ At `-O0`, `-O2` and `-Ofast`, all other words of the descriptors were the same t
 **Narrowed.** The compiler knows what the library cannot. With `put` as a *generic* binding, gfortran 12, 14 and 16 refuse the call: "The upper bound in the last dimension must appear".
 That holds for any bounds and any argument. It is more than the standard asks, so the check at run time stays, and `tests/clients/test_programs.py` fails if a compiler stops.
 
-**What is left** is a program that passes the array to an `a(..)` of its own, and puts that. All three compilers give it and an empty copy the same `size`, bounds and `select rank` there.
-A refusal would abort a sound rank in mid-run, as it runs out of particles, whereas this shows at a program's first step.
-To refuse at the close a kind that was always empty would abort a rank that lies in a vacuum.
+**What was left** was a program that passes the array to an `a(..)` of its own, and puts that. All three compilers give it and an empty copy the same `size`, bounds and `select rank` there.
 
-**Test.** `tests/known/samples/fortran_assumed_size_from_zero_is_put_as_empty.py`, which is expected to fail.
+| Option | |
+|---|---|
+| Take it as empty | The bug. We kept it for a while, since it shows at a program's first step. |
+| Refuse at the close a kind that was always empty | It aborts a rank that lies in a vacuum, and misses a kind that two procedures put. |
+| Ask every put of a copy to vouch for itself | It would show at the first step, but breaks each `dble(phi)` that is never empty. |
+| A constant `may_be_empty=.true.` | A wrapper would pass it always, and `a(0:*)` would be silent again. |
+| **Refuse just the put that is in doubt, unless it has `empty=(n == 0)`** | Chosen. Its offsets, or another array with no samples, say the same. The rule for kinds with a `tile` is gone. |
+
+**Cost.** A sound program that lacks `empty=` meets the refusal in mid-run, as a rank runs out of particles. To abort the rank there would lose the rest of its stream.
+So this one failure, without `stat`, is written once and makes the rank end as `aborted`, but its other puts go on.
+
+**Test.** `test_a_fortran_array_that_may_be_unbounded_is_empty_only_if_the_put_says_so`, in `tests/clients/test_programs.py`.

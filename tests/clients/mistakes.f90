@@ -64,6 +64,7 @@ contains
         call pass_on(from_one, "default")
         call pass_on(from_below, "default")
         call pass_on(from_two, "default")
+        call pass_on(from_zero, "default")
         call out%declare("tiles", tile=[2, 2])
         call pass_on(from_zero, "tiles")
         call out%put(0, "phi", from_one(:, :6), kind="bounded")

@@ -292,6 +292,18 @@ def test_a_fortran_mistake_names_its_fix_and_without_stat_aborts_the_rank(world,
     ]
 
 
+@pytest.mark.parametrize("options", ["-O0", "-Ofast"])
+def test_a_fortran_array_that_may_be_unbounded_is_empty_only_if_the_put_says_so(world, clients, options):
+    need("gfortran", "pkg-config")
+    program = world.directory / "empties"
+    run("gfortran", options, HERE / "empties.f90", "-o", program, *clients.flags("headrace-fortran"))
+    variables = {"HEADRACE_RUN": str(world.directory), "HEADRACE_NODE": "node"}
+    (line,) = finish(world, program, ending="aborted", **variables).splitlines()
+    assert line.startswith("headrace: Tell `put` when") and line.endswith("will end as aborted.")
+    offered = [(row.put.kind, row.put.step, row.put.count) for row in world.keeper.of(Offered)]
+    assert [put for put in offered if put[2]] == [("ragged", 0, 1), ("told", 1, 2)]
+
+
 @pytest.mark.parametrize("bounds", ["0:*", "0:3, 0:*", "4, *", "-2:*"])
 @pytest.mark.parametrize("arguments", ['"a", a', '"n", 1, "a", a, kind="k", stat=stat', '"n", 1, origin=a'])
 def test_a_put_of_an_assumed_size_array_does_not_compile(tmp_path, clients, bounds, arguments):

@@ -55,11 +55,11 @@ def adios2_root():
     return Path(find_spec("adios2").origin).parent
 
 
-def build(tmp, plugin=False, fortran=False):
+def build(tmp, plugin=False):
     """Returns the build folder, which has c/libheadrace.so and, if asked for, adios2/libheadrace_adios2.so."""
     if os.environ.get("CLIENTS_BUILD"):  # one that is there already
         return Path(os.environ["CLIENTS_BUILD"])
-    options = [f"-DHEADRACE_FORTRAN={'ON' if fortran else 'OFF'}"]
+    options = ["-DHEADRACE_FORTRAN=OFF"]
     if plugin:
         options += ["-DHEADRACE_ADIOS2=ON", f"-DADIOS2_ROOT={adios2_root()}"]
     shell("cmake", "-S", "clients", "-B", tmp / "build", *options)
