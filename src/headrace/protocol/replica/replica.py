@@ -69,6 +69,7 @@ class ReplicaMachine:
         self._steps_ahead = steps_ahead
         self.dismissed = False
         self.final: tuple[int, int] | None = None  # see Dismiss
+        self.dismissed_for = ""  # its error
         self.departure, self._held, self._batches = Departure(), HeldVersion(state), Batches()
         self._evaluations = Evaluations(evaluate_every, self._batches)
         self._gradients = OwnGradients(self._held, self._batches, self._evaluations)
@@ -263,7 +264,7 @@ class ReplicaMachine:
             case Committed() | LeaveAnswer():
                 self.departure.hear(message)
             case Dismiss(error, final):
-                self.dismissed, self.final = True, final
+                self.dismissed, self.dismissed_for, self.final = True, error, final
                 if error:
                     return [ev.RaiseError(error)]
                 if final and self.departure.fate == "damaged":  # the close has had a check of its own (I16)

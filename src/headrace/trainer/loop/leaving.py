@@ -17,6 +17,7 @@ from headrace.client.client import close_before_stop
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.messages import Committed, Keep, LeaveAnswer
+from headrace.protocol.replica.session import NO_VERDICT
 from headrace.trainer.loop import ending, left_open
 from headrace.trainer.loop.link import LOOK_UP_S, StagerLink
 from headrace.trainer.loop.modes import outside_modes
@@ -112,8 +113,10 @@ class Closer:
 
     @outside_modes
     def take_final_version(self) -> None:
-        """The run has closed, and a loop may end only with its final version in the model (I16)."""
+        """Once dismissed, a loop may end only with the closed run's final version in the model (I16)."""
         parts, driver, final = self._parts, self._driver, self._driver.machine.final
+        if (error := driver.machine.dismissed_for) not in ("", NO_VERDICT):
+            raise HeadraceError(error)  # the loop caught it, or a Ctrl-C took its place
         if final and final[0] < 0:
             return
         with parts.outstanding.sparing_graphs():
