@@ -99,4 +99,4 @@ On busy cores, two ranges of simulator seeds took 265 to 280 s of their 300, and
 ## A keeper wrote its custody note in the directory that replaced its own
 
 `test_a_keeper_exits_once_another_directory_is_moved_to_its_path` failed once, and was right: the note was written 4 ms after the move, between the keeper's look at its directory and the write.
-The note is now opened through the directory that was looked at. The keeper's other files are still written by their paths, until it notices the move.
+The note is now opened through the directory that was looked at. So, since then, is all that etcd's supervisor deletes or marks: in the second before the keeper noticed the move, a member with no log could delete the `etcd` of the backup that had just come.

@@ -67,12 +67,12 @@ def test_two_that_join_without_data_at_the_same_moment_both_vote(new_cluster, mo
         with socket.socket() as caller:
             return caller.connect_ex(peer_addresses(cluster.run)[index]) == 0
 
-    def launch_in_step(binary, run, index, joining):
+    def launch_in_step(binary, run, index, joining, home):
         if index not in late:
-            return launch(binary, run, index, joining)
+            return launch(binary, run, index, joining, home=home)
         late.remove(index)
         both_admitted.wait()
-        child = launch(binary, run, index, joining)
+        child = launch(binary, run, index, joining, home=home)
         while child.process.poll() is None and not listens(index):
             time.sleep(0.01)
         both_listening.wait()
@@ -89,11 +89,11 @@ def test_a_slow_joiner_does_not_give_way_for_ever_to_one_that_hangs(new_cluster,
     cluster, launch = new_cluster(5), process.EtcdProcess
     delays = {3: "exec sleep 600", 4: f"sleep {3 * process.GIVE_WAY_AFTER_S}"}
 
-    def launch_late(binary, run, index, joining):
+    def launch_late(binary, run, index, joining, home):
         script = tmp_path / f"etcd-{index}"
         script.write_text(f'#!/bin/sh\n{delays.get(index, "")}\nexec "{binary}" "$@"\n')
         script.chmod(0o700)
-        return launch(script if index in delays else binary, run, index, joining)
+        return launch(script if index in delays else binary, run, index, joining, home=home)
 
     monkeypatch.setattr(process, "EtcdProcess", launch_late)
     cluster.start(0, 1, 2)
@@ -286,3 +286,20 @@ def test_etcd_dies_with_its_keeper(new_cluster):
             return True
 
     cluster.until(gone)
+
+
+def test_a_member_with_no_log_leaves_a_backup_that_is_moved_to_its_path_alone(new_cluster, caplog):
+    cluster = new_cluster(1)
+    member = cluster.members[0] = process.EtcdSupervisor(cluster.run, 0)
+    data, await_turn = data_directory(cluster.run, 0), member._await_turn
+
+    def move_at_its_turn(roll_call):
+        joining, member._await_turn = await_turn(roll_call), await_turn
+        data.parent.rename(cluster.run.directory / "astray")
+        (data / "precious").mkdir(parents=True)
+        return joining
+
+    member._await_turn = move_at_its_turn
+    member.start()
+    cluster.until(lambda: member.pid or "was replaced" in caplog.text)
+    assert sorted(data.parent.rglob("*")) == [data, data / "precious"]

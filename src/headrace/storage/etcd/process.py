@@ -24,6 +24,7 @@ import sys
 import tempfile
 import threading
 import time
+import weakref
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -147,29 +148,34 @@ class EtcdProcess:
         index: int,
         joining: list[str] | None,
         relocation: Relocation | None = None,
+        home: Path | None = None,
     ) -> None:
-        """`joining` lists the peer URLs of a live cluster. It matters only to a member with no log."""
-        self.log_path = run.keeper_directory(index) / "etcd.log"
-        self.custody = custody = Custody(data_directory(run, index), index, start=secrets.token_hex(8))
+        """`joining` lists the peer URLs of a live cluster. It matters only to a member with no log.
+
+        `home` is a path to the keeper's directory that a move does not change.
+        """
+        home, data = home or run.keeper_directory(index), data_directory(run, index)
+        self.log_path = home / "etcd.log"
+        self.custody = custody = Custody(home / data.name, index, start=secrets.token_hex(8))
         env = RUNTIME | {k: v for k, v in os.environ.items() if not _would_mislead(k.upper())}
         aliases = relocation.aliases if relocation else ()
         credentials = write_credentials(run, index, aliases)
         places = {
             "routes": doorman_routes(run, index, aliases),
             "credentials": [str(path.absolute()) for path in credentials],
-            "custody": [str(custody.data.absolute()), custody.index, custody.start],
+            "custody": [str(data.absolute()), custody.index, custody.start],
             "libraries": LIBRARIES,
         }
         behind_doorman = [*BARE_PYTHON, doorman.__file__, json.dumps(places), str(binary)]
         with (
-            _opened(run.keeper_directory(index)) as directory,
+            _opened(home) as directory,
             settings_file(run, index, joining, credentials, directory) as settings,
             self.log_path.open("ab") as log,  # not a pipe, which would block etcd while its keeper is paused
         ):
             # Beside a file etcd ignores other flags. The directory is there for whoever reads `ps`.
             flags = [
                 f"--config-file=/proc/self/fd/{settings.fileno()}",
-                f"--data-dir={data_directory(run, index)}",
+                f"--data-dir={data}",
             ]
             self._log_start = log.tell()
             self.process = subprocess.Popen(
@@ -254,7 +260,12 @@ class EtcdSupervisor:
         """HeadraceError if there is no safe etcd."""
         self._binary, self._run, self._index = find_etcd(), run, index
         self._data, self._url = data_directory(run, index), peer_addresses(run)[index].url
-        self._learner_mark = learner_mark(run, index)
+        # By its descriptor, so as never to change a backup that is moved to the directory's path.
+        self._data.parent.mkdir(mode=0o700, exist_ok=True)
+        descriptor = os.open(self._data.parent, os.O_RDONLY | os.O_DIRECTORY)
+        weakref.finalize(self, os.close, descriptor).atexit = False  # its thread may still run
+        self._home = Path(f"/proc/self/fd/{descriptor}")
+        self._learner_mark = self._home / learner_mark(run, index).name
         self.waiting = ""  # for which keepers, and what the operator can do
         self._context = write_credentials(run, index).client_context()
         self._members = len(run.config.run.keepers)
@@ -404,13 +415,15 @@ class EtcdSupervisor:
         return [other.peer_url for other in peer.members()]
 
     def _live(self, joining: list[str] | None, roll_call: RollCall) -> None:
+        if not self._home.samefile(self._data.parent):  # what was read at that path is not about this one
+            raise OSError(f"{self._data.parent} was replaced")
         # A new member has nothing to forget, and a live quorum holds all that an old one acknowledged.
         self._current |= not self._log or joining is not None
         if not self._log:
-            Custody(self._data, self._index).give_up()
-            if self._data.exists():
-                shutil.rmtree(self._data)
-        self._child = child = EtcdProcess(self._binary, self._run, self._index, joining)
+            Custody(data := self._home / self._data.name, self._index).give_up()
+            if data.exists():
+                shutil.rmtree(data)
+        self._child = child = EtcdProcess(self._binary, self._run, self._index, joining, home=self._home)
         self._damaged.clear()
         self._running, self._hopeless, self.waiting, votes = True, False, "", False
         began = time.monotonic()
@@ -436,7 +449,7 @@ class EtcdSupervisor:
             why = child.hindrance() or f"status {child.process.returncode}"
             if why in REMEDIES:
                 self._remedy, self._unwritable_at = REMEDIES[why], time.monotonic()
-            log.warning("etcd ended with %s; see %s", why, child.log_path)
+            log.warning("etcd ended with %s; see %s", why, self._data.with_name(child.log_path.name))
             child.trim_log()
 
     def _must_give_way(self, roll_call: RollCall, waited_s: float) -> bool:
