@@ -19,3 +19,7 @@ One hash table serves all of a step's boxes. With one for each pair of boxes, th
 
 **A wrong guess:** that `box` then no longer matters. The bridge and the plugin also change it at a rewind that the rank's own steps do not show, so particles of two histories
 were paired. Its upper half now says which puts belong together, and its lower half is the place in the step.
+
+**The outside judge did not know this rule** (seed 8807, D6). A rank was killed in a target's step, whose receipt said `ring_full`, and the pair was `no_target`. We first took that for the feeder's mistake.
+But a full ring may copy a step as a target, and drop only its own samples. Twin runs show it: where the dead rank's pair is `no_target`, that of a rank which finishes is sent,
+and a step that was not copied gives `target_dropped` in both (`tests/meshes/test_matching.py`). The judge now accepts `no_target` for particles whose target's step was their rank's last, unless it finished.

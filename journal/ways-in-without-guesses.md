@@ -17,7 +17,7 @@ The ledger never knew of long pairs, so stored runs read as before. The setting 
 | **`run.toml` says in which `format` it was made, and only such a run is refused** | Chosen. The others follow the rule of windows, so nothing new leaks. |
 
 **Cost:** such a run holds out almost no new pairs, as its scores' steps show, and drops up to three times `held_out_share` of them. Pairs that begin at an old pair's target are among those, in case it is put again.
-Another kind that is put again at that step is trained on. A `run.toml` that was written by hand has no `format` either.
+Another kind that is put again at that step is trained on. That spoils no score: those releases saved no sample, so their held-out pairs ended with their stagers, and one that is put again is dropped. A `run.toml` that was written by hand has no `format` either.
 
 ## Halos
 

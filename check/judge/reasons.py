@@ -3,7 +3,7 @@
 from collections import Counter
 from functools import cached_property
 
-from check.clients.data import PAIRED
+from check.clients.data import PAIRED, RULES
 from check.judge.evidence import UNKNOWN, Evidence, Fate, Sample, fresh_of, process_of, samples_of
 from check.judge.samples import CRAMPED, perhaps_put
 from check.records import Event
@@ -73,6 +73,13 @@ class Causes:
             deaths.update(held)
         return deaths
 
+    @cached_property
+    def died_in(self) -> set[tuple[str, int, int]]:
+        """The life, incarnation and step of the last put of each rank that did not finish."""
+        last = {e["by"]: (e["by"], e["inc"], e["step"]) for e in self.ev.events["put"]}
+        finished = {e["by"] for e in self.ev.of("rank", "closed")}
+        return {last[life] for life in last.keys() - finished}
+
     def check(self, key: Sample, fate: Fate) -> None:
         ev, put = self.ev, self.ev.put_of.get(key)
         ev.check("D3", put or perhaps_put(ev, key), "nobody put {}", key)
@@ -112,9 +119,10 @@ class Causes:
         if reason == "target_dropped":
             uncopied = any(p and not p["kept"] and (cramped or "run_ended" in p["dropped"]) for p in later)
             return uncopied or (None in later and (self.ev.mix["interrupts"] or cramped))
-        return (
-            None in later if reason == "no_target" else bool(self.ev.mix["held_out"])
-        )  # held_out.py asks more
+        if reason == "no_target":  # particles may be in any put of a step, so they need all of it
+            by_id = "match" in RULES[put["kind"]]
+            return any(not p or (by_id and (p["by"], p["inc"], p["step"]) in self.died_in) for p in later)
+        return bool(self.ev.mix["held_out"])  # held_out.py asks more
 
     def _happened(self, key: Sample, put: Event | None, reason: str | None) -> bool:
         match reason:

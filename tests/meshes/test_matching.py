@@ -154,3 +154,26 @@ def test_a_step_that_may_lack_a_box_is_no_target(later_rows, ending, reason):
     bench.rank.close(ending)
     bench.drain()
     assert bench.dropped(receipt) == {reason: 2}
+
+
+def test_a_death_in_the_targets_step_is_no_target_only_if_that_step_was_copied():
+    """A step may be copied as a target, though its receipt says `ring_full` of its own samples."""
+
+    def last_pair(seed, dies):
+        random, bench, receipts = np.random.default_rng(seed), Bench(data_bytes=1 << 16), []
+        bench.declare("k", bunch=8, target_after=2, match="id")
+        for step in range(random.integers(4, 14)):
+            bench.put(step, "rows", x=np.zeros((random.integers(1, 8), 2000)))
+            receipts.append(bench.put(step, "k", id=np.arange(32), v=np.zeros((32, 40))))
+            if random.random() < 0.5:
+                bench.drain()
+        if not dies:
+            bench.rank.close("finished")
+        bench.source.hung_up = True
+        bench.drain()
+        first, target = receipts[-3], receipts[-1]
+        return "sent" if bench.delivered(first) else min(bench.dropped(first)), bool(target.kept)
+
+    found = {(last_pair(seed, False)[0], *last_pair(seed, True)) for seed in range(80)}
+    assert {("sent", "no_target", False), ("target_dropped", "target_dropped", False)} <= found
+    assert all(died == ("no_target" if lived == "sent" else lived) for lived, died, _ in found)
