@@ -23,7 +23,17 @@ A signal was chosen over a file so that 4,096 feeders do not poll the file syste
 **Whose end is it?** A training job that finds "the simulation has finished" cannot tell whether that simulation outran it, or is last week's. We first meant to mark each end as answered, which still misjudges an end that no training saw.
 The rule is now the time: an end counts if it came after the training was submitted. A cancelled simulation leaves no word, so the training asks `squeue` while the simulation's lock is free.
 
-Ensembles are refused. Whether a member must run again is decided as a launch begins, and a training job's pause would lose members that the simulation's job had noted as finished.
+## Ensembles
+
+They were refused at first: whether a member must run again is decided as a launch begins, and a training job's pause loses members that the simulation's job has noted as finished.
+
+| Option | |
+|---|---|
+| The simulation's job stays until every member is in a checkpoint | Nothing could be lost, but the larger allocation would idle through the drain and one more commit. Not built. |
+| The simulation's job requeues whenever the training does | The least code, but it gives up its place in the queue. Not built. |
+| It asks the ledger again whenever the keepers have moved | Chosen: that is just when a single job asks. A training job that is requeued after the ensemble has finished asks too, and fails if members are wanting. |
+
+A member that is running as the keepers move has lost its earlier samples. To run it again each time would never end if it takes longer than a training job has, so that is done once.
 
 ## One job
 

@@ -24,6 +24,7 @@ from headrace.launch.lifecycle_events import (
     StartSimulation,
     TellUser,
     TimeLeft,
+    TrainingBegan,
 )
 
 COUNTS = {"keeper": 3, "stager": 1, "feeder": 1, "trainer": 2}
@@ -102,6 +103,45 @@ def test_a_job_restarts_a_simulation_so_often_and_does_not_count_lost_nodes():
     assert story.look(SimulationExit(None, "lost", lost_a_node=True)) == [StartSimulation(None, 2)]
     assert story.look(failed()) == [NotePause()] and story.life.gave_up == "it exited with 3"
     assert story.look() == [Stop(300, drain=False)]
+
+
+def split_ensemble(room):
+    return Story(to_run=[], room=room, is_job=True, keeps_run=False, awaits_training=True)
+
+
+def test_members_in_a_job_of_their_own_wait_for_a_training_and_make_up_for_its_requeue():
+    story = split_ensemble(room=1)
+    assert story.look(is_ready=False) == story.tell(TrainingBegan([0, 1, 2])) == []
+    assert story.look(is_ready=True) == [StartSimulation(0, 0)]
+    assert story.look(failed(0)) == [StartSimulation(1, 0)]
+    assert story.look(SimulationExit(1), is_ready=False) == [NoteFinished(1)]
+    story.tell(TrainingBegan([0, 1, 2]))
+    assert story.look(is_ready=True) == [StartSimulation(1, 1)]  # 0 was given up
+    story.look(SimulationExit(1))
+    story.look(SimulationExit(2), is_ready=False)
+    assert story.life.stage is LaunchStage.SIMULATING  # its samples may have gone with that training
+    story.look(is_ready=True)
+    assert (story.life.stage, list(story.life.failures)) == (LaunchStage.OVER, [0])
+
+
+def test_a_member_that_outlasts_every_training_job_is_run_again_only_once():
+    story = split_ensemble(room=2)
+    story.tell(TrainingBegan([0, 1]))
+    story.look()
+    for then in StartSimulation(0, 1), NoteFinished(0):
+        story.tell(TrainingBegan([0, 1]))
+        story.tell(TrainingBegan([0, 1]))
+        assert story.look(SimulationExit(0)) == [then]
+    story.tell(TrainingBegan([0, 1]))
+    assert story.look() == []
+
+
+def test_members_with_no_training_give_their_nodes_back_once_none_is_running():
+    story = split_ensemble(room=1)
+    story.tell(TrainingBegan([0, 1]))
+    story.look()
+    assert story.look(is_ready=False, after_s=100) == []
+    assert story.look(SimulationExit(0)) == [NoteFinished(0), NotePause()] and not story.life.gave_up
 
 
 def test_members_fill_the_room_and_one_that_ends_after_a_stop_has_not_finished():

@@ -94,3 +94,35 @@ def test_a_simulations_job_gives_its_nodes_back_with_nothing_lost_and_a_cancelle
     site.run("scancel", simulating)
     state, said = user.await_end(learning)
     assert state == "FAILED" and f"job {simulating} ended before its simulation did" in said, said
+
+
+def test_an_ensemble_in_two_jobs_runs_again_the_members_whose_samples_a_requeue_lost(site, tmp_path):
+    def submit(side):
+        step = "import os; trainer.step(loss), time.sleep(2 * os.path.exists('slow'))"
+        rank = simulation(then="while out.member and not os.path.exists('go-on'): time.sleep(0.05)")
+        options = programs(rank, training(batch=2, step=step))
+        return user.submit(1, *options, "--members=2", "--drain-s=0", f"--only={side}")
+
+    user, here = User(site, tmp_path, nodes=2), site.directory
+    user.edit("run.toml", "# ranks_per_member = 0", "ranks_per_member = 1")
+    user.edit("run.toml", '# stock = "steps"', 'stock = "memory"')
+    (here / "slow").touch()
+    simulating, learning = submit("simulation"), submit("training")
+    until(lambda: user.status()["samples"]["offered"] == 2 * SAMPLES)
+    user.warn(learning)  # one member has gone, and the other still runs
+    until(lambda: "1 member(s) ran earlier" in user.output(simulating))
+    (here / "go-on").touch()
+    state, said = user.await_end(simulating)
+    assert state == "COMPLETED" and [said.count(f"Starting member {m}") for m in (0, 1)] == [2, 2], said
+
+    site.run("scontrol", "requeue", learning)  # and now nobody is left to run them again
+    until(lambda: "After 2 requeue" in user.output(learning))
+    state, said = user.await_end(learning)
+    assert state == "FAILED" and "member(s), so submit both jobs again" in said, said
+
+    (here / "slow").unlink()
+    for job in submit("training"), submit("simulation"):
+        state, said = user.await_end(job)
+        assert state == "COMPLETED", said
+    ledger = user.bring_home(keepers=1)
+    assert [member.used >= SAMPLES for member in ledger.members()] == [True, True] and not ledger.audit()

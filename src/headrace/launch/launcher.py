@@ -63,6 +63,7 @@ class Shell(ABC):
     """For any launcher, also one that only simulates."""
 
     lifecycle: Lifecycle
+    queue: MemberQueue | None = None  # if it runs an ensemble
 
     @abstractmethod
     def start_simulation(self, member: SimulationId, restarts: int) -> bool:
@@ -94,6 +95,8 @@ class Shell(ABC):
                 return TimeLeft(self.seconds_left())
             case EndSimulations(only_warn):
                 self.end_simulations(only_warn)
+            case NoteFinished(member) if self.queue is not None:
+                self.queue.note_finished(member)
             case TellUser(level, text):
                 log.log(level, "%s", text)
         return None
@@ -140,12 +143,13 @@ class Launcher(Shell):
         )
 
     def note_exits(self) -> None:
-        self.launch.note(*self.program_failures(), () if self.queue is None else self.queue.exited_well)
+        self.launch.note(*self.program_failures(), self.members_that_exited_well())
+
+    def members_that_exited_well(self) -> Collection[int]:
+        return () if self.queue is None else self.queue.exited_well
 
     def carry_out(self, effect: LaunchEffect) -> LaunchEvent | None:
         match effect:
-            case NoteFinished(member) if self.queue is not None:
-                self.queue.note_finished(member)
             case ReleaseStream():
                 hold_stream(self.run.directory, False)
             case NotePause():

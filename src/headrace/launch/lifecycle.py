@@ -15,7 +15,8 @@
    processes regroup on the others. With every trainer node lost, the run stays open for a job that joins it.
 
 The two sides may have a launcher each. The training's keeps the run, and ends the stream once the other has
-ended. The simulation's is over when its simulation is, whatever the run does.
+ended. The simulation's is over when its simulation is, whatever the run does. But an ensemble's members can
+wait, so they start only beside a training, and those whose samples a training's end has lost are run again.
 
 The launcher only reports what it saw. Whether that is a success is decided in watch/diagnosis.py.
 """
@@ -46,6 +47,7 @@ from headrace.launch.lifecycle_events import (
     StartSimulation,
     TellUser,
     TimeLeft,
+    TrainingBegan,
 )
 
 HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
@@ -58,6 +60,7 @@ LEFT_TO_FINISH = "The simulation is left to finish; `headrace stop`, or ending t
 MEND_THE_SCRIPT = ": mend the script, which is started again and again, or use `headrace retrain`"
 NO_KEEPERS, NO_TRAINERS = "Most keepers keep failing", "Every trainer keeps failing"
 NO_TRAINER_NODES = "Every trainer node has failed"
+NO_TRAINING = "No trainer has come within --wait-s: submit the script with --only training, if you have not."
 
 
 class LaunchStage(IntEnum):
@@ -100,6 +103,10 @@ class Lifecycle:
         self._owns_stream, self._waiting = to_run is not None, deque(to_run or ())
         self._starts, self._strikes = Counter[SimulationId](), Counter[SimulationId]()
         self._members_given_up = 0
+        # Members that were running as a training began. They are run again, but only once: a member may take
+        # longer than a training job has.
+        self._straddles, self._must_repeat = Counter[SimulationId](), set[SimulationId]()
+        self._ready_at = now  # when the training was last seen
         self._has_stream_ended, self._has_state = False, True
         self._told_of = ""  # the dead end
         self._stuck_since: float | None = None  # in a drain that will not end by itself
@@ -120,6 +127,9 @@ class Lifecycle:
                 self._starts[member] += 1
                 self.failures.pop(member, None)
                 return list(self._start_next())
+            case TrainingBegan():
+                self._queue_anew(event)
+                return []
             case CloseEarly():
                 return list(self._close_early(event))
             case TimeLeft(seconds):
@@ -133,7 +143,7 @@ class Lifecycle:
             self.cut_short = self._work_left(has_samples=False)
 
     def _look(self, seen: LaunchSeen, now: float) -> Iterator[LaunchEffect]:
-        self.seen = seen
+        self.seen, self._ready_at = seen, now if seen.is_ready else self._ready_at
         for ended in seen.exits:
             yield from self._judge(ended)
         if seen.phase is Phase.CLOSED:
@@ -148,13 +158,16 @@ class Lifecycle:
         if self.stage is LaunchStage.DRAINING:
             yield from self._see_to_the_drain(now)
         elif self.stage is LaunchStage.SIMULATING and self._owns_stream:
-            yield from self._simulate()
+            yield from self._simulate(now)
         elif self.stage is LaunchStage.SIMULATING:
             yield from self._follow_simulation(now)
 
     def _judge(self, ended: SimulationExit) -> Iterator[LaunchEffect]:
         member = ended.member
         self.running.discard(member)
+        must_repeat = member in self._must_repeat
+        if not ended.failure:  # after a failure it goes on from its restart files
+            self._must_repeat.discard(member)
         if self.closing and self.closing.is_pause:  # it was told to end, so its exit says nothing
             return
         may_restart = self.stage < LaunchStage.CLOSING and self.seen.phase is not Phase.CLOSED
@@ -164,10 +177,24 @@ class Lifecycle:
             self.failures[member] = ended.failure
             if may_restart:
                 yield from self._strike(ended)
+        elif must_repeat:
+            self._waiting.appendleft(member)
         # After a stop, a member's last samples were dropped, so it counts as not run.
         elif member is not None and self.is_open:
             self._has_worked = True
             yield NoteFinished(member)
+
+    def _queue_anew(self, news: TrainingBegan) -> None:
+        self._has_worked |= news.has_worked
+        self._straddles.update(self.running - self._must_repeat)
+        self._must_repeat |= {member for member in self.running if self._straddles[member] == 1}
+        self._waiting = deque(
+            member
+            for member in news.to_run
+            if member not in self.running
+            and self._strikes[member] <= self._rules.restarts
+            and (self._straddles[member] < 2 or member in self._waiting)
+        )
 
     def _strike(self, ended: SimulationExit) -> Iterator[LaunchEffect]:
         self._strikes[ended.member] += 1
@@ -229,8 +256,12 @@ class Lifecycle:
             yield TellUser(ERROR, f"{trouble}{MEND_THE_SCRIPT * is_the_script}. {LEFT_TO_FINISH}")
         self._told_of = gist(why)
 
-    def _simulate(self) -> Iterator[LaunchEffect]:
-        if self.running or (self._waiting and not self.seen.is_stop_asked):
+    def _simulate(self, now: float) -> Iterator[LaunchEffect]:
+        if self._rules.awaits_training and not self.seen.is_ready:
+            if not self.running and now >= self._ready_at + self._rules.roles_start_s:
+                yield TellUser(WARNING, NO_TRAINING)
+                yield from self._close_early(CloseEarly())
+        elif self.running or (self._waiting and not self.seen.is_stop_asked):
             yield from self._start_next()
         else:
             yield from self._end_stream("The run has been stopped" if self._waiting else FINISHED)

@@ -31,6 +31,7 @@ class LaunchRules:
     keeps_run: bool = True  # it has the keepers, and so it drains and closes
     successor_s: float = 0.0  # how long a simulation that has failed elsewhere has to be submitted again
     is_attached: bool = False  # to another run's simulation
+    awaits_training: bool = False  # an ensemble whose training is another job's
 
 
 # Events.
@@ -61,6 +62,14 @@ class SimulationStarted:
 
 
 @dataclass(frozen=True)
+class TrainingBegan:
+    """Another job has opened the run. The one before it, if any, has lost what it had not committed."""
+
+    to_run: Sequence[int]  # the members that the ledger does not show as trained on
+    has_worked: bool = False  # a member has finished before
+
+
+@dataclass(frozen=True)
 class CloseEarly:
     """With no `failure`, the launcher only has to leave: its time is up, say, and another could go on."""
 
@@ -73,7 +82,7 @@ class TimeLeft:
     seconds: float
 
 
-LaunchEvent = LaunchSeen | SimulationStarted | CloseEarly | TimeLeft
+LaunchEvent = LaunchSeen | SimulationStarted | TrainingBegan | CloseEarly | TimeLeft
 
 
 # Effects.

@@ -28,6 +28,7 @@ class Starts(msgspec.Struct, frozen=True):
     restarts: dict[str, int] = {}  # the next HEADRACE_RESTARTS of "simulation" or "member-N", unless it is 0
     job: str = ""  # Slurm's id, if the simulation was last run by a job of its own
     failure: str | None = None  # of that job's simulation: empty if it has finished, and None until it ends
+    members: int = 0  # of that job's ensemble
 
 
 def claim_simulation(directory: Path, patience_s: float = 0) -> AbstractContextManager[None]:
@@ -52,7 +53,7 @@ class StartsWriter:
     def __init__(self, run: Run) -> None:
         self._run, self._path, self._changing = run, run.directory / STARTS_FILE, threading.Lock()
         self.before = read_starts(run)
-        self._starts = replace(self.before, job="", failure=None)
+        self._starts = replace(self.before, job="", failure=None, members=0)
         self._first = 0
 
     def number(self, restarts: int) -> dict[str, str]:

@@ -17,7 +17,7 @@ lifecycle.py says what the job does when processes fail.
 
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -48,7 +48,7 @@ from headrace.launch.lifecycle_events import (
     Regroup,
     SimulationId,
 )
-from headrace.launch.members import MemberQueue, check_ensemble, check_ranks
+from headrace.launch.members import MemberQueue
 from headrace.launch.move import former_keepers, has_begun, move_keepers, note_begun
 from headrace.launch.reaper import LateStarts
 from headrace.launch.record import Launch
@@ -63,12 +63,12 @@ from headrace.launch.starts import claim_simulation
 from headrace.launch.supervisor import Supervisor
 from headrace.launch.trainers import begin_with_own_command
 from headrace.transport.keepers import ask
-from headrace.transport.machine import RANKS_VARIABLE
 from headrace.watch.overview import Watcher
 
 log = logging.getLogger(__name__)
 
 ROLES_START_S = 120.0
+SUBMIT_BOTH = "so submit both jobs again"
 
 
 def run_job(directory: Path, options: Options) -> None:
@@ -188,8 +188,11 @@ class SlurmJob(JobShell, Launcher):
         )
         self.begin(launch, rules, options.members, simulates=not options.only)
         self.lifecycle.find_ending(launch.phase)
-        self._nodes = self._start_nodes()
         self._other_job = OtherJob(self.run, allocation, launch.record.lasting.submitted_at)
+        # An ensemble's own job that has finished can no longer make up for what this one's requeue has lost.
+        members = self._other_job.finished_members() if options.only else 0
+        self._lost_members = len(MemberQueue(self.run, members).left) if members else 0
+        self._nodes = self._start_nodes()
         self._training_failure = ""
         self._has_opened = False
 
@@ -233,6 +236,10 @@ class SlurmJob(JobShell, Launcher):
             gave_up = self._nodes.failure("keeper") or unheard_ranks(feeders.intersection(self._nodes.failed))
             if (cut_short := self.lifecycle.cut_short) and not is_stop_asked(self.run.directory):
                 gave_up = gave_up or f"the job ran out of time or lost its nodes before {cut_short}"
+            if self._lost_members and not is_stop_asked(self.run.directory):
+                gave_up = (
+                    gave_up or f"a requeue lost samples of {self._lost_members} member(s), {SUBMIT_BOTH}"
+                )
         self.launch.finish(gave_up, paused)
 
     def look(self) -> LaunchSeen:
@@ -261,12 +268,7 @@ class SlurmJob(JobShell, Launcher):
         )
 
     def start_simulation(self, member: SimulationId, restarts: int) -> bool:
-        if not self.lifecycle.seen.status:
-            return False
-        if self.queue is None or member is None:
-            return self.launch_simulation(self.run, restarts)
-        variables = self.queue.environment(member) | {RANKS_VARIABLE: str(self._options.ranks_per_node)}
-        return self.launch_simulation(self.run, restarts, member, variables)
+        return bool(self.lifecycle.seen.status) and self.launch_simulation(self.run, member, restarts)
 
     def carry_out(self, effect: LaunchEffect) -> LaunchEvent | None:
         if isinstance(effect, Regroup):
@@ -281,6 +283,11 @@ class SlurmJob(JobShell, Launcher):
     def program_failures(self) -> tuple[str | None, str]:
         failure = next(iter(self.lifecycle.failures.values()), "")
         return failure if self.lifecycle.has_simulated or self._options.only else None, self._training_failure
+
+    def members_that_exited_well(self) -> Collection[int]:
+        if self._options.only and self.lifecycle.stage >= LaunchStage.DRAINING:
+            return range(self._other_job.finished_members())
+        return super().members_that_exited_well()
 
     @property
     def _has_closed(self) -> bool:
@@ -348,20 +355,7 @@ class SlurmJob(JobShell, Launcher):
         self._simulations = [each for each in self._simulations if each not in unwanted]
 
     def _check_can_start(self, run: Run) -> None:
-        options = self._options
-        ranks, size = (
-            self._placement.simulating * options.ranks_per_node,
-            run.config.simulation.ranks_per_member,
-        )
-        if options.members:
-            check_ensemble(run, options.members, size or options.ranks_per_node)
-            if size > ranks or (size > options.ranks_per_node and size % options.ranks_per_node):
-                raise HeadraceError(
-                    f"A member's {size} ranks must fit on one node, or fill several of this job's: "
-                    "change --ranks-per-node, or ask for more nodes."
-                )
-        else:
-            check_ranks(run, ranks)
+        self.check_simulation(run)
         check_settled(run)
         self.check_file_system(run.directory / LAUNCHER_LOCK)
 

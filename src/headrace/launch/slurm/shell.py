@@ -7,7 +7,6 @@ import logging
 import signal
 import time
 from collections import Counter
-from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -17,11 +16,13 @@ from headrace.core.run import Run
 from headrace.launch.launcher import Shell
 from headrace.launch.lifecycle import LaunchStage
 from headrace.launch.lifecycle_events import CloseEarly, LaunchRules, SimulationExit, SimulationId
+from headrace.launch.members import check_ensemble, check_ranks
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.placement import NodeRoles
 from headrace.launch.slurm.steps import Simulation, end_steps
 from headrace.launch.starts import StartsWriter
 from headrace.launch.supervisor import Supervisor
+from headrace.transport.machine import RANKS_VARIABLE
 
 log = logging.getLogger(__name__)
 
@@ -99,9 +100,19 @@ class JobShell(Shell):
         if len(self._allocation.nodes) > 1 and not self._options.no_locks:
             self._allocation.check_all_see_lock(held_lock)
 
-    def launch_simulation(
-        self, run: Run, restarts: int, member: SimulationId = None, variables: Mapping[str, str] | None = None
-    ) -> bool:
+    def check_simulation(self, run: Run) -> None:
+        members, per_node = self._options.members, self._options.ranks_per_node
+        ranks, size = self._placement.simulating * per_node, run.config.simulation.ranks_per_member
+        if not members:
+            return check_ranks(run, ranks)
+        check_ensemble(run, members, size or per_node)
+        if size > ranks or (size > per_node and size % per_node):
+            raise HeadraceError(
+                f"A member's {size} ranks must fit on one node, or fill several of this job's: "
+                "change --ranks-per-node, or ask for more nodes."
+            )
+
+    def launch_simulation(self, run: Run, member: SimulationId, restarts: int) -> bool:
         """False if there is no room for it now."""
         options, per_node = self._options, self._options.ranks_per_node
         ranks = run.config.simulation.ranks_per_member
@@ -117,10 +128,13 @@ class JobShell(Shell):
             return False
         # Slurm would bind the members that share a node to the same cores.
         srun = ["--cpu-bind=none"] * (ranks < per_node) + options.srun
+        variables = self._starts.number(restarts)
+        if self.queue is not None and member is not None:
+            variables |= self.queue.environment(member) | {RANKS_VARIABLE: str(per_node)}
         try:
             simulation = Simulation(
                 self._supervisor, self._allocation, run, self._starts, nodes, min(ranks, per_node),
-                srun, options.simulation, member, {**(variables or {}), **self._starts.number(restarts)},
+                srun, options.simulation, member, variables,
             )  # fmt: skip
         except OSError as error:
             if error.errno not in (errno.ENOSPC, errno.EDQUOT):

@@ -10,6 +10,7 @@ simulation has ended.
 
 import logging
 import time
+from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
@@ -19,8 +20,8 @@ from headrace.core.run import Run, check_settled, is_held
 from headrace.launch.closing import UNLED_S
 from headrace.launch.launcher import live_status, unheard_ranks
 from headrace.launch.lifecycle import LaunchStage, Lifecycle, gist
-from headrace.launch.lifecycle_events import LaunchSeen, SimulationExit, SimulationId
-from headrace.launch.members import check_ranks
+from headrace.launch.lifecycle_events import LaunchSeen, SimulationExit, SimulationId, TrainingBegan
+from headrace.launch.members import MemberQueue
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.node import NodeSpec, look_every_s
 from headrace.launch.slurm.placement import NodeRoles, place
@@ -52,11 +53,11 @@ def run_simulation_job(directory: Path, options: Options) -> None:
         if starts.before.job == allocation.id and starts.before.failure == "":
             return log.info("The simulation has finished, so this job has nothing more to do")
         job = SimulationJob(run, options, allocation, supervisor, warnings, starts)
-        starts.note(job=allocation.id)
+        starts.note(job=allocation.id, members=options.members)
         job.simulate()
         failure, is_pause = job.lifecycle.gave_up, job.lifecycle.closing and not job.lifecycle.gave_up
         if not is_pause:
-            failure = failure or unheard_ranks(job.nodes.failed)
+            failure = failure or next(iter(job.lifecycle.failures.values()), unheard_ranks(job.nodes.failed))
             starts.note(failure=gist(failure))
         job.hand_over()
         if is_pause:
@@ -84,11 +85,12 @@ class SimulationJob(JobShell):
     ) -> None:
         placement = place(allocation.nodes, 0, options.spare_nodes)
         super().__init__(options, allocation, supervisor, warnings, placement, starts)
-        check_ranks(run, placement.simulating * options.ranks_per_node)
+        self.check_simulation(run)
         check_settled(run)
         self.check_file_system(run.directory / SIMULATION_LOCK)
-        rules = self.rules(roles_start_s=options.wait_s, keeps_run=False)
-        self.lifecycle = Lifecycle(rules, [None], time.monotonic())
+        rules = self.rules(roles_start_s=options.wait_s, keeps_run=False, awaits_training=options.members > 0)
+        self.lifecycle = Lifecycle(rules, [] if options.members else [None], time.monotonic())
+        self._queued_under: Sequence[str] = ()  # the keepers, which are new with each start of a training
         self._run, self.has_seen_trainers = run, False
         is_open = live_status(run).get("phase") == "running"
         self.nodes, self._renew_at = self._start_nodes(is_open), 0.0
@@ -103,7 +105,10 @@ class SimulationJob(JobShell):
                 self._follow_keepers(is_open=status.get("phase") == "running")
             is_fed = status.get("feeders", 0) >= len(self._placement.simulation(self._allocation.nodes))
             exits = self.look_at_simulations(is_amiss=status.get("feeders", 0) < len(self._allocation.nodes))
-            self.tell(LaunchSeen(exits, is_ready=is_fed and bool(status.get("trainers"))))
+            is_ready = is_fed and bool(status.get("trainers"))
+            if self._options.members and (is_ready := is_ready and status["phase"] == "running"):
+                self._queue_members()
+            self.tell(LaunchSeen(exits, is_ready=is_ready))
 
     def hand_over(self) -> None:
         """Wait for the feeders to send what the ranks have left behind, and to sign off."""
@@ -123,7 +128,12 @@ class SimulationJob(JobShell):
         end_steps([self.nodes, *self._simulations])
 
     def start_simulation(self, member: SimulationId, restarts: int) -> bool:
-        return self.launch_simulation(self._run, restarts)
+        return self.launch_simulation(self._run, member, restarts)
+
+    def _queue_members(self) -> None:
+        if self._queued_under != (keepers := self._run.config.run.keepers):
+            self._queued_under, self.queue = keepers, MemberQueue(self._run, self._options.members)
+            self.tell(TrainingBegan(self.queue.to_run, self.queue.has_succeeded))
 
     def _look(self) -> dict[str, Any]:
         with suppress(HeadraceError):  # it may be in the middle of an edit
@@ -163,6 +173,7 @@ class OtherJob:
         self._gone = ""  # a job that has left Slurm's queue
         self._ask_at = self._seen_at = time.monotonic()
         self._ending: SimulationExit | None = None
+        self._members = 0
 
     def ending(self) -> SimulationExit | None:
         """None while it runs, waits in the queue, or has yet to come."""
@@ -170,11 +181,17 @@ class OtherJob:
             self._ending = self._look(time.monotonic())
         return self._ending
 
+    def finished_members(self) -> int:
+        """The size of its ensemble, once every member has exited with 0."""
+        ending = self.ending()
+        return self._members if ending and not ending.failure else 0
+
     def _look(self, now: float) -> SimulationExit | None:
         is_earlier = (self._run.directory / STARTS_FILE).stat().st_mtime < self._submitted_at
         if is_earlier or not (starts := read_starts(self._run)).job:
             return None
         if starts.failure is not None:
+            self._members = starts.members
             return SimulationExit(None, starts.failure)
         if starts.job == self._gone:
             return SimulationExit(None, f"job {starts.job} ended before its simulation did")

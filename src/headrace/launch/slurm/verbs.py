@@ -146,13 +146,7 @@ def slurm(
     if attach_as and (only or join):
         raise HeadraceError("Leave out --only and --join: with --attach-as, every node of this job trains.")
     if attach_as:  # the script's other options are for the first run's simulation
-        only, members = "training", 0
-    if only and members:
-        raise HeadraceError(
-            "An ensemble's members wait for the training, so they need it in their own job: "
-            "leave --only out, and make the job heterogeneous to use two partitions, or add trainers "
-            "from a second job with --join."
-        )
+        only = "training"
     # The other side's program need not exist on this job's nodes.
     simulates, trains = not join and only != "training", only != "simulation"
     if (trains and not training.strip()) or (simulates and not simulation.strip()):
@@ -169,7 +163,7 @@ def slurm(
         srun=shlex.split(srun),
         training=trainer if trains else [],
         ranks_per_node=ranks_per_node,
-        members=members,
+        members=members if simulates else 0,
         trainer_nodes=trainer_nodes,
         trainers_per_node=trainers_per_node,
         spare_nodes=spare_nodes,
