@@ -77,6 +77,25 @@ Allowing for the samples costs nine finds here, but without it a linear model th
 From seed 5000, run once: 85 of 99, and 35 of the 49 with other losses than squares, for 9. No false alarm in 189, and one if begun trained, as before.
 Still missed are a divergence during or soon after a growth of the samples, and a likelihood under SGD that is thrown off in its first versions.
 
+**A surge.** The samples' growth excused larger weights for hundreds of versions, but a wrong rate makes them leap. Seeds under 600 chose among these, each of which also needs a loss that is not good.
+The first rows had 217 sound runs, and the last two 276.
+
+| Also give the verdict when, in 32 versions, the weights grow by | Found in 50 versions | False alarms | If begun trained |
+|---|---|---|---|
+| (nothing more) | 93 of 115 | 0 | 1 |
+| 1.3 times | 111 | 8 | 9 |
+| 2 times | 109 | 2 | 3 |
+| 3 times | 106 | 0 | 1 |
+| (nothing more) | 117 of 142 | 0 | 2 |
+| **3 times the samples' growth in the last 80** | 126 | 0 | 2 |
+
+The samples' growth is again allowed for because of the linear model. The margin is thin: a run whose rate was raised 23 times, and which recovered, reached 2.97.
+The length of the optimizer's steps, which would be a new signal, did no better than the size: 100 of 108 with no false alarm, and 5 if begun trained.
+A test with that linear model found an older false alarm. If it learnt slowly, the allowance had faded before the median caught up with its loss, so that never became the worst. That lag is now allowed for, and no count changed.
+
+From seed 5000: 89 of 99, and 39 of the 49, for 35. The false alarms are as before. In one run of the 99, the last good version was too late.
+Seven of the ten that are missed train by SGD, three of them with no change of rate. **Bug 860 stays open.**
+
 At every eighth version a trainer reads 256 values of up to 32 tensors, and sends their root mean square with its gradient. That takes at most about 0.9 ms of processor time on a busy core, and has not run on a GPU.
 
 ## The share that is shed

@@ -76,6 +76,28 @@ def test_a_modest_loss_is_a_divergence_if_the_weights_have_outgrown_the_samples(
     assert not diverges or 150 < watch.onset.last_good <= 200
 
 
+@pytest.mark.parametrize(("later", "diverges"), [(20, False), (100, True)])
+def test_a_growth_of_the_samples_explains_a_surge_of_the_weights_only_while_it_is_recent(later, diverges):
+    watch = LossWatch()
+    for version, loss in enumerate([*LEARNING, *[0.01] * later, *[1.0] * 40]):
+        size = (5 if version >= 100 + later else 1) * (version % 8 == 0)
+        ranges = ((7, 0.0, 30.0 if version >= 100 else 1.0),)
+        watch.enter(Decision(version, loss=float(loss), ranges=ranges, weight_size=size))
+    assert bool(watch.onset) == diverges
+
+
+@pytest.mark.parametrize("leap", [5, 30, 1000])
+@pytest.mark.parametrize("rate", [1e-3, 1e-2, 0.1])
+def test_weights_that_follow_a_leap_in_the_targets_have_not_surged(leap, rate):
+    watch, weight = LossWatch(), 1.0
+    for version, noise in enumerate([*LEARNING, *[0.01] * 200]):
+        target = leap if version >= 103 else 1.0
+        loss, ranges = float(noise + (target - weight) ** 2), ((7, 0.0, target),)
+        watch.enter(Decision(version, loss=loss, ranges=ranges, weight_size=weight * (version % 8 == 0)))
+        weight += rate * (target - weight)
+        assert not watch.onset
+
+
 def test_the_size_of_the_weights_is_their_root_mean_square():
     import torch
 

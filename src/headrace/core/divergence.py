@@ -6,7 +6,8 @@ rises for a while whenever a field's range widens. A loss that stays above it is
 
 A loss that is not a square may stay below that ceiling however bad the model is. But a wrong rate also blows
 the weights up, whereas a new regime needs them larger only by as much as its values are. So a loss that is no
-longer good is a divergence too, if the weights have outgrown what the samples and slow growth explain.
+longer good is a divergence too, if the weights have outgrown what the samples and slow growth explain, or
+have surged: the samples' growth explains that only while it is recent.
 journal/diverging.md has the rules that were tried, and how often this one is right.
 """
 
@@ -28,6 +29,7 @@ USUAL_RISE = 1.002  # the most in one version, so that a slow divergence does no
 OUTGROWN = 4.0  # weights that are so many times as large as is explained
 WEIGHTS_DRIFT = 1.005  # what is explained follows them by at most this factor in a version,
 FREE_VERSIONS = 64  # but at once in the first versions, as they may begin at 0
+SURGE, SURGE_SIZES = 3.0, 5  # by this factor among so many sizes in a row, which is 32 versions
 HUGE = 1e150  # stands for a loss that is not finite
 
 
@@ -50,6 +52,9 @@ class LossWatch(Struct):
     weight_size: float = 0.0  # the latest
     explained_size: float = 0.0
     sized_for: int = 0  # versions
+    sizes: list[float] = field(default_factory=list)  # the latest
+    # Of the samples' values, from one size to the next. They go twice as far back, since the weights lag.
+    growths: list[float] = field(default_factory=lambda: [1.0])
 
     @property
     def level(self) -> float:
@@ -70,6 +75,11 @@ class LossWatch(Struct):
     def _ceiling(self) -> float:
         return self.allowance * max(ABOVE_WORST * self.worst, ABOVE_BEST * self.best)
 
+    @property
+    def _largest_size(self) -> float:
+        surged = SURGE * min(self.sizes, default=HUGE) * math.prod(self.growths)
+        return min(OUTGROWN * self.explained_size, surged)
+
     def _is_too_high(self, loss: float) -> bool:
         return loss > self._ceiling > 0
 
@@ -78,7 +88,7 @@ class LossWatch(Struct):
             self._follow_weights(decision.weight_size, self._allow_for(decision))
             self._judge(decision.version, min(decision.loss, HUGE) if decision.loss > -HUGE else HUGE)
             return
-        self.weight_size = 0.0
+        self.weight_size, self.sizes = 0.0, []
         if decision.is_first_weights:  # perhaps of another model, with another loss
             self.sized_for = 0
             self.recent, self.worst, self.last_good, self.onset = [], 0.0, decision.version, None
@@ -86,6 +96,10 @@ class LossWatch(Struct):
             self.recent, self.last_good, self.onset = [], decision.version, None
 
     def _follow_weights(self, size: float, widening: float) -> None:
+        self.growths[-1] = min(HUGE, self.growths[-1] * widening)
+        if size:
+            self.sizes = [*self.sizes[1 - SURGE_SIZES :], size] if self.sized_for >= FREE_VERSIONS else []
+            self.growths = [*self.growths[1 - 2 * SURGE_SIZES :], 1.0]
         size = self.weight_size = size or self.weight_size
         self.sized_for += size > 0
         if self.sized_for < FREE_VERSIONS:
@@ -124,10 +138,11 @@ class LossWatch(Struct):
             self.last_good, self.onset = max(self.last_good, version - WINDOW), None
         if self.onset:
             return
-        if self._is_too_high(level) or (not is_good and self.weight_size > OUTGROWN * self.explained_size):
+        if self._is_too_high(level) or (not is_good and self.weight_size > self._largest_size):
             self.onset = Onset(self.last_good, self.usual)
             return
-        if self.worst < level <= self.allowance * self.worst:
+        unfaded = self.allowance / FADING**WINDOW if self.allowances else 1  # the level lags behind the loss
+        if self.worst < level <= unfaded * self.worst:
             # The rise uses the allowance up, or a loss that explodes by steps would lift its own ceiling.
             ceiling, self.worst = self._ceiling, level
             self._fade(ceiling / self._ceiling)
