@@ -38,7 +38,7 @@ In a profile, the plugin's code, clock and lock come to about 340 ms a step, of 
 
 That was done after all. Beyond 4,096 late blocks in a step, one in 61 is timed and stands for the rest, and the last variable is not looked up again. The clock fell from 5.1% of the writer's profile to 0.4%.
 In three alternate runs of four steps on an overloaded machine, the median step took 2,750 ms before and 2,350 after, against 1,960 with a plugin that has given up. So about 790 ms were added, and now about 390, of which 200 are copying.
-Single steps still added up to 700, and the bug's own script, run once, gave 411 to 532. **Cost:** a freeze inside an untimed `Put` is missing from the rank's raw figure. The time still grows with the count, so 706 stays open.
+Single steps still added up to 700, and the bug's own script, run once, gave 411 to 532. **Cost:** a freeze inside an untimed `Put` is missing from the rank's raw figure. The time still grows with the count, so that is [a stated limit](bugs/bug-706-plugin-many-blocks.md).
 
 ## Notes
 
