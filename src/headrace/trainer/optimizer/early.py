@@ -34,7 +34,7 @@ from headrace.trainer.gradients.gradients import Gradients, MeanReader
 from headrace.trainer.optimizer import optimizing, sweep
 from headrace.trainer.optimizer.ahead import start_threads
 from headrace.trainer.optimizer.shadow import has_no_other_view, note_allocated
-from headrace.trainer.optimizer.sweep import Pass, Piece, Swept
+from headrace.trainer.optimizer.sweep import Pass, PassPiece, Swept
 from headrace.trainer.state.agreed_copy import TensorCopies
 from headrace.trainer.threads import copy_on_threads
 from headrace.transport.machine import core_waits_s
@@ -69,7 +69,7 @@ class _Guess:
     mean: MeanReader
     waiting: list[tuple[range, Swept]]  # with the elements that each needs
     arrived: Stretches = field(default_factory=Stretches)
-    pieces: deque[Piece] = field(default_factory=deque)
+    pieces: deque[PassPiece] = field(default_factory=deque)
     passes: dict[int, Pass] = field(default_factory=dict)  # by the parameter's number
 
 
@@ -193,7 +193,7 @@ class EarlySweep:
         with suppress(RuntimeError):  # the replica is closed or the process is exiting
             self._thread.submit(*call)
 
-    def _work_off(self, pieces: deque[Piece], mean: MeanReader) -> None:
+    def _work_off(self, pieces: deque[PassPiece], mean: MeanReader) -> None:
         self._reread()
         with self._stepping:
             sweep.work_off(pieces, mean)

@@ -82,9 +82,9 @@ class Pass:
         self._values = len(sources[0])
         self._hashes: dict[int, Any] = {}  # by the start of each piece that has been stepped
 
-    def pieces(self) -> list["Piece"]:
+    def pieces(self) -> list["PassPiece"]:
         starts = range(0, self._values, PIECE_VALUES)
-        return [Piece(self, start, min(start + PIECE_VALUES, self._values)) for start in starts]
+        return [PassPiece(self, start, min(start + PIECE_VALUES, self._values)) for start in starts]
 
     def step(self, mean: MeanReader, start: int, stop: int) -> None:
         arrays = mean.read(self.swept.number, start, stop), *[each[start:stop] for each in self._arrays]
@@ -105,13 +105,13 @@ class Pass:
         return [hashing.combine([*chunks]) for chunks in zip(*pieces, strict=True)][: len(self.swept.written)]
 
 
-class Piece(NamedTuple):
+class PassPiece(NamedTuple):
     of: Pass
     start: int
     stop: int
 
 
-def work_off(pieces: deque[Piece], mean: MeanReader) -> None:
+def work_off(pieces: deque[PassPiece], mean: MeanReader) -> None:
     """Any number of threads may do so at once."""
     while True:
         try:
@@ -121,7 +121,7 @@ def work_off(pieces: deque[Piece], mean: MeanReader) -> None:
         of.step(mean, start, stop)
 
 
-def work_off_together(pieces: deque[Piece], mean: MeanReader) -> None:
+def work_off_together(pieces: deque[PassPiece], mean: MeanReader) -> None:
     wanted = sum(stop - start for _, start, stop in pieces.copy()) // VALUES_PER_THREAD
     side_by_side(lambda _: work_off(pieces, mean), [*range(max(1, min(wanted, hashing.usable_threads())))])
 
