@@ -4,6 +4,14 @@ import pytest
 from headrace.core import tiles
 
 
+def cell_at(cell, size, wrap):
+    if wrap < 0 or 0 <= cell < size:
+        return min(max(cell, 0), size - 1)
+    while not wrap <= cell < size - wrap:
+        cell += size - 2 * wrap if cell < wrap else 2 * wrap - size
+    return cell
+
+
 @pytest.mark.parametrize("native", [True, False], ids=["best", "numpy"])
 def test_tiles_of_any_layout_are_those_that_indexing_each_cell_gives(native, monkeypatch):
     if not native:
@@ -11,7 +19,7 @@ def test_tiles_of_any_layout_are_those_that_indexing_each_cell_gives(native, mon
     random = np.random.default_rng(0)
     for _ in range(400):
         ndim, dtype = random.integers(1, 5), np.dtype(random.choice(["u1", "u2", "u4", "u8", "V12"]))
-        whole = random.integers(1, 9, ndim)
+        whole = random.integers(1, 9 if ndim > 2 else 60, ndim)
         data = random.integers(0, 256, whole.prod() * dtype.itemsize, np.uint8)
         array = data.view(dtype).reshape(whole)[tuple(slice(0, None, s) for s in random.integers(1, 3, ndim))]
         array, count, places = (
@@ -19,29 +27,42 @@ def test_tiles_of_any_layout_are_those_that_indexing_each_cell_gives(native, mon
             random.integers(1, 4),
             random.permutation(ndim),
         )
+        sizes, longest = array.shape[: random.integers(1, ndim + 1)], 12 if ndim > 2 else 30
+        axes = [
+            tiles.TileAxis(*map(int, random.integers((1, -9, -1), (longest, 3, (n + 1) // 2)))) for n in sizes
+        ]
+        corners = random.integers(0, sizes, (count, len(sizes)))
         cells = [
-            (random.integers(0, size, (count, 1)) + np.arange(random.integers(1, 12))) % size
-            for size in array.shape[: random.integers(1, ndim + 1)]
+            [
+                [cell_at(corner + axis.first + n, size, axis.wrap) for n in range(axis.length)]
+                for corner in own
+            ]
+            for axis, size, own in zip(axes, sizes, corners.T, strict=True)
         ]
         expected = [array[np.ix_(*rows)].transpose(np.argsort(places)) for rows in zip(*cells, strict=True)]
-        got = tiles.take_tiles(array, data, cells, places.tolist())
+        got = tiles.TileReader(array, data, axes, places.tolist()).take(corners)
         assert got.shape[1:] == expected[0].shape and got.tobytes() == np.stack(expected).tobytes()
 
 
 @pytest.mark.skipif(tiles._native is None, reason="the native half was not built")
 @pytest.mark.parametrize(
-    ("offsets", "size", "step"),
+    "wrong",
     [
-        ([0, -4], 2, 4),
-        ([0, 13], 2, 4),
-        ([0], 2, 4),
-        ([0, 4], 2, 5),
-        ([0, 4], 2, -4),
-        ([0, 4, 8], 3, 4),
-        ([], 0, 4),
+        *({"stride": stride} for stride in (-4, 5, 1 << 62)),
+        *({"step": step} for step in (-4, 5)),
+        *({"length": length} for length in (0, 1, 3)),
+        *({"size": size} for size in (0, 5)),
+        *({"corners": corners} for corners in ([], [-1], [0, 0])),
+        {"wrap": 2},
+        {"column": 1},
     ],
 )
-def test_the_native_half_refuses_to_leave_either_buffer(offsets, size, step):
-    tables = [np.array(each, np.int64) for each in (offsets, [size], [step])]
+def test_the_native_half_refuses_to_leave_either_buffer(wrong):
+    def gather(length=2, first=0, wrap=-1, size=4, stride=4, step=4, column=0, corners=(9,)):
+        axis, target = np.array([length, first, wrap, size, stride, step, column]), bytearray(8)
+        tiles._native.gather(bytes(range(16)), axis, 4, np.array(corners, np.int64), 1, target)
+        return list(target)
+
+    assert gather() == [12, 13, 14, 15] * 2
     with pytest.raises(ValueError, match="tiles leave"):
-        tiles._native.gather(bytes(16), *tables, 4, bytearray(8))
+        gather(**wrong)

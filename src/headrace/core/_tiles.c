@@ -1,64 +1,114 @@
 /* Copies tiles out of an array. tiles.py is the way in, and does the same in NumPy where this was not built.
  *
  * A tile's rows are short and lie far apart, so the processor cannot guess the next one, and a plain copy
- * waits for memory at each. This asks for them some rows ahead, in the order in which they lie.
+ * waits for memory at each. This asks for them some rows ahead, also from one tile into the next.
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <stdint.h>
 #include <string.h>
+#ifdef __SSE__
+#include <xmmintrin.h>
+#endif
 
 enum { LINE = 64, AHEAD_BYTES = 6144 };
+#define MOST ((int64_t)1 << 60)
 #define FETCH(address) __builtin_prefetch(address, 0, 2) /* into the second cache, which can await more lines */
 
-/* Axes are in the order of the source's memory, so the last runs along a row. */
 typedef struct {
-    const int64_t *sizes, *steps; /* for each axis: a tile's cells, and the bytes between them in the target */
-    Py_ssize_t axes, item;
+    int64_t length, first, wrap; /* see TileAxis */
+    int64_t size, stride;        /* of the source */
+    int64_t step;                /* the bytes between two cells in the target */
+    int64_t column;              /* of the corners; -1 for an axis that is taken whole */
+} Axis;
+
+/* The last axis runs along a row. */
+typedef struct {
+    const Axis *axes, *along;
+    const char *source;
+    int64_t item, rows;
+    int64_t *to; /* where each row goes in a tile */
 } Shape;
 
-/* Fills `sums` with each sum of one offset from every axis but the last. Without `offsets`, of their steps. */
-static void add_up(Shape shape, const int64_t *offsets, int64_t *sums) {
-    int64_t count = 1;
-    sums[0] = 0;
-    for (Py_ssize_t axis = 0; axis + 1 < shape.axes; axis++) {
-        int64_t size = shape.sizes[axis];
-        for (int64_t row = count; row--;)
-            for (int64_t sum = sums[row], cell = 0; cell < size; cell++)
-                sums[row * size + cell] = sum + (offsets ? offsets[cell] : cell * shape.steps[axis]);
-        count *= size;
-        if (offsets) offsets += size;
+/* Where one tile lies: its rows, the cells along each, and the cell after each run of adjacent ones. */
+typedef struct {
+    int64_t *rows, *cells, *ends, runs;
+} Tile;
+
+static void find_cells(const Axis *axis, const int64_t *corner, int64_t *offsets) {
+    int64_t start = axis->first + (axis->column < 0 ? 0 : corner[axis->column]);
+    int64_t size = axis->size, stride = axis->stride, period = size - 2 * axis->wrap;
+    for (int64_t cell = start, stop = start + axis->length; cell < stop; cell++) {
+        int64_t at = cell < 0 ? 0 : cell < size ? cell : size - 1;
+        if (at != cell && axis->wrap >= 0) at = axis->wrap + ((cell - axis->wrap) % period + period) % period;
+        *offsets++ = at * stride;
     }
 }
 
-/* Fills `ends` with the cell after each run of adjacent ones. A halo that wraps or repeats breaks a run. */
-static int64_t find_runs(const int64_t *along, int64_t size, int64_t item, int64_t *ends) {
-    int64_t runs = 0;
-    for (int64_t cell = 1; cell <= size; cell++)
-        if (cell == size || along[cell] != along[cell - 1] + item) ends[runs++] = cell;
-    return runs;
+/* Fills `sums` with each row's offset in the source; or, with no corner, in the target. */
+static void find_rows(Shape shape, const int64_t *corner, int64_t *cells, int64_t *sums) {
+    int64_t count = 1;
+    sums[0] = 0;
+    for (const Axis *axis = shape.axes; axis < shape.along; count *= axis++->length) {
+        int64_t length = axis->length;
+        if (corner) find_cells(axis, corner, cells);
+        for (int64_t row = count; row--;)
+            for (int64_t sum = sums[row], cell = 0; cell < length; cell++)
+                sums[row * length + cell] = sum + (corner ? cells[cell] : cell * axis->step);
+    }
+}
+
+static void find_tile(Shape shape, const int64_t *corner, Tile *tile) {
+    int64_t length = shape.along->length, runs = 0;
+    find_rows(shape, corner, tile->cells, tile->rows);
+    find_cells(shape.along, corner, tile->cells);
+    for (int64_t cell = 1; cell <= length; cell++) /* a halo that wraps or repeats breaks a run */
+        if (cell == length || tile->cells[cell] != tile->cells[cell - 1] + shape.item) tile->ends[runs++] = cell;
+    tile->runs = runs;
+}
+
+static inline void fetch_row(Shape shape, const Tile *tile, int64_t row) {
+    for (int64_t run = 0, lo = 0; run < tile->runs; lo = tile->ends[run++]) {
+        const char *next = shape.source + tile->rows[row] + tile->cells[lo];
+        int64_t bytes = (tile->ends[run] - lo) * shape.item;
+        for (int64_t at = 0; at < bytes && at < AHEAD_BYTES; at += LINE) FETCH(next + at);
+        FETCH(next + bytes - 1);
+        __asm__ volatile(""); /* or a loop that only prefetches is taken to do nothing */
+    }
 }
 
 static inline void spread(char *to, int64_t step, const char *from, int64_t cells, size_t item) {
     for (; cells--; to += step, from += item) memcpy(to, from, item);
 }
 
-static void copy_tile(Shape shape, const char *source, const int64_t *along, const int64_t *from,
-                      const int64_t *to, int64_t rows, int64_t *ends, char *target) {
-    int64_t size = shape.sizes[shape.axes - 1], step = shape.steps[shape.axes - 1], item = shape.item;
-    int64_t runs = find_runs(along, size, item, ends), ahead = 1 + AHEAD_BYTES / (size * item + LINE);
-    for (int64_t row = -ahead; row < rows; row++) {
-        for (int64_t run = 0, lo = 0; run < runs; lo = ends[run++]) {
-            int64_t cells = ends[run] - lo, bytes = cells * item;
-            if (row + ahead < rows) {
-                const char *next = source + from[row + ahead] + along[lo];
-                for (int64_t at = 0; at < bytes && at < AHEAD_BYTES; at += LINE) FETCH(next + at);
-                FETCH(next + bytes - 1);
-            }
-            if (row < 0) continue;
-            const char *in = source + from[row] + along[lo];
-            char *out = target + to[row] + lo * step;
-            if (step == item) memcpy(out, in, (size_t)bytes);
+/* Four rows of 4-byte cells that lie side by side in the target, as those of a Fortran array do. */
+static inline void interleave(char *to, int64_t step, const char *from, const int64_t *rows, int64_t cells) {
+#ifdef __SSE__
+    for (int64_t a = rows[0], b = rows[1], c = rows[2], d = rows[3]; cells >= 4; cells -= 4, from += 16) {
+        __m128 four[4] = {_mm_loadu_ps((const float *)(from + a)), _mm_loadu_ps((const float *)(from + b)),
+                          _mm_loadu_ps((const float *)(from + c)), _mm_loadu_ps((const float *)(from + d))};
+        _MM_TRANSPOSE4_PS(four[0], four[1], four[2], four[3]);
+        for (int cell = 0; cell < 4; cell++, to += step) _mm_storeu_ps((float *)to, four[cell]);
+    }
+#endif
+    for (int row = 0; row < 4; row++) spread(to + 4 * row, step, from + rows[row], cells, 4);
+}
+
+static void copy_tile(Shape shape, Tile tile, Tile next, char *target) {
+    int64_t step = shape.along->step, item = shape.item, rows = shape.rows;
+    int64_t ahead = Py_MIN(rows, 1 + AHEAD_BYTES / (shape.along->length * item + LINE));
+    for (int64_t row = 0, count; row < rows; row += count) {
+        count = item == 4 && step != 4 && row + 4 <= rows ? 4 : 1;
+        for (int64_t later = 1; later < count; later++)
+            if (shape.to[row + later] != shape.to[row] + 4 * later) count = 1;
+        for (int64_t later = row + ahead; later < row + ahead + count; later++)
+            later < rows ? fetch_row(shape, &tile, later) : fetch_row(shape, &next, later - rows);
+        for (int64_t run = 0, lo = 0; run < tile.runs; lo = tile.ends[run++]) {
+            int64_t cells = tile.ends[run] - lo;
+            const char *start = shape.source + tile.cells[lo], *in = start + tile.rows[row];
+            char *out = target + shape.to[row] + lo * step;
+            if (step == item) memcpy(out, in, (size_t)(cells * item));
+            else if (count == 4) interleave(out, step, start, tile.rows + row, cells);
             else if (item == 4) spread(out, step, in, cells, 4); /* a constant size makes it one move */
             else if (item == 8) spread(out, step, in, cells, 8);
             else spread(out, step, in, cells, (size_t)item);
@@ -66,61 +116,63 @@ static void copy_tile(Shape shape, const char *source, const int64_t *along, con
     }
 }
 
-/* Whether every cell of a tile with these offsets lies within so many bytes. Without them, of its steps. */
-static int fits(Shape shape, const int64_t *offsets, int64_t room) {
-    room -= shape.item;
-    for (Py_ssize_t axis = 0; axis < shape.axes && room >= 0; axis++) {
-        int64_t most = 0;
-        if (!offsets && (shape.steps[axis] < 0 ||
-                         __builtin_mul_overflow(shape.sizes[axis] - 1, shape.steps[axis], &most)))
+/* Takes what `count` cells span, so far apart, out of `room`. Returns whether they fit. */
+static int fits(int64_t count, int64_t apart, int64_t *room) {
+    int64_t span;
+    if (count < 1 || count > MOST || apart < 0 || __builtin_mul_overflow(count - 1, apart, &span)) return 0;
+    return span <= *room && (*room -= span, 1);
+}
+
+/* The bytes of a tile, or 0 if any of its cells could lie outside the source or the tile. */
+static int64_t measure(Shape shape, int64_t source_bytes, int64_t columns) {
+    int64_t bytes = shape.item;
+    for (const Axis *axis = shape.axes; axis <= shape.along; axis++)
+        if (bytes < 1 || axis->length < 1 || __builtin_mul_overflow(bytes, axis->length, &bytes)) return 0;
+    int64_t in_source = source_bytes - shape.item, in_tile = bytes - shape.item;
+    for (const Axis *axis = shape.axes; axis <= shape.along; axis++)
+        if (!fits(axis->size, axis->stride, &in_source) || !fits(axis->length, axis->step, &in_tile) ||
+            axis->column >= columns || axis->first < -MOST || axis->first > MOST || axis->wrap < -1 ||
+            axis->wrap > (axis->size - 1) / 2)
             return 0;
-        for (int64_t cell = 0; offsets && cell < shape.sizes[axis]; cell++, offsets++) {
-            if (*offsets < 0) return 0;
-            if (*offsets > most) most = *offsets;
-        }
-        room -= most;
-    }
-    return room >= 0;
+    return bytes;
 }
 
 /* Returns 0, or -1 with an exception set. */
-static int copy_tiles(Shape shape, Py_buffer source, Py_buffer offsets, Py_buffer target) {
-    int64_t width = 0, tile_bytes = shape.item;
-    int sound = shape.axes > 0 && shape.item > 0;
-    for (Py_ssize_t axis = 0; sound && axis < shape.axes; width += shape.sizes[axis++])
-        sound = shape.sizes[axis] > 0 && !__builtin_mul_overflow(tile_bytes, shape.sizes[axis], &tile_bytes);
-    int64_t tiles = sound ? target.len / tile_bytes : 0;
-    sound = tiles && target.len % tile_bytes == 0 && offsets.len / 8 / tiles == width;
-    sound = sound && fits(shape, NULL, tile_bytes);
-    for (int64_t tile = 0; sound && tile < tiles; tile++)
-        sound = fits(shape, (const int64_t *)offsets.buf + tile * width, source.len);
+static int copy_tiles(Py_buffer source, Py_buffer axes, int64_t item, Py_buffer corners, int64_t columns,
+                      Py_buffer target) {
+    const int64_t *corner = corners.buf, count = axes.len / (Py_ssize_t)sizeof(Axis);
+    Shape shape = {axes.buf, (const Axis *)axes.buf + Py_MAX(0, count - 1), source.buf, item, 0, NULL};
+    int64_t tile_bytes = count && columns > 0 ? measure(shape, source.len, columns) : 0;
+    int64_t tiles = tile_bytes ? target.len / tile_bytes : 0, longest = 0;
+    int sound = tiles && target.len % tile_bytes == 0 && corners.len / 8 / tiles == columns;
+    for (int64_t at = 0; sound && at < tiles * columns; at++) sound = corner[at] >= 0 && corner[at] <= MOST;
     if (!sound) return PyErr_SetString(PyExc_ValueError, "the tiles leave the source or the target"), -1;
 
-    int64_t size = shape.sizes[shape.axes - 1], rows = tile_bytes / shape.item / size;
-    int64_t *from = PyMem_New(int64_t, 2 * rows + size), *to = from + rows;
-    if (!from) return PyErr_NoMemory(), -1;
-    add_up(shape, NULL, to);
+    for (int64_t axis = 0; axis < count; axis++) longest = Py_MAX(longest, shape.axes[axis].length);
+    int64_t rows = shape.rows = tile_bytes / item / shape.along->length;
+    if (!(shape.to = PyMem_New(int64_t, 3 * rows + 4 * longest))) return PyErr_NoMemory(), -1;
+    int64_t *cells = shape.to + 3 * rows;
+    Tile two[2] = {{shape.to + rows, cells, cells + longest, 0},
+                   {shape.to + 2 * rows, cells + 2 * longest, cells + 3 * longest, 0}};
+    find_rows(shape, NULL, NULL, shape.to);
+    find_tile(shape, corner, &two[0]);
     for (int64_t tile = 0; tile < tiles; tile++) {
-        const int64_t *own = (const int64_t *)offsets.buf + tile * width;
-        add_up(shape, own, from);
-        copy_tile(shape, source.buf, own + width - size, from, to, rows, to + rows,
-                  (char *)target.buf + tile * tile_bytes);
+        if (tile + 1 < tiles) find_tile(shape, corner += columns, &two[~tile & 1]);
+        copy_tile(shape, two[tile & 1], two[~tile & 1], (char *)target.buf + tile * tile_bytes);
     }
-    PyMem_Free(from);
+    PyMem_Free(shape.to);
     return 0;
 }
 
 static PyObject *gather(PyObject *module, PyObject *arguments) {
-    Py_buffer source, offsets, sizes, steps, target;
-    Py_ssize_t item;
-    if (!PyArg_ParseTuple(arguments, "y*y*y*y*nw*", &source, &offsets, &sizes, &steps, &item, &target))
+    Py_buffer source, axes, corners, target;
+    Py_ssize_t item, columns;
+    if (!PyArg_ParseTuple(arguments, "y*y*ny*nw*", &source, &axes, &item, &corners, &columns, &target))
         return NULL;
-    Shape shape = {sizes.buf, steps.buf, sizes.len == steps.len ? sizes.len / 8 : 0, item};
-    int failed = copy_tiles(shape, source, offsets, target);
+    int failed = copy_tiles(source, axes, item, corners, columns, target);
     PyBuffer_Release(&source);
-    PyBuffer_Release(&offsets);
-    PyBuffer_Release(&sizes);
-    PyBuffer_Release(&steps);
+    PyBuffer_Release(&axes);
+    PyBuffer_Release(&corners);
     PyBuffer_Release(&target);
     if (failed) return NULL;
     Py_RETURN_NONE;

@@ -7,6 +7,7 @@ import math
 from collections.abc import Sequence
 from importlib import import_module
 from importlib.util import find_spec
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,31 +16,52 @@ from headrace.core.columns import Array, Bytes, Indices
 _native = import_module("headrace.core._tiles") if find_spec("headrace.core._tiles") else None
 
 
-def take_tiles(array: Array, data: Bytes, cells: Sequence[Indices], places: Sequence[int]) -> Array:
-    """Returns them in C order. The first axis counts tiles, and `places` orders the array's axes after it.
+class TileAxis(NamedTuple):
+    """The cells that a tile reads along one axis."""
 
-    `cells` has a table for each of the array's first axes, with a row of the cells that each tile reads.
-    Later axes are taken whole. `data` starts where the array does.
-    """
-    sizes = (*(each.shape[1] for each in cells), *array.shape[len(cells) :])
-    tiles = np.empty(
-        (len(cells[0]), *(size for _, size in sorted(zip(places, sizes, strict=True)))), array.dtype
-    )
-    out = tiles.transpose(0, *(1 + place for place in places))
-    if _native is None:
-        last = len(cells) - 1
-        out[...] = array[
+    length: int
+    first: int = 0  # counted from the tile's corner
+    wrap: int = -1  # past an edge it wraps, skipping so many ghosts at each end; with -1 the edge repeats
+
+    def cells(self, size: int, corners: Indices) -> Indices:
+        """A row a tile."""
+        cells = corners[:, None] + np.arange(self.first, self.first + self.length)
+        inside: Indices = cells.clip(0, size - 1)
+        if self.wrap < 0:
+            return inside
+        return np.where(cells == inside, cells, self.wrap + (cells - self.wrap) % (size - 2 * self.wrap))
+
+
+class TileReader:
+    """One array's tiles. All that is the same for every block is worked out once, here."""
+
+    def __init__(self, array: Array, data: Bytes, axes: Sequence[TileAxis], places: Sequence[int]) -> None:
+        """`axes` are the array's first, and later ones are taken whole. `places` orders them all in a tile.
+
+        `data` starts where the array does.
+        """
+        self._array, self._data, self._axes, self._places = array, data, axes, places
+        every = [*axes, *map(TileAxis, array.shape[len(axes) :])]
+        self._shape = [axis.length for _, axis in sorted(zip(places, every, strict=True))]
+        strides, item = array.strides, array.itemsize
+        steps = [item * math.prod(self._shape[place + 1 :]) for place in places]
+        order = sorted(range(array.ndim), key=lambda at: -strides[at] if every[at].length > 1 else -math.inf)
+        while order[-1] >= len(axes) and strides[order[-1]] == steps[order[-1]] == item:
+            item *= every[order.pop()].length  # adjacent components move as one
+        # A row is adjacent cells of the source, and rows are taken in the order in which they are written.
+        order[:-1] = sorted(order[:-1], key=lambda at: -steps[at])
+        columns = [*range(len(axes)), *[-1] * array.ndim]
+        table = [(*every[at], array.shape[at], strides[at], steps[at], columns[at]) for at in order]
+        self._table, self._item = np.array(table, np.int64), item
+
+    def take(self, corners: Indices) -> Array:
+        """`corners` has a row for each tile. Returns them in C order, and the first axis counts them."""
+        tiles = np.empty((len(corners), *self._shape), self._array.dtype)
+        if _native:
+            _native.gather(self._data, self._table, self._item, corners, len(self._axes), tiles)
+            return tiles
+        cells, last = map(TileAxis.cells, self._axes, self._array.shape, corners.T), len(self._axes) - 1
+        tiles.transpose(0, *(1 + place for place in self._places))[...] = self._array[
             tuple(each[:, *[None] * axis, :, *[None] * (last - axis)] for axis, each in enumerate(cells))
         ]
         return tiles
-    strides, steps, item = array.strides, out.strides[1:], array.itemsize
-    axes = sorted(range(array.ndim), key=lambda at: -strides[at] if sizes[at] > 1 else -math.inf)
-    while axes[-1] >= len(cells) and strides[axes[-1]] == steps[axes[-1]] == item:
-        item *= sizes[axes.pop()]  # adjacent components move as one
-    offsets, end = np.empty((len(out), sum(sizes[axis] for axis in axes)), np.int64), 0
-    for axis in axes:
-        start, end = end, end + sizes[axis]
-        offsets[:, start:end] = (cells[axis] if axis < len(cells) else np.arange(sizes[axis])) * strides[axis]
-    shape = np.array([[sizes[axis] for axis in axes], [steps[axis] for axis in axes]], np.int64)
-    _native.gather(data, offsets, *shape, item, tiles)
-    return tiles

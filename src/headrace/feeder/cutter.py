@@ -6,14 +6,14 @@ Large samples go to slabs.py instead.
 """
 
 import math
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Generator, Sequence
 from itertools import accumulate, islice, pairwise
 
 import numpy as np
 
 from headrace.core.columns import LENGTH, Array, Bytes, Indices, as_raw
 from headrace.core.samples import Permutation
-from headrace.core.tiles import take_tiles
+from headrace.core.tiles import TileAxis, TileReader
 from headrace.feeder.matching import NO_ROW, Population
 from headrace.feeder.slabs import Reach, cut_out, interleave
 from headrace.ring.declaration import MAX_NUMBER, Cut, Recipe
@@ -82,6 +82,12 @@ class Cutter:
             or (cut.tile and max(shape) > LONG_AXIS)
             for shape, itemsize in shapes
         )
+        self._readers: dict[int, TileReader] = {}  # by the array's id
+        self._grid = np.array(own.grid)
+        self._apart = np.array([math.prod(own.grid[axis + 1 :]) for axis in range(len(own.grid))])
+        self._lengths = np.array(cut.tile or leading)
+        # The last tile ends at the edge, whereas the last bunch is short.
+        self._last = own.sizes - 2 * np.array(cut.ghosts) - self._lengths if cut.tile else np.array(own.sizes)
 
     def cut(self, lo: int, hi: int) -> Generator[None, None, list[Bytes]]:
         """Returns the columns for priorities lo..hi-1. Yields now and then if they are large."""
@@ -89,10 +95,9 @@ class Cutter:
         corners, columns = self._corners(indices), []
         if cut.bunch:
             ragged = len(own.fields) * (2 if self._targets else 1) + (1 if cut.id_field else 0)
-            columns += [np.minimum(cut.bunch, own.sizes[0] - corners[0]).astype(LENGTH)] * ragged
-        pieces_of = self._by_place(indices, corners)
+            columns += [np.minimum(cut.bunch, own.sizes[0] - corners[:, 0]).astype(LENGTH)] * ragged
         for field in own.fields:
-            columns += yield from pieces_of(*field)
+            columns += yield from self._by_place(indices, corners, *field)
         rows = (yield from self._matched_rows(indices)) if cut.id_field else []
         for number in range(len(own.fields) if self._targets else 0):
             by_target: list[list[Array]] = []
@@ -100,7 +105,7 @@ class Cutter:
                 if rows:
                     by_target.append((yield from _by_rows(self._populations[later], number, rows[later])))
                 else:
-                    by_target.append((yield from pieces_of(*target.fields[number])))
+                    by_target.append((yield from self._by_place(indices, corners, *target.fields[number])))
                 if not (later + 1) % TARGETS_AT_ONCE:
                     yield
             columns += yield from _by_sample(by_target)
@@ -108,29 +113,32 @@ class Cutter:
         columns += [np.tile(scalar, hi - lo) for scalar in own.scalars]
         for of_each_target in zip(*(target.scalars for target in self._targets), strict=True):
             columns.append(np.tile(np.concatenate(of_each_target), hi - lo))
-        columns.append(np.stack(corners, axis=1) + own.origin)
+        columns.append(corners + own.origin)
         return [np.ascontiguousarray(column).reshape(-1).view(np.uint8) for column in columns]
 
-    def _by_place(self, indices: Indices, corners: list[Indices]) -> Callable[[Array, Bytes], Pieces]:
-        """How to cut these samples out of one field of any step."""
-        cut, sizes = self._cut, self._own.sizes
-        by_cells = cut.tile and not self._by_slabs
-        cells = [_cells(cut, axis, sizes[axis], at) for axis, at in enumerate(corners)] if by_cells else []
+    def _by_place(self, indices: Indices, corners: Indices, array: Array, data: Bytes) -> Pieces:
+        """These samples, out of one field of any step."""
+        cut = self._cut
+        if not array.size:
+            return []
+        if not self._by_slabs:
+            if cut.tile or (cut.bunch and indices.max() < len(array) // cut.bunch):
+                tiles = self._reader(array, data).take(corners)
+                return [tiles if cut.tile else tiles.reshape(-1, *array.shape[1:])]
+            return [_bunches(array, cut.bunch, indices) if cut.bunch else array[indices]]
+        pieces = []
+        for corner in corners.tolist():
+            piece = yield from self._slab(array, corner)
+            pieces.append(piece[None] if cut.tile else piece)
+        return pieces
 
-        def pieces_of(array: Array, data: Bytes) -> Pieces:
-            if not array.size:
-                return []
-            if not self._by_slabs:
-                if cut.tile:
-                    return [take_tiles(array, data, cells, cut.order(array.ndim))]
-                return [_bunches(array, cut.bunch, indices) if cut.bunch else array[indices]]
-            pieces = []
-            for corner in zip(*(corner.tolist() for corner in corners), strict=True):
-                piece = yield from self._slab(array, corner)
-                pieces.append(piece[None] if cut.tile else piece)
-            return pieces
-
-        return pieces_of
+    def _reader(self, array: Array, data: Bytes) -> TileReader:
+        if id(array) not in self._readers:
+            cut = self._cut
+            places = cut.order(array.ndim) if cut.tile else range(array.ndim)
+            axes = _tile_axes(cut) if cut.tile else [TileAxis(cut.bunch)]
+            self._readers[id(array)] = TileReader(array, data, axes, places)
+        return self._readers[id(array)]
 
     def _slab(self, array: Array, corner: tuple[int, ...]) -> Generator[None, None, Array]:
         """One large sample, with its axes in the order in which the user put them."""
@@ -150,17 +158,11 @@ class Cutter:
             return [[rows[at : at + bunch] for at in (indices * bunch).tolist()] for rows in self._later_rows]
         return [[_bunches(rows, bunch, indices)] for rows in self._later_rows]
 
-    def _corners(self, indices: Indices) -> list[Indices]:
-        """Along each axis, where each sample starts; halo and ghosts are not counted."""
-        cut, own = self._cut, self._own
-        if not cut.tile:
-            return [indices * (cut.bunch or 1)]
-        return [
-            np.minimum(place * tile, size - 2 * ghosts - tile)  # the last tile ends at the edge
-            for place, tile, size, ghosts in zip(
-                np.unravel_index(indices, own.grid), cut.tile, own.sizes, cut.ghosts, strict=True
-            )
-        ]
+    def _corners(self, indices: Indices) -> Indices:
+        """A row for each sample: where it starts along each axis. Halo and ghosts are not counted."""
+        places = indices[:, None] // self._apart % self._grid
+        corners: Indices = np.minimum(places * self._lengths, self._last)
+        return corners
 
     def _reaches(self, corner: tuple[int, ...]) -> list[Reach]:
         cut, sizes = self._cut, self._own.sizes
@@ -192,16 +194,11 @@ def _by_sample(by_target: list[list[Array]]) -> Pieces:
     return pieces
 
 
-def _cells(cut: Cut, axis: int, size: int, corners: Indices) -> Indices:
-    """Along one axis, the cells that each tile reads, halo included: a row a tile."""
-    ghosts, halo = cut.ghosts[axis], cut.halo[axis]
-    cells: Indices = corners[:, None] + np.arange(ghosts - halo, ghosts + cut.tile[axis] + halo)
-    if halo <= ghosts:
-        return cells
-    inside = np.minimum(np.maximum(cells, 0), size - 1)
-    if not cut.periodic[axis]:
-        return inside
-    return np.where(cells == inside, cells, ghosts + (cells - ghosts) % (size - 2 * ghosts))
+def _tile_axes(cut: Cut) -> list[TileAxis]:
+    return [
+        TileAxis(tile + 2 * halo, ghosts - halo, ghosts if periodic else -1)
+        for tile, halo, ghosts, periodic in zip(cut.tile, cut.halo, cut.ghosts, cut.periodic, strict=True)
+    ]
 
 
 def _bunches(array: Array, bunch: int, indices: Indices) -> Array:

@@ -228,6 +228,7 @@ class Sender(Receiver):
             sent_at=self._host.now(),
         )
         lane.link.send(block, *outgoing.parts)
+        outgoing.parts = []  # so the next block is cut into the same memory, which is mapped and in the cache
         return outgoing.chunk.whole
 
     def _rotate(self, owed: dict[int, float]) -> None:
