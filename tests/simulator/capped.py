@@ -1,8 +1,8 @@
 """A model of a large run's pace: the real machines, over links of a given speed. It measures nothing.
 
 `python -m tests.simulator.capped --nodes 8 512` prints a line for each case. The simulator's tiny vector is
-charged as if it had the model's size. Each node's link carries its slices in turn, each way, and small
-messages pass them. Processors cost nothing, the leader's too: `python -m benchmarks control` measures that.
+charged to the links (shared_links.py) as if it had the model's size. Processors cost nothing, the leader's
+too: `python -m benchmarks control` measures that.
 
 A large model has thousands of slices, which would take hours here. So each owner has at most `TURNS`. That
 hides less of the exchange behind the compute, at every size, and leaves few roots, whose links are therefore
@@ -10,20 +10,23 @@ charged only what they would carry if all were roots.
 """
 
 import argparse
+import gc
 import itertools
 import json
-from collections import defaultdict
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import asdict, dataclass
+from functools import lru_cache
 from unittest.mock import patch
 
 from headrace.core import layout
-from headrace.core.layout import ModelSpec
-from headrace.core.messages import Cargo, Slice
+from headrace.core.layout import Layout, ModelSpec, Routes
 from headrace.protocol.round import deadline
-from headrace.protocol.round.attempt import ROW_SUM
 from headrace.protocol.run import membership
+from headrace.stager import view
 from tests.simulator import grey, network
 from tests.simulator.grid import grid, rows
+from tests.simulator.shared_links import Links, SharingEnd
 from tests.simulator.site import Site
 
 TURNS, BATCH = 4, 4
@@ -35,79 +38,92 @@ WEATHERS = {
 }
 
 
-class Links:
-    def __init__(self, site: Site, scale: float, bytes_per_s: float, root_share: float) -> None:
-        self.speeds = defaultdict(lambda: bytes_per_s)  # by machine
-        self._world, self._scale, self._root_share = site.world, scale, root_share
-        self._row_of = {machine: n for n, row in enumerate(rows(site)) for machine in row}
-        self._free_at: dict[tuple[str, str], float] = defaultdict(float)
-
-    def carry_s(self, source: str, target: str, nbytes: int, message: Cargo) -> float:
-        if source == target or not {source, target} <= self._row_of.keys():  # the keepers' files are free
-            return 0.0
-        now, root = self._world.now, None
-        if isinstance(message, Slice) and self._row_of[source] != self._row_of[target]:
-            root = target if message.stage == ROW_SUM else source
-        ends = (source, "out"), (target, "in")
-        for end in ends:
-            charged = nbytes * self._scale * (self._root_share if end[0] == root else 1)
-            self._free_at[end] = max(now, self._free_at[end]) + charged / self.speeds[end[0]]
-        return max(now, *(self._free_at[end] for end in ends)) - now
+@dataclass(frozen=True)
+class Case:
+    nodes: int
+    parameters: float
+    weather: str = "calm"
+    compute_s: float = 1.0
+    gbit_s: float = 200.0  # each node's link, each way
+    pause_every_s: float = PAUSE_S
+    seed: int = 0
 
 
-def strike(site: Site, links: Links, each: int) -> None:
-    """So many nodes are slow, as many lossy, and as many paused at any time."""
-    random, machines = site.world.random, [machine for row in rows(site) for machine in row]
-    random.shuffle(machines)
-    for _ in range(each):
-        links.speeds[machines.pop()] *= SLOW
-        grey.lossy_link(site, machines.pop(), LOSS)
-
-    def pause() -> None:
-        site.world.after(PAUSE_S, grey.stop(site, random.choice(machines)))
-        site.world.after(PAUSE_S, pause)
-
-    for _ in range(each):
-        site.world.after(random.uniform(0, PAUSE_S), pause)
-
-
-def model(nodes: int, parameters: float, weather: str, compute_s: float, gbit_s: float, rounds: int) -> dict:
-    """`share` is of a plain loop's pace, after the first third, in which slow nodes are being found."""
-    spec, cut, counts = ModelSpec(int(parameters), "float32", 1), layout.cut_into_slices, [1, 1]
+@contextmanager
+def capped(case: Case) -> Iterator[tuple[Site, Links]]:
+    """A run that has just begun, still in calm."""
+    spec, cut, counts = ModelSpec(int(case.parameters), "float32", 1), layout.cut_into_slices, [1, 1]
     least, most, large_grid = layout.MIN_SLICE_BYTES, layout.MAX_SLICE_BYTES, membership.LARGE_GRID
 
+    @lru_cache
     def coarsely(tiny: ModelSpec, width: int, groups: int, *_: int) -> list[int]:
         real = len(cut(spec, width, groups, least, most)) - 1
         counts[:] = min(real, TURNS * width), min(real, width * groups)
         return [tiny.elements * piece // counts[0] for piece in range(counts[0] + 1)]
 
+    known: dict[object, Routes] = {}
+
+    def shared_routes(of: Layout, *left_out: list[int]) -> Routes:
+        """Or each stager would work out the same ones, which costs the square of their number."""
+        if (key := (of.epoch, *map(tuple, left_out))) not in known:
+            known[key] = Routes(of, *left_out)
+        return known[key]
+
     with ExitStack() as stack:
-        stack.enter_context(patch.object(layout, "cut_into_slices", coarsely))
-        settings = {"layers": TURNS, "same_start": True, "dtype": "float32"}
-        site = stack.enter_context(grid(nodes, compute_s=compute_s, versions=2, batch=BATCH, **settings))
-        scale, world, decided = spec.nbytes / site.truth.spec.nbytes, site.world, site.truth.decided
-        links = Links(site, scale, gbit_s * 1e9 / 8, min(1.0, counts[0] / counts[1]))
-        for owner, name, value in (
-            (site.network, "carry_s", links.carry_s),
+
+        def replace(*changes: tuple[object, str, object]) -> None:
+            for change in changes:
+                stack.enter_context(patch.object(*change))
+
+        replace(
+            (layout, "cut_into_slices", coarsely),
+            (view, "Routes", shared_routes),
+            (network, "End", SharingEnd),
+        )
+        settings = {"layers": TURNS, "same_start": True, "dtype": "float32", "versions": 2, "batch": BATCH}
+        site = stack.enter_context(grid(case.nodes, case.seed, compute_s=case.compute_s, **settings))
+        scale = spec.nbytes / site.truth.spec.nbytes
+        links = Links(site.world, rows(site), case.gbit_s * 1e9 / 8, scale, max(1.0, counts[1] / counts[0]))
+        replace(
+            (SharingEnd, "links", links),
             (network, "RETRANSMIT_S", LEAST_TIMEOUT_S),
             (membership, "LARGE_GRID", large_grid),
             (membership, "BUSY_BYTES_PER_S", membership.BUSY_BYTES_PER_S / scale),
             (deadline, "GUESSED_BYTES_PER_S", deadline.GUESSED_BYTES_PER_S / scale),
-        ):
-            stack.enter_context(patch.object(owner, name, value))
-        strike(site, links, WEATHERS[weather](nodes))
-        versions, give_up_at = [], world.now + 10 * rounds * compute_s
-        while len(versions) <= rounds and world.now < give_up_at:
-            known = len(decided)
-            world.run(compute_s / 8, lambda known=known: len(decided) > known)
-            if len(decided) > known:
-                versions.append((world.now, decided[max(decided)].decision.samples / BATCH / nodes))
-        times, taken = zip(*versions[len(versions) // 3 :], strict=True) if versions else ((), ())
-        return {
-            "share": round(sum(taken[1:]) * compute_s / (world.now - times[0]), 3) if taken[1:] else 0.0,
-            "gaps_ms": [round(1000 * (b[0] - a[0])) for a, b in itertools.pairwise(versions)],
-            "taking_part": round(sum(taken) / max(1, len(taken)), 3),
-        }
+        )
+        yield site, links
+
+
+def bring_weather(site: Site, links: Links, case: Case) -> None:
+    """So many nodes are slow, as many lossy, and as many pause in every `pause_every_s`."""
+    random, machines = site.world.random, [machine for row in rows(site) for machine in row]
+    random.shuffle(machines)
+
+    def pause() -> None:
+        site.world.after(PAUSE_S, grey.stop(site, random.choice(machines)))
+        site.world.after(case.pause_every_s, pause)
+
+    for _ in range(WEATHERS[case.weather](case.nodes)):
+        links.slow_down(machines.pop(), SLOW)
+        grey.lossy_link(site, machines.pop(), LOSS)
+        site.world.after(random.uniform(0, case.pause_every_s), pause)
+
+
+def pace(site: Site, case: Case, rounds: int) -> dict:
+    """`share` is of a plain loop's pace, after the first third, in which slow nodes are being found."""
+    world, decided = site.world, site.truth.decided
+    versions, give_up_at = [(world.now, 0.0)], world.now + 10 * rounds * case.compute_s
+    while len(versions) <= rounds and world.now < give_up_at:
+        known = len(decided)
+        world.run(case.compute_s / 64, lambda known=known: len(decided) > known)
+        if len(decided) > known:
+            versions.append((world.now, decided[max(decided)].decision.samples / BATCH / case.nodes))
+    (since, *_), (_, *taken) = zip(*versions[len(versions) // 3 :], strict=True)
+    return {
+        "share": round(sum(taken) * case.compute_s / (world.now - since), 3),
+        "gaps_ms": [round(1000 * (b[0] - a[0])) for a, b in itertools.pairwise(versions)],
+        "taking_part": round(sum(taken) / max(1, len(taken)), 3),
+    }
 
 
 def main() -> None:
@@ -115,15 +131,19 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, nargs="+", default=[8, 64])
     parser.add_argument("--parameters", type=float, nargs="+", default=[1e6, 1e8, 1.3e9])
     parser.add_argument("--weather", nargs="+", choices=WEATHERS, default=list(WEATHERS))
-    parser.add_argument("--compute-s", type=float, default=1.0)
-    parser.add_argument("--gbit-s", type=float, default=200.0, help="each node's link, each way")
+    parser.add_argument("--compute-s", type=float, nargs="+", default=[Case.compute_s])
+    parser.add_argument(
+        "--gbit-s", type=float, nargs="+", default=[Case.gbit_s], help="each node's, each way"
+    )
+    parser.add_argument("--pause-every-s", type=float, nargs="+", default=[PAUSE_S])
+    parser.add_argument("--seed", type=int, nargs="+", default=[0])
     parser.add_argument("--rounds", type=int, default=12)
-    options = parser.parse_args()
-    for case in itertools.product(options.nodes, options.parameters, options.weather):
-        figures = model(*case, options.compute_s, options.gbit_s, options.rounds)
-        print(
-            json.dumps(dict(zip(("nodes", "parameters", "weather"), case, strict=True)) | figures), flush=True
-        )
+    *choices, rounds = vars(parser.parse_args()).values()
+    gc.set_threshold(1_000_000)  # a large grid has millions of objects
+    for case in itertools.starmap(Case, itertools.product(*choices)):
+        with capped(case) as (site, links):
+            bring_weather(site, links, case)
+            print(json.dumps(asdict(case) | pace(site, case, rounds)), flush=True)
 
 
 if __name__ == "__main__":

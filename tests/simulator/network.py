@@ -169,12 +169,15 @@ class End:
         """The first few frames may be with the kernel already."""
         frames, random = self.peer.frames, self._network.world.random
         if len(frames) > 1 and not self.peer._ended:
-            queued = [frames.pop() for _ in range(random.randrange(len(frames)))]
-            for frame in reversed(queued):
-                if keep(decode(frame[0])):
-                    frames.append(frame)
-                else:
-                    self.peer._nbytes -= frame[2]
+            self._cancel_last(random.randrange(len(frames)), keep)
+
+    def _cancel_last(self, count: int, keep: Callable[[Message], bool]) -> None:
+        frames = self.peer.frames
+        for frame in reversed([frames.pop() for _ in range(count)]):
+            if keep(decode(frame[0])):
+                frames.append(frame)
+            else:
+                self.peer._nbytes -= frame[2]
 
     def close(self) -> None:
         network = self._network
