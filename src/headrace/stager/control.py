@@ -147,7 +147,7 @@ class GroupRelay(Receiver):
             self._epochs.pop(link, None)
             link.close()
         self._latest = {mate: status for mate, status in self._latest.items() if mate in self._mates}
-        self._dialled_at = {}
+        self._dialled_at, self.pulses = {}, PulseWatch()
 
     def _pass_down(self, assignment: Assignment) -> None:
         before, self.assignment = self.assignment, assignment
@@ -342,7 +342,7 @@ class Uplink(Receiver):
         self._is_pulsing = pulse_s > 0
         for relay in self._relays:
             if not pulse_s:
-                relay.pulses = PulseWatch()
+                relay.pulses.rest()
             elif not relay.closed:
                 relay.look_for_silences()
         if pulse_s:

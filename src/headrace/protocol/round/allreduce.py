@@ -194,10 +194,11 @@ class AllReduce:
         decision, routes = self._decision, self._routes
         if decision is None or routes is None or decision.restores is not None:
             return
-        if (
-            decision.version in (self._delivered, self._asked_for)
-            or self._idle_s(now) <= self._patience_s / 2
-        ):
+        if decision.version in (self._delivered, self._asked_for):
+            return
+        attempt = self._attempts.get(decision.attempt)
+        is_in_vain = attempt is not None and attempt.has_lost_an_owner(routes.present[self._group])
+        if self._idle_s(now) <= self._patience_s / 2 and not is_in_vain:
             return
         self._asked_for, self._decided_at = decision.version, now
         self._donors = routes.column_of(self._me)[:MAX_DONORS]

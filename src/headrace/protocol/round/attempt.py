@@ -160,6 +160,11 @@ class Attempt:
                 owed[AWAITS_ROW_SUMS] += [routes.owner(group, piece) for group in lacking]
         return next(((stage, sorted(set(peers))) for stage, peers in enumerate(owed) if peers), (0, []))
 
+    def has_lost_an_owner(self, present: list[int]) -> bool:
+        """Whether a slice of the mean is still owed by a row-mate that is no longer among these."""
+        stage, debtors = self.waiting()
+        return stage == AWAITS_OWNER and not set(debtors).issubset(present)
+
     def _finish(self, mean: HeldSlice, effects: Effects) -> None:
         lo, hi = mean.header.lo, mean.header.hi
         self.means[lo] = mean

@@ -39,7 +39,7 @@ from headrace.protocol.round.round import (
 )
 from headrace.protocol.round.rows import Rows, RowSummary
 from headrace.protocol.round.slow_nodes import SlowNodes
-from headrace.protocol.round.stalls import earliest_stage, gaps_in
+from headrace.protocol.round.stalls import earliest_stage, gaps_in, slow_ends
 from headrace.protocol.round.survey import Planned, Surveyed
 from headrace.protocol.round.vote import Turnout, Vote, Voters
 from headrace.protocol.round.waiting import Waiting
@@ -436,15 +436,26 @@ class Coordinator:
         awaited = self._awaited(now)
         if planned.needs & membership.suspected(now) - awaited:  # I18: a plan gives up a suspected stager
             return self._fail_plan(why, now)
-        if awaited:
+        if awaited and not planned.copies.can_do_without(awaited):
             return []
-        if (
-            self.round.phase is not RoundPhase.SUMMING
-        ):  # until then, it may only be waiting for backward passes
+        if self.round.phase is not RoundPhase.SUMMING:  # it may only be waiting for backward passes
             return []
-        statuses, patience_s = self.statuses(), membership.patience_s + membership.heartbeat_s
-        if not self._waiting.is_stuck(planned, statuses, patience_s, now):
-            return self._check_speeds(planned, now)
+        bystanders = self.relieved - planned.needs  # what these still lack holds nobody up
+        statuses = [status for status in self.statuses() if status.stager not in bystanders]
+        is_stuck = self._waiting.is_stuck(
+            planned, statuses, membership.patience_s + membership.heartbeat_s, now
+        )
+        effects: list[CoordinatorEffect] = []
+        if is_stuck:
+            effects += self._judge_speeds(now, proven=slow_ends(planned.attempt, statuses))
+        elif self.slow_nodes.is_due(
+            self._round_s(), now
+        ):  # slices that trickle in could take many rounds' time
+            effects += self._judge_speeds(now, is_held_up=True)
+        if effects and not planned.needs.isdisjoint(self.slow_nodes.sidelined):
+            return effects + self._step_round(PlanFailed(), now, "a stager is slow")
+        if not is_stuck:
+            return effects
         # Everybody answers, yet nothing moves: some link is cut.
         assert self.routes is not None
         stage, gaps = earliest_stage(planned.attempt, statuses), gaps_in(planned.attempt, statuses)
@@ -455,25 +466,20 @@ class Coordinator:
         return [Notice(logging.WARNING, text), *self._fail_plan(why, now)]
 
     def _awaited(self, now: float) -> set[int]:
-        """The silent stagers that the plan still waits for, as long as the round has already wasted.
+        """The silent stagers that stay in the plan: all, once their part of the sum is done.
 
-        Where pauses come faster than a sum can be made, giving up for each would never end the round.
+        Until then it waits for them as long as the round has already wasted. Where pauses come faster than a
+        sum can be made, giving up for each would never end the round.
         """
-        if not (planned := self.round.planned) or not (wasted_s := self.round.wasted_s):
+        if not (planned := self.round.planned):
             return set()
         membership, longest_s = self._membership, self._config.run.lost_after_s / 2
+        silent, wasted_s = planned.needs & membership.silent(now), self.round.wasted_s
+        if silent and self.round.phase is RoundPhase.SUMMING and planned.copies.can_do_without(silent):
+            return silent
         if wasted_s <= membership.patience_s:
             return set()
-        return (planned.needs & membership.silent(now)) - membership.silent(now, min(wasted_s, longest_s))
-
-    def _check_speeds(self, planned: Planned, now: float) -> list[CoordinatorEffect]:
-        """Slices that trickle in could hold one round up for seconds, so it need not end to be judged."""
-        if not self.slow_nodes.is_due(self._round_s(), now):
-            return []
-        effects: list[CoordinatorEffect] = [*self._judge_speeds(now, is_held_up=True)]
-        if planned.needs.isdisjoint(self.slow_nodes.sidelined) or not effects:
-            return effects
-        return effects + self._step_round(PlanFailed(), now, "a stager is slow")
+        return silent - membership.silent(now, min(wasted_s, longest_s))
 
     def _fail_plan(self, why: str, now: float) -> list[CoordinatorEffect]:
         self._waiting.note_failure()
@@ -531,10 +537,15 @@ class Coordinator:
         )
         return min(filter(None, (self.cycle_s, 2 * compute_s)), default=0.0)
 
-    def _judge_speeds(self, now: float, is_held_up: bool = False) -> list[Notice]:
+    def _judge_speeds(
+        self, now: float, is_held_up: bool = False, proven: set[int] | None = None
+    ) -> list[Notice]:
         slow, seen = self.slow_nodes, self._membership.seen
         relieved, sidelined = slow.relieved, slow.sidelined
-        slow.judge(self.statuses(), seen, self._round_s(), now, is_held_up)
+        if proven is None:
+            slow.judge(self.statuses(), seen, self._round_s(), now, is_held_up)
+        elif proven:
+            slow.sideline(proven, len(seen), self._round_s(), now)
         news = dict.fromkeys(slow.relieved - relieved, "owns no slices")
         news |= dict.fromkeys(slow.sidelined - sidelined, "is left out of rounds")
         return [

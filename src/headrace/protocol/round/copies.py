@@ -36,6 +36,13 @@ class Copies:
         """Whether one of these stagers has the whole result, if there are any."""
         return not with_replicas or digest in map(self._wholes.get, with_replicas)
 
+    def can_do_without(self, stagers: set[int]) -> bool:
+        """Whether a group with none of these has the result, which its owners will then each have whole."""
+        return any(
+            len(owners) > 1 and owners.isdisjoint(stagers) and owners <= self._shares.keys()
+            for owners in self._groups
+        )
+
     def in_groups(self) -> int:
         """The same, if two groups do."""
         by_groups = [

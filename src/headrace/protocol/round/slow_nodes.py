@@ -21,14 +21,13 @@ from statistics import median_low
 from headrace.core.messages import Status
 from headrace.protocol.round.transits import delays_by_stager
 
-ALLOWANCE = (
-    0.03  # of the time. To be sidelined, a stager must also cost more than its share of the gradients.
-)
+ALLOWANCE = 0.03  # of the time. To be sidelined, one must also cost more than its share of the gradients.
 LEAST_LIMIT_S, LIMIT_ROUNDS = 0.2, 0.25
 MOST_AT_ONCE = 0.6  # of the limit, so that one hiccup moves nobody
 RELIEVED_S, RELIEVED_ROUNDS = 8.0, 200  # the first time: whichever is longer. A trial may cost half a round.
 SIDELINED_S, SIDELINED_ROUNDS = 1.5, 4
 AVERAGED_ROUNDS = 32
+FEW = 1 / 8  # of the stagers. So many may be slow at once, and not excuse each other.
 MOST_DOUBLINGS = 6
 FORGIVEN_AFTER = 4  # times the last term
 WAKING_ROUNDS = 2  # after a silence, in which slices that it held up are not held against anybody again
@@ -65,6 +64,12 @@ class _Record:
     is_holding_up: bool = False  # it has run up debt while the open round was overdue
     relieved: _Term = field(default_factory=_Term)
     sidelined: _Term = field(default_factory=_Term)
+
+    def step_down(self, why: str, is_sidelined: bool, round_s: float, now: float) -> None:
+        self.debt_s, self.why = _limit_s(round_s) / 2, why
+        self.relieved.impose(max(RELIEVED_S, RELIEVED_ROUNDS * round_s), now)
+        if is_sidelined:
+            self.sidelined.impose(max(SIDELINED_S, SIDELINED_ROUNDS * round_s), now)
 
 
 def _limit_s(round_s: float) -> float:
@@ -104,9 +109,15 @@ class SlowNodes:
         others_at = max((at for s, at in sealed_at.items() if s not in self.relieved), default=now)
         self._waited_s = {s: sealed_at.get(s, now) - others_at for s in self.relieved - self.sidelined}
 
+    def sideline(self, stagers: set[int], members: int, round_s: float, now: float) -> None:
+        """These have brought a whole attempt to a standstill, so they go down both steps at once."""
+        for stager in stagers:
+            self._records.setdefault(stager, _Record()).step_down(LATE_SLICES, True, round_s, now)
+        self._choose(members, now)
+
     def is_due(self, round_s: float, now: float) -> bool:
-        """Whether to judge a round that is still being summed. A delay of less than a round can wait."""
-        every_s = max(round_s, LEAST_LIMIT_S / 2)
+        """Whether to judge a round that is still being summed. A delay of under half a round can wait."""
+        every_s = max(round_s, LEAST_LIMIT_S) / 2
         return round_s > 0 and now > max(self._decided_at + round_s, self._judged_at) + every_s
 
     def judge(
@@ -135,12 +146,14 @@ class SlowNodes:
             self._records.setdefault(stager, _Record())
         self._records = {stager: record for stager, record in self._records.items() if stager in members}
 
-        limit_s = _limit_s(round_s)
-        latest = heapq.nlargest(2, late_s.keys() - self.relieved, key=late_s.__getitem__)
+        limit_s, share = _limit_s(round_s), max(ALLOWANCE, 1 / len(members))
+        few = max(1, int(FEW * len(members)))
+        latest = heapq.nlargest(few + 1, late_s.keys() - self.relieved, key=late_s.__getitem__)
         for stager, record in self._records.items():
-            others_s = next((min(late_s[other], limit_s) for other in latest if other != stager), 0.0)
+            others = [other for other in latest if other != stager]
+            others_s = min(late_s[others[few - 1]], limit_s) if len(others) >= few else 0.0
             record.others_s += (others_s - record.others_s) / AVERAGED_ROUNDS
-            allowance = max(ALLOWANCE, 1 / len(members)) if stager in self.relieved else ALLOWANCE
+            allowance = share if stager in self.relieved else ALLOWANCE
             cost_s = max(late_s.get(stager, 0.0), waited_s.get(stager, 0.0)) + lost_s.get(stager, 0.0)
             if stager in self._silent_in and record.relieved.began_at == judged_before:
                 cost_s = 0.0  # the pause that has just relieved it does not sideline it too
@@ -151,23 +164,20 @@ class SlowNodes:
             is_proven = cost_s > 0 and (record.is_holding_up or not is_held_up)
             record.is_holding_up = is_held_up and (record.is_holding_up or cost_s > 0)
             if record.debt_s >= limit_s and is_proven:
-                record.debt_s = limit_s / 2
-                record.why = SILENCES if stager in self._silent_in else LATE_SLICES
-                record.relieved.impose(max(RELIEVED_S, RELIEVED_ROUNDS * round_s), now)
-                if stager in self.relieved or is_held_up:
-                    record.sidelined.impose(max(SIDELINED_S, SIDELINED_ROUNDS * round_s), now)
+                why = SILENCES if stager in self._silent_in else LATE_SLICES
+                record.step_down(why, stager in self.relieved or is_held_up, round_s, now)
         before = self.relieved
-        self._choose((len(members) - 1) // 2, now)
+        self._choose(len(members), now)
         for stager in (before - self.relieved) & self._records.keys():  # so that one bad round ends its trial
             self._records[stager].debt_s = limit_s * MOST_AT_ONCE
         self._sealed_at = self._sealed_at if is_held_up else {}
         self._rounds, self._decided_at = self._rounds + 1, self._decided_at if is_held_up else now
         self._silent_in = {s: at for s, at in self._silent_in.items() if self._rounds - at <= WAKING_ROUNDS}
 
-    def _choose(self, most: int, now: float) -> None:
+    def _choose(self, members: int, now: float) -> None:
         """Slow means slower than most, so only a minority can be. The sidelined have the first claim."""
         records = self._records
         serving = [stager for stager, record in records.items() if now < record.relieved.until]
         serving.sort(key=lambda s: (now >= records[s].sidelined.until, -records[s].relieved.began_at))
-        self.relieved = set(serving[:most])
+        self.relieved = set(serving[: (members - 1) // 2])
         self.sidelined = {stager for stager in self.relieved if now < records[stager].sidelined.until}

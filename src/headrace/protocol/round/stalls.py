@@ -91,6 +91,14 @@ def earliest_stage(attempt: int, statuses: list[Status]) -> int:
     )
 
 
+def slow_ends(attempt: int, statuses: list[Status]) -> set[int]:
+    """Those that a standstill shows to be slow, and not cut off: bytes cross their gaps to two peers."""
+    links = {frozenset(gap) for gap in _trickling(gaps_in(attempt, statuses), statuses)}
+    peers = Counter(end for link in links for end in link)
+    outdone = {end for link in links for end in link if peers[end] == min(map(peers.__getitem__, link))}
+    return peers.keys() - outdone
+
+
 def _longest_unexplained_s(ended: deque[_Standstill]) -> float:
     if not ended:
         return 0.0

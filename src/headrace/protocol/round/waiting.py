@@ -17,6 +17,8 @@ from headrace.protocol.round.pacing import Majority
 from headrace.protocol.round.stalls import Stalls
 from headrace.protocol.round.survey import Candidates, Planned, Surveyed
 
+MANY_PARTIALS = 24  # one that returns in mid-round begins late, and so many would lose more than it brings
+
 
 class Waiting:
     """There is one for each term. Call `open` as each round begins."""
@@ -78,7 +80,8 @@ class Waiting:
 
     def may_give_up(self, planned: Planned, now: float) -> bool:
         """Whether new routes would waste nothing, or this plan has kept newcomers out for long enough."""
-        return not planned.progress or self._deadline.is_stale(planned, now)
+        is_early = not planned.progress and len(planned.partials) < MANY_PARTIALS
+        return is_early or self._deadline.is_stale(planned, now)
 
     def is_stuck(self, planned: Planned, statuses: list[Status], patience_s: float, now: float) -> bool:
         """Ask often, while the plan waits for nothing but the network."""

@@ -282,7 +282,10 @@ class Membership:
         self.patience_s = longest_s + (model.nbytes / BUSY_BYTES_PER_S if model else 0.0)
         overdue = self._sent_before(now - longest_s)
         paused = {stager for stager, seen in self.seen.items() if seen.status and seen.answered_at < overdue}
+        haste = self._vigilance.haste
         self._vigilance.note(paused.union(self._accused, self._lately_accused), paused, now)
+        if self._vigilance.haste > haste:  # no relay will miss the pulses of those that have stopped already
+            self._accused |= paused
         self._lately_accused = set()
         least_s = MIN_HEARTBEAT_S / self._vigilance.haste
         self.heartbeat_s = max(least_s, len(self.seen) / STATUSES_PER_S, usual_s / 2)

@@ -7,12 +7,15 @@ until it hears from it again. Pulses take CPU, and each vain accusation costs a 
 is alert only while pauses are frequent, and few of the silences that it finds are mere hiccups.
 """
 
+import heapq
+
 HASTE = 4  # while it is alert, the least heartbeat is so many times shorter
 ALERT_FROM, MOST = 1.5, 4.0  # pauses, less hiccups
 HICCUP = 0.5  # what one costs, in pauses that were noticed sooner
 HALF_LIFE_S = 5.0
 LEAST_PULSE_S, PULSE_SHARE = 0.008, 0.02  # of a round
 MISSED_PULSES = 2
+LONGEST_LAPSE, LAPSE_FADING = 8, 0.999  # in pulses, as any longer is a pause; and with each pulse
 DOUBTED_FROM = 1.5  # recent accusations of one stager that proved vain, as on a lossy link
 
 
@@ -47,19 +50,36 @@ class Vigilance:
 
 
 class PulseWatch:
-    """A relay's. It counts its own ticks and not seconds, so one that has stood still accuses nobody."""
+    """A relay's. It counts its own ticks and not seconds, so one that has stood still accuses nobody.
+
+    On a lossy link, the mate's or its own, pulses *lapse* and then come after all. It waits twice as long
+    again as that mate's lately have, or any two mates'.
+    """
 
     def __init__(self) -> None:
         self._heard_in: dict[int, int] = {}  # by mate
+        self._lapses: dict[int, float] = {}  # likewise
+        self._silent: set[int] = set()
         self._ticks = 0
 
     def hear(self, mate: int) -> None:
+        lapse = self._ticks - self._heard_in.get(mate, self._ticks)
+        is_lapse = MISSED_PULSES < lapse <= LONGEST_LAPSE
+        self._lapses[mate] = max(LAPSE_FADING * self._lapses.get(mate, 0.0), lapse * is_lapse)
         self._heard_in[mate] = self._ticks
+
+    def rest(self) -> None:
+        """No more pulses are due, for now."""
+        self._heard_in = {}
 
     def tick(self, mates: int) -> tuple[int, ...]:
         """Those that have just fallen silent. Each is named once."""
         self._ticks += 1
-        gone = tuple(mate for mate, tick in self._heard_in.items() if self._ticks - tick > MISSED_PULSES)
-        for mate in gone:
-            del self._heard_in[mate]
+        shared = heapq.nlargest(2, [0.0, 0.0, *self._lapses.values()])[1]
+        silent = {
+            mate
+            for mate, tick in self._heard_in.items()
+            if self._ticks - tick > MISSED_PULSES + int(2 * max(shared, self._lapses[mate]))
+        }
+        gone, self._silent = tuple(sorted(silent - self._silent)), silent
         return gone if 2 * len(gone) <= mates + 1 else ()  # or its own link is in doubt
