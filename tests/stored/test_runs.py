@@ -17,6 +17,7 @@ from headrace.cli.main import app
 from headrace.core.run import Run
 from headrace.launch.rundir import free_keepers
 from headrace.ledger import reading
+from tests.needs import needs_pytorch
 from tests.stored.make import END_STEP, FIRST_STEP, account_of, plain
 
 HERE = Path(__file__).parent
@@ -43,6 +44,7 @@ def files_in(directory):
 @contextmanager
 def resumed(directory, **options):
     """On free ports. The simulation puts the same steps again."""
+    needs_pytorch("2.9", "The stored schedulers' form")
     with free_keepers(1) as (address,):
         command("move", directory, "--keepers", address)
         with headrace.LocalRun(

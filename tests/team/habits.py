@@ -113,6 +113,8 @@ def leaves_passes_unfinished(script):
 
     trainer = script.join()
     mishaps = {1: does_not_synchronise, 3: fails_in_backward, 5: uses_another_weight_than_its_teammate}
+    if not hasattr(script.model, "reset_iter_state"):  # an older FSDP finishes no pass after a failed one
+        del mishaps[3]
     for count, batch in enumerate(trainer.batches(2)):
         script.note_batch(batch)
         if count in mishaps:

@@ -13,7 +13,9 @@ import torch
 
 import headrace
 from headrace.cli import main as cli
+from headrace.trainer.team.mesh import OLDEST_PYTORCH
 from headrace.transport.machine import MEETING_VARIABLE
+from tests.needs import needs_pytorch
 from tests.team import loop
 from tests.team.mixes import POINTS, WIDTH, samples_of, train_plainly
 
@@ -76,6 +78,7 @@ class Team:
 
 class Rig:
     def __init__(self, folder, mix, stagers=1, **training):
+        needs_pytorch(OLDEST_PYTORCH, "A team")
         self.folder, self.directory, self.mix, self.stagers = folder, folder / "run", mix, stagers
         self.teams, self._first_step = [], 0
         self._training = {"replay_share": 0.0, "held_out_share": 0.1, "evaluate_every": 3} | training

@@ -4,6 +4,7 @@ import random
 import subprocess
 import sys
 import threading
+import warnings
 from itertools import pairwise
 from pathlib import Path
 
@@ -18,6 +19,7 @@ from headrace.trainer import device
 from headrace.trainer.interfaces import StateChanged
 from headrace.trainer.optimizer import optimizing, shadow
 from headrace.trainer.state.replica import TorchReplica
+from tests.needs import needs_pytorch
 from tests.trainer.test_replica import SCHEDULERS, Zoo
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -161,6 +163,9 @@ CASES = {
 
 @pytest.mark.parametrize("case", CASES)
 def test_every_version_is_that_of_an_ordinary_replica_however_the_mean_arrives(case):
+    if case == "tensor_rate":
+        needs_pytorch("2.11", "A tensor as a SequentialLR's rate")
+    warnings.filterwarnings("ignore", "The epoch parameter")  # an older SequentialLR warns of itself
     build, optimizer, scheduler, wire = (*CASES[case], lambda o: None, "float32")[:4]
     options = {"build": build, "optimizer": optimizer, "scheduler": scheduler, "wire_dtype": wire}
     plain, ahead = Rig(False, **options), Rig(True, **options)

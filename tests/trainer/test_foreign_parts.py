@@ -19,6 +19,7 @@ from headrace.storage import snapshot
 from headrace.trainer.optimizer.optimizing import parameters_of
 from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.state.step_hooks import StepHooks
+from tests.needs import needs_pytorch
 from tests.trainer.test_habits import update
 from tests.trainer.test_like_pytorch import Decay, Named, Script, Several, exported, scheduled
 
@@ -255,6 +256,7 @@ def test_so_is_a_schedulers():
 
 
 def with_muon(scheduler):
+    needs_pytorch("2.9", "Muon")
     script = Script()
     model = script.model = nn.Sequential(nn.Flatten(), nn.Linear(75, 4))
     script.optimizer = Several(optim.Muon([model[1].weight], 0.02), optim.AdamW([model[1].bias], 0.01))

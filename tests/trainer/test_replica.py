@@ -14,6 +14,7 @@ from torch.optim import lr_scheduler as schedules
 from headrace import HeadraceError
 from headrace.storage import snapshot
 from headrace.trainer.state.replica import TorchReplica
+from tests.needs import needs_pytorch
 
 STATISTICS = {"odd", "least", "calls", "seen", "peak", "scale", "kept"}  # of the models here
 
@@ -388,6 +389,7 @@ class Both:
     """Two optimizers as one."""
 
     def __init__(self, parameters, lr):
+        needs_pytorch("2.9", "Muon")
         first, *rest = parameters
         self.parts = [optim.Muon([first], lr), optim.Adam(rest, lr)]
 

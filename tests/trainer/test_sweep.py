@@ -8,6 +8,7 @@ from torch import nn, optim
 from headrace.trainer import device
 from headrace.trainer.optimizer import optimizing, sweep
 from headrace.trainer.state.replica import TorchReplica
+from tests.needs import needs_pytorch
 
 SHAPES = [(1031, 769), (), (0,), (5,), (1 << 18,), (3, 1 << 18), ((1 << 18) + 1,), (70, 1001)]
 
@@ -15,6 +16,7 @@ SHAPES = [(1031, 769), (), (0,), (5,), (1 << 18,), (3, 1 << 18), ((1 << 18) + 1,
 @pytest.fixture(autouse=True)
 def parcels(monkeypatch):
     """Those that have been stepped."""
+    needs_pytorch("2.7", "Stepping in pieces")
     stepped, step = [], sweep._step
     monkeypatch.setattr(sweep, "_step", lambda *given: (stepped.append(1), step(*given)))
     with optimizing.on_one_thread():

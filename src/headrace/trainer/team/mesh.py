@@ -14,6 +14,8 @@ from torch.distributed.rendezvous import rendezvous
 from headrace.core.errors import HeadraceError
 from headrace.transport.machine import MEETING_VARIABLE
 
+OLDEST_PYTORCH = "2.11"  # under 2.9, teams of different layouts do not reproduce each other's steps
+
 
 def team_mesh(data: int | None = None, *, device: str | None = None, **others: int) -> DeviceMesh:
     """A `DeviceMesh` of this node's team, for `fully_shard`, `parallelize_module` and `Trainer(mesh=...)`.
@@ -27,6 +29,7 @@ def team_mesh(data: int | None = None, *, device: str | None = None, **others: i
         device: `"cuda"` or `"cpu"`. The default is a GPU, if there is one.
         **others: The sizes of more dimensions, such as `model=2`. Trainers along these get the same samples.
     """
+    _check_pytorch()
     given = others if data is None else {"data": data, **others}
     if not all(isinstance(size, Integral) and size >= 1 for size in given.values()):
         raise ValueError(f"Give team_mesh each dimension's size as a whole number, 1 or more, not {given}.")
@@ -64,7 +67,13 @@ def _start_group(device: str) -> None:
     dist.init_process_group(backend, store=store, rank=number, world_size=size)
 
 
+def _check_pytorch() -> None:
+    if torch.__version__ < f"{OLDEST_PYTORCH}.dev0":
+        raise HeadraceError(f"A team needs PyTorch {OLDEST_PYTORCH} or later: upgrade {torch.__version__}.")
+
+
 def check_mesh(mesh: Any) -> None:
+    _check_pytorch()
     if not isinstance(mesh, DeviceMesh) or "data" not in (mesh.mesh_dim_names or ()):
         raise TypeError('Pass as `mesh` headrace.team_mesh(), or a DeviceMesh with a dimension "data".')
     if mesh.size() != dist.get_world_size():
