@@ -40,13 +40,14 @@ from headrace.protocol.round.round import (
 )
 from headrace.protocol.round.rows import Rows
 from headrace.protocol.round.slow_nodes import SlowNodes
-from headrace.protocol.round.stalls import earliest_stage, gaps_in
+from headrace.protocol.round.stalls import earliest_stage, gaps_in, slow_ends
 from headrace.protocol.round.survey import Planned, Surveyed
 from headrace.protocol.round.vote import Turnout, Vote, Voters
 from headrace.protocol.round.waiting import Waiting
 from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine, StatusesHeard
 
 LONGEST_BATCH_S = 1e6
+GATHERING_S_A_STAGER = 2e-5
 
 
 # Events. `frozen` is true while no update may be made: the run is closing, or a retrain is taking it over.
@@ -203,6 +204,10 @@ class Coordinator:
         seen, members = self._membership.seen, self._membership.members
         return [each.status for stager, each in seen.items() if each.status and stager in members]
 
+    def awaits_wake(self, at: float) -> bool:
+        """False if an earlier `Wake` has taken the place of this one."""
+        return at == self._wake_at
+
     def is_pacing_due(self, now: float) -> bool:
         """Whether batches and speeds are judged anew at this version. That reads every status."""
         return now >= self._paced_at + self._membership.reading_gap_s
@@ -307,8 +312,10 @@ class Coordinator:
                 case Broadcast():
                     effects.append(effect)
                 case Wake(at) if at < self._wake_at:
-                    self._wake_at = at
-                    effects.append(effect)
+                    at += 0.0 if isinstance(event, Surveyed) else self._gathering_s()
+                    if at < self._wake_at:
+                        self._wake_at = at
+                        effects.append(Wake(at))
                 case RecordState():
                     effects += self._record_state(now)
                 case FileReceipts(partials):
@@ -321,6 +328,13 @@ class Coordinator:
                     self._turnout = self._count_turnout(partials)
                     effects.append(Propose(*self._annotated(decision, partials)))
         return effects
+
+    def _gathering_s(self) -> float:
+        """A survey passes over every gradient. So a large grid's news waits for more, if any is due."""
+        if not self._membership.is_large or self.round.phase is RoundPhase.SUMMING:
+            return 0.0
+        is_last = self._rows.are_all_in(self.version, sealed=self.round.planned is not None)
+        return 0.0 if is_last else GATHERING_S_A_STAGER * len(self._membership.seen)
 
     def _annotated(self, decision: Decision, partials: list[PartialSum]) -> tuple[Decision, list[PartialSum]]:
         previous = self._commit_log.pointer.decision
@@ -456,15 +470,26 @@ class Coordinator:
         awaited = self._awaited(now)
         if planned.needs & membership.suspected(now) - awaited:  # I18: a plan gives up a suspected stager
             return self._fail_plan(why, now)
-        if awaited:
+        if awaited and not planned.copies.can_do_without(awaited):
             return []
-        if (
-            self.round.phase is not RoundPhase.SUMMING
-        ):  # until then, it may only be waiting for backward passes
+        if self.round.phase is not RoundPhase.SUMMING:  # it may only be waiting for backward passes
             return []
-        statuses, patience_s = self.statuses(), membership.patience_s + membership.heartbeat_s
-        if not self._waiting.is_stuck(planned, statuses, patience_s, now):
-            return self._check_speeds(planned, now)
+        bystanders = self.relieved - planned.needs  # what these still lack holds nobody up
+        statuses = [status for status in self.statuses() if status.stager not in bystanders]
+        is_stuck = self._waiting.is_stuck(
+            planned, statuses, membership.patience_s + membership.heartbeat_s, now
+        )
+        effects: list[CoordinatorEffect] = []
+        if is_stuck:
+            effects += self._judge_speeds(now, proven=slow_ends(planned.attempt, statuses))
+        elif self.slow_nodes.is_due(
+            self._round_s(), now
+        ):  # slices that trickle in could take many rounds' time
+            effects += self._judge_speeds(now, is_held_up=True)
+        if effects and not planned.needs.isdisjoint(self.slow_nodes.sidelined):
+            return effects + self._step_round(PlanFailed(), now, "a stager is slow")
+        if not is_stuck:
+            return effects
         # Everybody answers, yet nothing moves: some link is cut.
         assert self.routes is not None
         stage, gaps = earliest_stage(planned.attempt, statuses), gaps_in(planned.attempt, statuses)
@@ -475,25 +500,20 @@ class Coordinator:
         return [Notice(logging.WARNING, text), *self._fail_plan(why, now)]
 
     def _awaited(self, now: float) -> set[int]:
-        """The silent stagers that the plan still waits for, as long as the round has already wasted.
+        """The silent stagers that stay in the plan: all, once their part of the sum is done.
 
-        Where pauses come faster than a sum can be made, giving up for each would never end the round.
+        Until then it waits for them as long as the round has already wasted. Where pauses come faster than a
+        sum can be made, giving up for each would never end the round.
         """
-        if not (planned := self.round.planned) or not (wasted_s := self.round.wasted_s):
+        if not (planned := self.round.planned):
             return set()
         membership, longest_s = self._membership, self._config.run.lost_after_s / 2
+        silent, wasted_s = planned.needs & membership.silent(now), self.round.wasted_s
+        if silent and self.round.phase is RoundPhase.SUMMING and planned.copies.can_do_without(silent):
+            return silent
         if wasted_s <= membership.patience_s:
             return set()
-        return (planned.needs & membership.silent(now)) - membership.silent(now, min(wasted_s, longest_s))
-
-    def _check_speeds(self, planned: Planned, now: float) -> list[CoordinatorEffect]:
-        """Slices that trickle in could hold one round up for seconds, so it need not end to be judged."""
-        if not self.slow_nodes.is_due(self._round_s(), now):
-            return []
-        effects: list[CoordinatorEffect] = [*self._judge_speeds(now, is_held_up=True)]
-        if planned.needs.isdisjoint(self.slow_nodes.sidelined) or not effects:
-            return effects
-        return effects + self._step_round(PlanFailed(), now, "a stager is slow")
+        return silent - membership.silent(now, min(wasted_s, longest_s))
 
     def _fail_plan(self, why: str, now: float) -> list[CoordinatorEffect]:
         self._waiting.note_failure()
@@ -556,10 +576,15 @@ class Coordinator:
         )
         return min(filter(None, (self.cycle_s, 2 * compute_s)), default=0.0)
 
-    def _judge_speeds(self, now: float, is_held_up: bool = False) -> list[Notice]:
+    def _judge_speeds(
+        self, now: float, is_held_up: bool = False, proven: set[int] | None = None
+    ) -> list[Notice]:
         slow, seen = self.slow_nodes, self._membership.seen
         relieved, sidelined = slow.relieved, slow.sidelined
-        slow.judge(self.statuses(), seen, self._round_s(), now, is_held_up)
+        if proven is None:
+            slow.judge(self.statuses(), seen, self._round_s(), now, is_held_up)
+        elif proven:
+            slow.sideline(proven, len(seen), self._round_s(), now)
         news = dict.fromkeys(slow.relieved - relieved, "owns no slices")
         news |= dict.fromkeys(slow.sidelined - sidelined, "is left out of rounds")
         return [
