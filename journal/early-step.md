@@ -44,6 +44,19 @@ One replica's update and digest, with AdamW at 25 M, on five loaded Intel cores.
 So the early step doubles the processor time, and it pauses while the loop waits for a core over 8% of the time. That threshold is reasoned, and was not raced.
 It also takes one more copy of the state, so unasked it is only for a state under 1/64 of the machine's memory. The node's budget already had that room, for a snapshot, and the spares are freed before one is loaded.
 
+### On models that it was not tuned to
+
+`python -m benchmarks loops --trainers 2 --steps 12`, once, on five loaded Intel cores. The products are real, and AdamW is not fused. Each figure is the median ms of a step.
+
+| | DDP | Plain loop | Lightning | Accelerate |
+|---|---|---|---|---|
+| An FNO of 9.5 M values | 221 | 211 | 217 | 212 |
+| With clipping. We did not trace why DDP is so slow here. | 372 | 212 | 213 | 202 |
+| A transformer of 6.3 M | 203 | 178 | 175 | 173 |
+| With clipping | 206 | **211** | 199 | 202 |
+
+Clipping is the worst case, as nothing can be stepped early. A first trace of it showed the copy of the state taking 32 of the 140 ms between two passes, which led to the third change. That was not timed by itself.
+
 ## Wrong guesses
 
 - **That native code could not have PyTorch's bits.** Trying each place for a fused multiply-add found them at once. A fused Adam rounds the square otherwise in the tail of its vectors.

@@ -10,6 +10,7 @@ import torch
 
 from headrace.trainer.optimizer import early, optimizing, rules, sweep
 from headrace.trainer.state import replica as replicas
+from tests.needs import needs_pytorch
 from tests.trainer.test_sweep import Pair, arrive
 
 pytestmark = pytest.mark.skipif(not rules.NATIVE, reason="the kernel is for x86-64 with AVX2")
@@ -19,6 +20,7 @@ LARGE = {0, 4, 5, 7}  # the parameters that the kernel can step
 @pytest.fixture
 def pair(monkeypatch):
     """After one step. `late` has the parameters that the latest update has swept in place."""
+    needs_pytorch("2.7", "Stepping in pieces")
 
     def step_in_place(swept, mean, plain=sweep.step_in_place):
         passes = plain(swept, mean)

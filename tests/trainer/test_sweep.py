@@ -12,6 +12,7 @@ from headrace.trainer import device
 from headrace.trainer.gradients.gradients import as_real
 from headrace.trainer.optimizer import optimizing, rules, sweep
 from headrace.trainer.state.replica import TorchReplica
+from tests.needs import needs_pytorch
 
 pytestmark = pytest.mark.skipif(not rules.NATIVE, reason="the kernel is for x86-64 with AVX2")
 SHAPES = [(1031, 769), (), (0,), (5,), (1 << 18,), (3, 1 << 18), ((1 << 18) + 1,), (70, 1001)]
@@ -20,6 +21,7 @@ SHAPES = [(1031, 769), (), (0,), (5,), (1 << 18,), (3, 1 << 18), ((1 << 18) + 1,
 @pytest.fixture(autouse=True)
 def pieces(monkeypatch):
     """The parameter of each that has been stepped."""
+    needs_pytorch("2.7", "Stepping in pieces")
     stepped, step = [], sweep.Pass.step
     monkeypatch.setattr(
         sweep.Pass, "step", lambda *given: (stepped.append(given[0].swept.number), step(*given))
