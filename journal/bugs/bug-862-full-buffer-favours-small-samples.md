@@ -1,11 +1,13 @@
-# Bug 862: a full buffer of huge samples favours the small ones (open)
+# Bug 862: a full buffer of huge samples favoured the small ones (fixed)
 
 **How it showed.** The first test of shortlists offered twice the intake to a buffer of about 30 samples, with nothing shed at the source. Small samples were used at 0.665 for a share of 0.625.
+A reservoir of about nine had the same fault: it replayed large samples at 0.090 for a share of 0.125.
 
 **Who found it.** The project's own developers.
 
-**Cause.** Blocks are evicted until the rest fit, so whether one stays depends on its own size.
+**Cause.** Blocks were evicted until the rest fitted, so whether one stayed depended on its own size.
 
-**Fix.** Judging each block as if it were the largest mends this case, and gave the opposite bias in a real run: see [huge samples](../huge-samples.md#wrong-guesses). It was undone.
+**Fix.** Both now count each size class's samples, and hold its share to that: see [huge samples](../huge-samples.md#the-mix-of-sizes-in-a-small-buffer).
+An earlier fix, which judged each block as if it were the largest, gave the opposite bias in a real run.
 
-**Test.** `tests/known/samples/a_full_buffer_of_huge_samples_favours_small_ones.py` has that workload and its limit, and is expected to fail.
+**Test.** `tests/stager/test_sizes.py`, and the first workload in `tests/stager/test_shortlist.py`.

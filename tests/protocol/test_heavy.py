@@ -37,16 +37,24 @@ def test_a_slow_trainer_is_not_excused_by_its_bytes(nbytes):
     assert round_with(2.0, nbytes).at(0.9) == ("SUMMING", LIGHT)
 
 
-def with_choices(*lists: tuple[float, ...], batch_s: float = 0.5) -> list[GradientStatus]:
-    return [GradientStatus(batch_s=batch_s, choices_s=choices_s) for choices_s in lists]
+def with_choices(*lists: dict[float, float], batch_s: float = 0.5) -> list[GradientStatus]:
+    """Each has a stager's claims, by time."""
+    return [GradientStatus(batch_s=batch_s, choices_s=(*each,), claims=(*each.values(),)) for each in lists]
 
 
 def test_large_samples_get_a_round_once_all_stagers_have_one_or_one_has_nothing_else():
-    assert choose_like_s(with_choices((0.2, 2.0), (0.2, 0.2), (0.2, 2.0))) == 0.2
-    assert choose_like_s(with_choices((0.2, 2.0), (0.6, 2.0), (0.2, 2.0))) == 2.0
-    assert choose_like_s(with_choices((2.0,), (0.2, 0.6), (0.2, 2.0))) == 2.0
-    assert choose_like_s(with_choices((), ())) == 0
+    both = {0.2: 1, 2.0: 2}
+    assert choose_like_s(with_choices(both, {0.2: 1}, both)) == 0.2
+    assert choose_like_s(with_choices(both, {0.6: 1, 2.0: 1}, both)) == 2.0
+    assert choose_like_s(with_choices({2.0: 1}, {0.2: 1, 0.6: 1}, both)) == 2.0
+    assert choose_like_s(with_choices({}, {})) == 0
+
+
+def test_a_round_goes_to_the_size_that_all_stagers_together_are_most_behind_with():
+    assert choose_like_s(with_choices({0.2: 0, 2.0: 5}, {0.2: 1, 2.0: -3})) == 2.0
+    assert choose_like_s(with_choices({0.2: 0, 2.0: 5}, {0.2: 1, 2.0: -5})) == 0.2
 
 
 def test_a_slow_trainers_choices_do_not_set_the_time():
-    assert choose_like_s(with_choices((0.2, 2.0), (0.2, 0.2)) + with_choices((8.0,), batch_s=20.0)) == 0.2
+    usual = with_choices({0.2: 1, 2.0: 1}, {0.2: 1})
+    assert choose_like_s(usual + with_choices({8.0: 1}, batch_s=20.0)) == 0.2

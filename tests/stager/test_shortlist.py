@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import Columns, encode_schema
-from headrace.core.config import Config
+from headrace.core.config import Config, TrainingSettings
 from headrace.core.messages import Assignment
 from headrace.core.messages.status import GradientStatus
 from headrace.core.samples import PutId, Span
@@ -26,18 +26,19 @@ DATA = np.zeros(max(SIZES), np.uint8)
 
 
 class Node:
-    def __init__(self, seed: int, size: int, room: int = 8_000_000) -> None:
+    def __init__(self, seed: int, size: int, room: int = 8_000_000, replay_share: float = 0.5) -> None:
+        config = Config(training=TrainingSettings(replay_share))
         self.random, self.steps = Random(seed), 0
         self.fates: dict[int, list[str]] = {}  # by step
         self.sizes: dict[int, int] = {}
-        self.buffer = ReplayBuffer(Config(), self.random, lambda draw, _: self.note(draw, "dropped"))
+        self.buffer = ReplayBuffer(config, self.random, lambda draw, _: self.note(draw, "dropped"))
         self.buffer.resize(room, 1e9)
         host = SimpleNamespace(random=self.random)
-        view = SimpleNamespace(assignment=filled(Assignment), host=host, config=Config(), clock=lambda: 0.0)
+        view = SimpleNamespace(assignment=filled(Assignment), host=host, config=config, clock=lambda: 0.0)
         self.batcher = Batcher(view, self.buffer)
         self.session = SimpleNamespace(supply=Supply(self.random, None), speed=Speed())
         self.session.supply.size = size
-        self.replayed = 0
+        self.replays: Counter[int] = Counter()  # by size
 
     def note(self, draw, fate: str) -> None:
         self.fates.setdefault(draw.span.put.step, []).append(fate)
@@ -48,13 +49,17 @@ class Node:
         columns = Columns(encode_schema([("x", np.dtype("u1"), (nbytes,), False)]), 1, DATA[:nbytes])
         self.buffer.add(Span(PutId(0, 1, self.steps, f"of {nbytes}", 1), 0, 1), columns, 1, 0.0)
 
+    def status(self) -> GradientStatus:
+        listed, full_s = self.batcher.shortlist, self.batcher.full_s(self.session)
+        return GradientStatus(batch_s=full_s, choices_s=listed.choices_s, claims=listed.claims)
+
     def train(self, like_s: float) -> float:
         self.session.supply.like_s = like_s
         draws, nbytes = self.batcher.draw(self.session, fill=not self.buffer.ready)
         self.session.speed.cost.observe(sum(len(draw.span) for draw in draws), nbytes, nbytes * BYTE_S)
         self.buffer.mark_used(draws, 1)
         for draw in draws:
-            self.replayed += not draw.fresh
+            self.replays[draw.nbytes] += not draw.fresh
             if draw.fresh:
                 self.note(draw, "used")
         return nbytes * BYTE_S
@@ -67,8 +72,8 @@ def train(nodes: list[Node], rounds: int, offers: int, is_matched: bool = True) 
         for node in nodes * offers:
             if node.buffer.ready < STOCK:  # as the keep rate has it, which is blind to a sample's size
                 node.offer()
-        statuses = [GradientStatus(batch_s=1, choices_s=node.batcher.shortlist.choices_s) for node in nodes]
-        times_s = [node.train(choose_like_s(statuses) * is_matched) for node in nodes]
+        like_s = choose_like_s([node.status() for node in nodes]) * is_matched
+        times_s = [node.train(like_s) for node in nodes]
         busy_s, total_s = busy_s + np.mean(times_s), total_s + max(times_s)
     return busy_s / total_s
 
@@ -82,10 +87,36 @@ def test_trainers_finish_together_and_every_size_keeps_its_share_under_overload(
         node.sizes[step] for node in nodes for step, fates in node.fates.items() if "used" in fates
     )
     assert [used[nbytes] / used.total() for nbytes in SIZES] == pytest.approx(SHARES, abs=0.03)
-    assert sum(node.replayed for node in nodes) == pytest.approx(used.total(), rel=0.05)
+    assert sum(node.replays.total() for node in nodes) == pytest.approx(used.total(), rel=0.05)
     for node in nodes:
         assert all(len(fates) == 1 for fates in node.fates.values())
         assert (len(node.fates) + node.buffer.ready, node.buffer.served) == (node.steps, 0)
+
+
+def test_a_buffer_that_overflows_for_good_keeps_every_sizes_share(monkeypatch):
+    monkeypatch.setitem(globals(), "STOCK", 10**9)  # nothing is shed at the source
+    train(nodes := [Node(seed, 1) for seed in range(6)], 600, 1)
+    used = Counter(node.sizes[step] for node in nodes for step in node.fates if node.fates[step] == ["used"])
+    assert [used[nbytes] / used.total() for nbytes in SIZES] == pytest.approx(SHARES, abs=0.03)
+
+
+@pytest.mark.parametrize(("size", "replay_share"), [(1, 0.5), (2, 0.5), (1, 0.8), (2, 0.2), (1, 0.0)])
+def test_small_reservoirs_are_enough_to_finish_together_and_replays_keep_their_shares(size, replay_share):
+    nodes = [Node(seed, size, replay_share=replay_share) for seed in range(6)]
+    for node in nodes:
+        node.buffer.resize(2e7, 2.56e6)
+    assert train(nodes, 600 // size, size) > 0.8
+    replayed = sum((node.replays for node in nodes), Counter())
+    assert replayed.total() / 3600 == pytest.approx(replay_share, abs=0.02)
+    if replay_share:
+        assert [replayed[nbytes] / replayed.total() for nbytes in SIZES] == pytest.approx(SHARES, abs=0.04)
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_trainers_that_only_replay_finish_together_too(size):
+    train(nodes := [Node(seed, size) for seed in range(6)], 100, size)
+    assert train(nodes, 200, 0) > 0.85
+    assert all(node.buffer.ready == 0 for node in nodes)
 
 
 def test_no_thinning_takes_a_sample_that_is_on_the_shortlist():

@@ -17,6 +17,7 @@ Weight = Annotated[int, Meta(ge=1, le=1 << 48)]  # a count that may be divided b
 Int31 = Annotated[int, Meta(ge=0, lt=1 << 31)]
 Tally = Annotated[int, Meta(ge=-(1 << 53), le=1 << 53)]  # leaves room to add many up in 64 bits
 Amount = Annotated[float, Meta(ge=0, le=MAX_AMOUNT)]
+Balance = Annotated[float, Meta(ge=-MAX_AMOUNT, le=MAX_AMOUNT)]
 Chance = Annotated[float, Meta(ge=LEAST_CHANCE, le=1)]
 Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 Reading = Annotated[float, Meta(ge=-1e12, le=1e12)]  # of a monotonic clock, in seconds

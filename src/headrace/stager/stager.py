@@ -233,7 +233,8 @@ class Stager(Receiver):
         self._carry_over.tick(has_trainers=bool(self.trainers.sessions))
         if not view.closing:
             self._shuffler.tick(idle=not self.trainers.active())
-        self._intake.tick(view.clock(), len(self.trainers.active()), buffer.used_bytes, buffer.ready_bytes)
+        waiting_bytes = self.trainers.server.waiting_bytes(active := self.trainers.active())
+        self._intake.tick(view.clock(), len(active), buffer.used_bytes, waiting_bytes)
         self._overflow = 0.8 * self._overflow + buffer.evicted_bytes / buffer.capacity
         self._peak_fill, buffer.evicted_bytes = buffer.fill, 0
         self._sampler.glance(
@@ -325,6 +326,7 @@ class Stager(Receiver):
                 owed_s=trainers.owed_s(active),
                 extension_s=trainers.extension_s(active),
                 choices_s=trainers.server.batcher.shortlist.choices_s if active else (),
+                claims=trainers.server.batcher.shortlist.claims if active else (),
             ),
             sums=SumStatus(
                 attempt=attempt,

@@ -2,7 +2,7 @@
 
 from msgspec import Struct, field
 
-from headrace.core.bounds import Amount, Int31, Name, Natural, Seconds
+from headrace.core.bounds import Amount, Balance, Int31, Name, Natural, Seconds
 from headrace.core.layout import ModelSpec
 from headrace.core.messages.base import Message
 from headrace.core.records import FirstWeights, PartialSum
@@ -88,6 +88,7 @@ class GradientStatus(Struct, array_like=True):
     extension_s: float = 0.0  # how long a trainer that keeps missing rounds needs for this one
     # What each batch would take that it could serve next, in rising order, if it keeps a shortlist.
     choices_s: tuple[Seconds, ...] = ()
+    claims: tuple[Balance, ...] = ()  # how far each of those is overdue: see stager/samples/shortlist.py
 
 
 class SumStatus(Struct, array_like=True):

@@ -23,6 +23,7 @@ MOST_MISJUDGED = 4  # a trainer that has had only small samples may expect so ma
 LIKE = 1.05  # a batch may take this many times what was named, since a prediction moves a little
 MOST_WEIGHED = 64  # stagers; if there are more, these stand for them all
 MOST_TIMES = 16  # that are tried
+IDLE_COST = 32.0  # the claim that is worth a usual batch's time of one trainer
 
 
 class _Expected(NamedTuple):
@@ -63,19 +64,25 @@ def nearest(choices_s: Sequence[float], like_s: float) -> int:
 
 
 def choose_like_s(statuses: list[GradientStatus]) -> float:
-    """The time for the next batches that leaves trainers least idle. 0 if no stager has a choice.
+    """The time for the next batches that serves the greatest claims, less idleness. 0 if there is no choice.
 
-    Every sample on a shortlist is used in the end, so large ones gather there until enough stagers have one.
+    A size that is passed over gathers claims, until they are worth the idleness of those who cannot match it.
     """
     usual_s = median_low([each.batch_s for each in statuses if each.batch_s] or [0.0])
-    lists = [each.choices_s for each in statuses if each.choices_s and each.batch_s <= 2 * usual_s]
-    if not lists:
+    lists = [
+        each
+        for each in statuses
+        if 0 < len(each.choices_s) == len(each.claims) and each.batch_s <= 2 * usual_s
+    ]
+    if not (lists and usual_s):
         return 0.0
     lists = lists[:: -(-len(lists) // MOST_WEIGHED)]
 
-    def busy(like_s: float) -> float:
-        times = [choices_s[nearest(choices_s, like_s)] for choices_s in lists]
-        return sum(times) / max(*times, 1e-9)
+    def worth(like_s: float) -> float:
+        picks = [(each, nearest(each.choices_s, like_s)) for each in lists]
+        times = [each.choices_s[at] for each, at in picks]
+        idle_s = len(times) * max(times) - sum(times)
+        return sum(each.claims[at] for each, at in picks) - IDLE_COST * idle_s / usual_s
 
-    times = sorted(time for choices_s in lists for time in choices_s)[::-1]
-    return max(times[:: -(-len(times) // MOST_TIMES)], key=busy)
+    times = sorted(time for each in lists for time in each.choices_s)[::-1]
+    return max(times[:: -(-len(times) // MOST_TIMES)], key=worth)

@@ -12,7 +12,7 @@ from headrace.protocol.replica.session import TrainerSession
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, fits
 from headrace.stager.samples.replay_buffer import ReplayBuffer
-from headrace.stager.samples.shortlist import Shortlist
+from headrace.stager.samples.shortlist import LENGTH, Shortlist
 from headrace.stager.view import View
 
 log = logging.getLogger(__name__)
@@ -46,7 +46,7 @@ class Batcher:
         self._carried: list[Draw] = []  # fresh ones are back in the buffer, and may be evicted meanwhile
         self._sample_bytes = 0.0  # on average, of those drawn lately
         self._has_warned = False
-        self.shortlist = Shortlist()
+        self.shortlist = Shortlist(buffer, view.config.training.replay_share)
 
     def full_s(self, session: TrainerSession) -> float:
         """What this trainer would need for a usual batch that is not cut for time; 0 if that is not known."""
@@ -62,20 +62,12 @@ class Batcher:
     def draw(self, session: TrainerSession, fill: bool = False) -> tuple[list[Draw], int]:
         """A batch and its bytes. With `fill`, replays take the place of fresh samples that are lacking."""
         buffer, target_s = self._buffer, self._view.assignment.round.batch_s if self._view.assignment else 0.0
-        usual = self.usual_size(session)
-        draws = self._take_carried()
-        wanted = (
-            session.supply.size
-            if usual >= session.supply.size
-            else min(session.supply.size, math.ceil(OVERDRAW * usual) + 1)
-        )
-        if (missing := wanted - count_of(draws)) > 0:
-            draws += self._draw_more(missing, fill, self._view.host.random)
-        while session.supply.exact and buffer.ready and (missing := wanted - count_of(draws)) > 0:
-            if not (more := self._draw_more(missing, fill, self._view.host.random)):
-                break
-            draws += more
-        draws = self._keep_apart(self._pick_like_the_others(draws, session))
+        size, grace_s = session.supply.size, self._view.config.training.grace_ms / 1000
+        if size <= FEWEST_SAMPLES and self.shortlist.is_worthwhile(size, session.speed.cost, grace_s):
+            draws = self._keep_apart(self._pick_like_the_others(session, fill))
+        else:
+            self.shortlist.close()
+            draws = self._keep_apart(self._draw_enough(session, fill))
 
         least_bytes = MIN_SCALE * self._full_samples(session) * self._sample_bytes
 
@@ -104,7 +96,7 @@ class Batcher:
         batch, rest, nbytes = _first_fit(draws, allowed)
         if batch and self._is_too_long(session, session.speed.cost.predict_s(count_of(batch), nbytes)):
             batch, rest, nbytes = _first_fit(draws, in_time)
-        self._carried = [*map(buffer.spare, rest)] if self.shortlist.choices_s else rest
+        self._carried = [buffer.spare(draw) if draw.passed_over else draw for draw in rest]
         buffer.give_back(self._carried)
         return batch, nbytes
 
@@ -120,27 +112,31 @@ class Batcher:
         return split(repeats * -(-missing // count_of(draws)), missing)[0]
 
     def _take_carried(self) -> list[Draw]:
-        draws = []
-        for draw in self._carried:
-            if self._buffer.take_again(draw):
-                draws.append(draw)
-            elif not draw.fresh and draw.passed_over:  # a small reservoir lets many go while they wait
-                self._buffer.owe_replays(draw.hi - draw.lo)
-        return draws
+        return list(filter(self._buffer.take_again, self._carried))
 
-    def _pick_like_the_others(self, draws: list[Draw], session: TrainerSession) -> list[Draw]:
-        """If batches are too small to be cut, draws more, and puts those first that take the right time."""
-        shortlist, size, cost = self.shortlist, session.supply.size, session.speed.cost
-        grace_s = self._view.config.training.grace_ms / 1000
-        if size > FEWEST_SAMPLES or not shortlist.is_worthwhile(size, cost, grace_s):
-            shortlist.choices_s = ()
-            return draws
-        length = min(shortlist.length, self._buffer.used)  # at first there is too little to replay
-        while count_of(draws) < length + size and self._buffer.ready:
-            if not (more := self._draw_more(2, False, self._view.host.random)):
+    def _pick_like_the_others(self, session: TrainerSession, fill: bool) -> list[Draw]:
+        """Tops up the shortlist, and puts those samples first that take the right time."""
+        shortlist, supply, assignment = self.shortlist, session.supply, self._view.assignment
+        shortlist.is_ending = assignment is not None and assignment.samples.last_samples
+        draws = self._take_carried()
+        shortlist.find_spares(supply.size)
+        for _ in range(LENGTH * shortlist.trainers):
+            if not (shortlist.lacks(count_of(draws), supply.size) and (fill or self._buffer.ready)):
+                break
+            draws += shortlist.admit(self._draw_more(2, fill, self._view.host.random), supply.size)
+        return shortlist.order(draws, supply.size, session.speed.cost, supply.like_s, self.full_s(session))
+
+    def _draw_enough(self, session: TrainerSession, fill: bool) -> list[Draw]:
+        size, usual = session.supply.size, self.usual_size(session)
+        wanted = size if usual >= size else min(size, math.ceil(OVERDRAW * usual) + 1)
+        draws = self._take_carried()
+        if (missing := wanted - count_of(draws)) > 0:
+            draws += self._draw_more(missing, fill, self._view.host.random)
+        while session.supply.exact and self._buffer.ready and (missing := wanted - count_of(draws)) > 0:
+            if not (more := self._draw_more(missing, fill, self._view.host.random)):
                 break
             draws += more
-        return shortlist.order(draws, size, cost, session.supply.like_s)
+        return draws
 
     def _keep_apart(self, draws: list[Draw]) -> list[Draw]:
         """Leaves one of the samples that two trainers have died with, and draws others for the rest."""

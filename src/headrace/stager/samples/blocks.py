@@ -2,7 +2,7 @@
 
 import heapq
 from array import array
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from headrace.core.columns import Columns
@@ -47,6 +47,11 @@ class StoredBlock:
     @property
     def nbytes(self) -> int:
         return len(self.columns.data) + BLOCK_OVERHEAD_BYTES
+
+    @property
+    def waiting(self) -> int:
+        """Its unseen samples."""
+        return sum(hi - lo for lo, hi in self.unseen)
 
     @property
     def shape(self) -> tuple[str, bytes]:
@@ -128,11 +133,6 @@ class BlockPool:
         self.squares -= block.nbytes**2
         if last is not block:
             self.blocks[place], self._place[last.luck] = last, place
-
-    def overflow(self) -> Iterator[StoredBlock]:
-        """The blocks that must go, each to be removed before the next is named. One always fits."""
-        while self.nbytes > self.capacity and len(self.blocks) > 1:
-            yield self.worst()
 
     def worst(self) -> StoredBlock:
         """The block with the highest key. There must be one."""

@@ -7,10 +7,9 @@ many blocks, in proportion to their sizes: a block may have one sample or thousa
 that must have equal chances.
 """
 
-from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import replace
-from math import inf, log2
+from math import inf
 from random import Random
 
 import numpy as np
@@ -27,6 +26,8 @@ from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw
 from headrace.stager.samples.replay_weights import ReplayWeights
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import DrawnShares, Sieve, Thresholds, rounded, threshold_for
+from headrace.stager.samples.sifting import BacklogSieves
+from headrace.stager.samples.sizes import Overflows
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.samples.unseen_queue import MIX, UnseenQueue
 
@@ -38,14 +39,13 @@ class ReplayBuffer:
         usual = divide_trainer_node(config, USUAL_NODE_BYTES, Models())  # until `resize`
         self._config, self._random, self._report_drop = config, random, drop
         self._unseen = BlockPool(usual.unseen_bytes, lambda block: block.priority)
-        self._shares = DrawnShares()
+        self._shares, self._room = DrawnShares(), Overflows(self._unseen)
         self.queue, self._arrears = (UnseenQueue(random, self._shares, self._take) for _ in range(2))
         self._stalled_until, self._arrears_bytes = -inf, 0.0  # older samples are arrears: see arrears.py
         self.arrears_share = 0.0  # of the fresh samples in a batch
         self._weights = ReplayWeights(config.training.replay_share)
-        self._thresholds, self._sievings = Thresholds(), 0
+        self._thresholds, self._sieves = Thresholds(), BacklogSieves(config.run.seed, random)
         self._overflows = Thresholds()  # the same for arrears, which only lack of memory thins
-        self._first_steps: dict[int, int] = {}  # by rank: the first that came here
         self.reservoir = Reservoir(Use.REPLAY, usual.reservoir_bytes, random)
         self.undone, self._reservoir_bytes = UndoneSamples(self.reservoir, MIX, random), usual.reservoir_bytes
         self._replays_owed = 0.0  # for batches that replays did not fit; negative after one of replays alone
@@ -53,7 +53,7 @@ class ReplayBuffer:
         self.served = 0  # unseen samples in batches whose fate is not known yet
         self.evicted_bytes = 0
         self.used = 0  # fresh samples, ever
-        self.used_bytes = 0.0  # and their bytes
+        self.used_bytes = 0.0  # and their bytes. Of a shortlist's, which are fresh by fits, their due share.
         self._ready_bytes = 0.0
         self.schemas: dict[str, bytes] = {}
 
@@ -119,8 +119,9 @@ class ReplayBuffer:
         block.chance, block.weight, block.thinnings = chance, weight, self._thresholds.count
         block.deaths = died
         self.schemas[put.kind] = columns.schema
-        self._first_steps.setdefault(put.rank, put.step)
+        self._sieves.note_arrival(put)
         self._shares.note_arrival(put, len(span))
+        self._room.note_arrival(block)
         self._weights.note_held(born, len(span), chance, weight)
         self._count_ready(block, len(span))
         self._add_unseen(block)
@@ -144,12 +145,12 @@ class ReplayBuffer:
         for block in blocks:
             self.queue.remove(block)
             self._arrears.add(block)
-            self._arrears_bytes += block.bytes_of(_unseen_in(block))
+            self._arrears_bytes += block.bytes_of(block.waiting)
 
     def thin_arrears_to(self, nbytes: float) -> None:
         """Leave the same share of each step, to stand for the rest."""
         blocks = sorted((each for each in self._arrears if not each.is_sifted), key=lambda each: each.born)
-        if (total := sum(block.bytes_of(_unseen_in(block)) for block in blocks)) > nbytes:
+        if (total := sum(block.bytes_of(block.waiting) for block in blocks)) > nbytes:
             self._sift(blocks, Sieve(nbytes / total, self._random))
 
     def reweigh(self, backlog_before: float | None) -> None:
@@ -158,26 +159,13 @@ class ReplayBuffer:
         self.reservoir.reweigh(self._weights.weigh(before), self._weights.has_lost)
 
     def thin_backlog_to(self, nbytes: float, place: int = 0, stagers: int = 1) -> None:
-        """Leave a few samples of each step, to stand for the rest. This is one of so many stagers.
-
-        That may be less than one a step here. If each stager rounded by its own luck, some steps would be
-        stood for twice and others not at all. So all round by one draw, each shifted by its place, and
-        together leave a whole number of each step. It is a power of two, so that they seldom disagree on it.
-        """
+        """Leave a few samples of each step, to stand for the rest. This is one of so many stagers."""
         backlog = (block for block in self.queue if self.queue.is_overdue(block) and not block.is_sifted)
         blocks = sorted(backlog, key=lambda block: block.born)
-        total = sum(block.bytes_of(_unseen_in(block)) for block in blocks)
-        if total <= nbytes:
-            return
-        share = nbytes / total
-        self._sievings += 1
-        left = stagers * share * sum(map(_unseen_in, blocks))
-        for number, own in _stretches(blocks, self._first_steps, left).items():
-            samples = sum(map(_unseen_in, own))
-            left_by_all = 1 << int(log2(max(1.0, stagers * share * samples)))
-            draw = Random(f"{self._config.run.seed} {self._sievings} {number}").random()
-            phase = (draw + place / stagers) % 1
-            self._sift(own, Sieve(left_by_all / stagers / samples, self._random, phase))
+        total = sum(block.bytes_of(block.waiting) for block in blocks)
+        if total > nbytes:
+            for own, sieve in self._sieves.for_share(blocks, nbytes / total, place, stagers):
+                self._sift(own, sieve)
 
     def _sift(self, blocks: list[StoredBlock], sieve: Sieve) -> None:
         random = self._random.random
@@ -200,7 +188,7 @@ class ReplayBuffer:
         if self.ready_bytes - self.arrears_bytes <= nbytes or not self.queue:
             return
         blocks = [block for block in self.queue if block.weight != SPARED]
-        sizes = np.array([block.bytes_of(_unseen_in(block)) for block in blocks])
+        sizes = np.array([block.bytes_of(block.waiting) for block in blocks])
         if sizes.sum() <= nbytes:
             return
         bounds = np.array([self._chance(block) / block.weight for block in blocks])
@@ -275,7 +263,9 @@ class ReplayBuffer:
             if draw.fresh:
                 block.used += count
                 block.stands_for += count / draw.chance
-                self.used_bytes += block.bytes_of(count)
+        for draw in draws:
+            share = 1 - self._config.training.replay_share if draw.passed_over else draw.fresh
+            self.used_bytes += share * draw.block.bytes_of(draw.hi - draw.lo)
         self._shrink_reservoir()
 
     def forget_used_after(self, version: int) -> None:
@@ -373,7 +363,7 @@ class ReplayBuffer:
         if self.queue and not with_arrears and block.born <= self._stalled_until:
             block = self.queue.pick()
         weight = self._config.drops.weight(block.span.put.rank, block.span.put.kind)
-        self._weights.note_held(block.born, -_unseen_in(block), self._chance(block), weight)
+        self._weights.note_held(block.born, -block.waiting, self._chance(block), weight)
         return self._empty(block)
 
     def _settle(self, draws: list[Draw]) -> list[Draw]:
@@ -391,7 +381,7 @@ class ReplayBuffer:
         return self._arrears if block.born <= self._stalled_until else self.queue
 
     def _evict_overflow(self) -> None:
-        for worst in self._unseen.overflow():
+        for worst in self._room.victims():
             self.evicted_bytes += worst.nbytes
             self._thresholds.add(worst.priority)
             self._overflows.add(worst.priority)
@@ -444,24 +434,6 @@ class ReplayBuffer:
         elif not block.unseen:
             self._empty(block)
         return Draw(block, lo, stop, True, self._chance(block))
-
-
-def _stretches(
-    blocks: list[StoredBlock], first_steps: dict[int, int], most: float
-) -> dict[int, list[StoredBlock]]:
-    """By step, or by several if they are too many. Ranks may have begun at different steps."""
-    steps = [abs(block.span.put.step - first_steps[block.span.put.rank]) for block in blocks]
-    distinct, shift = set(steps), 0
-    while len({step >> shift for step in distinct}) > max(1.0, most):
-        shift += 1
-    stretches = defaultdict(list)
-    for block, step in zip(blocks, steps, strict=True):
-        stretches[step >> shift].append(block)
-    return stretches
-
-
-def _unseen_in(block: StoredBlock) -> int:
-    return sum(hi - lo for lo, hi in block.unseen)
 
 
 def _count(draws: list[Draw]) -> int:

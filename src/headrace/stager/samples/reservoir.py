@@ -24,6 +24,7 @@ from numpy.typing import NDArray
 from headrace.core.eras import Era, Steps, Use, place_of, spanning, stretches
 from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.replay_weights import Floats, Weigh
+from headrace.stager.samples.sizes import FEW, SizeMix, size_class
 
 MOST_WEIGHED = 8192  # blocks that compete for one batch, which bounds the work
 MORE_SPARES = 64  # places that are tried if most have samples of another shape than the batch's
@@ -47,6 +48,12 @@ class Stratum(BlockPool):
         self.stands_for = 0.0
         self.steps: Steps | None = None  # of the blocks that have come
         self.rounding: float | None = None  # uniform, once it is closed: it may be due a fraction of a block
+        self.sizes = SizeMix()
+
+    @property
+    def is_few(self) -> bool:
+        """It holds a few single samples, and has had some of unlike sizes."""
+        return self.samples == len(self.blocks) <= FEW and len(self.sizes.had) > 1 and all(self._counts)
 
     def add(self, block: StoredBlock) -> None:
         super().add(block)
@@ -55,6 +62,7 @@ class Stratum(BlockPool):
         self._births.append(block.born)
         self._weights.append(1.0)
         self.samples += self._counts[-1]
+        self.sizes.had[size_class(block)] += self._counts[-1]
         self.steps = spanning(self.steps, (block.span.put.step, block.span.put.step))
 
     def note_seen(self, block: StoredBlock, lo: int, hi: int) -> None:
@@ -63,6 +71,7 @@ class Stratum(BlockPool):
             self.add(block)
         self._counts[self._place[block.luck]] += hi - lo
         self.samples += hi - lo
+        self.sizes.had[size_class(block)] += hi - lo
         if block.seen and block.seen[-1][1] == lo:
             lo = block.seen.pop()[0]
         block.seen.append((lo, hi))
@@ -91,6 +100,8 @@ class Stratum(BlockPool):
         The circle is in order of rank, and the arcs are evenly spaced, so that each batch has the whole mix.
         With weights, each block lends the circle only a part of its samples, from a random one on.
         """
+        if self.is_few:
+            return self._draw_few(wanted, schemas, random)
         stride = -(-len(self.blocks) // max(most_weighed, 2 * wanted))
         first = random.randrange(stride)
         order = np.frombuffer(self._ranks, np.uint16)[first::stride].argsort(kind="stable")
@@ -124,6 +135,16 @@ class Stratum(BlockPool):
             if not wanted:
                 break
         return draws
+
+    def _draw_few(self, wanted: int, schemas: dict[str, bytes], random: Random) -> list[Draw]:
+        weights, draws = self._weights if self.is_weighted else [1.0] * len(self.blocks), []
+        for at in self.sizes.picks(self.blocks, weights, random):
+            if fits(block := self.blocks[at], schemas):
+                weight = weights[at] if self._tells_weights else 1.0
+                draws.append(Draw(block, *_run_from(block.seen, 1), False, replay_weight=weight))
+            if len(draws) >= wanted:
+                break
+        return draws[:wanted]
 
 
 class Reservoir:
@@ -213,8 +234,11 @@ class Reservoir:
             stratum = self.strata[max(held, key=self._kept_share)]
             if len(held) == len(stratum.blocks) == 1:
                 return
-            is_open = stratum is self.strata[-1]
-            self.remove(stratum.worst() if is_open else self._random.choice(stratum.blocks))
+            if stratum.is_few:
+                self.remove(stratum.sizes.least_needed(stratum.blocks, self._random))
+            else:
+                is_open = stratum is self.strata[-1]
+                self.remove(stratum.worst() if is_open else self._random.choice(stratum.blocks))
 
     def _kept_share(self, at: int) -> float:
         stratum = self.strata[at]
@@ -313,8 +337,10 @@ def _merged(strata: list[Stratum]) -> Stratum:
     for other in strata:
         if other is not largest:
             largest.stands_for += other.stands_for
+            had = largest.sizes.had + other.sizes.had
             for block in other.blocks:
                 largest.add(block)
+            largest.sizes.had = had
     return largest
 
 

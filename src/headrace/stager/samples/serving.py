@@ -76,6 +76,11 @@ class BatchServer:
             self._allowance.note_shortage(session)
         return [session for session in waiting if not self._allowance.can_fill(session)]
 
+    def waiting_bytes(self, sessions: Iterable[TrainerSession]) -> float:
+        """For `IntakeMeter`. Trainers that a shortlist keeps busy show their pace, whatever the stock."""
+        is_busy = self.batcher.shortlist.choices_s and all(each.supply.batches for each in sessions)
+        return math.inf if is_busy else self._buffer.ready_bytes
+
     def shorten(self, batch: ServedBatch, samples: int) -> None:
         """The loop has computed only so many of its first samples, so the rest go back."""
         if not 0 < samples < batch.samples:

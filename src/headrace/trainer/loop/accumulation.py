@@ -4,8 +4,8 @@ Where compute times vary at random, a round waits for its unluckiest trainer. If
 same time instead, a lucky one does more of them, and they finish within about one part of each other.
 
 The batch is still one gradient from one version. It is shortened to the parts that were computed, and is
-weighted by their samples (P5). The stager takes the rest back. The last part is known before it begins, so
-its backward pass completes the mean, which leaves as that pass goes.
+weighted by their samples (P5). The stager takes the rest back. The last part is known after its forward
+pass, so its backward pass completes the mean, which leaves as that pass goes.
 """
 
 from collections import deque
@@ -26,7 +26,7 @@ from headrace.trainer.optimizer.optimizing import parameters_of
 from headrace.trainer.team.tensors import number_in
 
 REMEMBERED = 31  # parts, whose median time the next is expected to take
-LAST_IF_LEFT = 1.5  # parts' time. The end is then as often early as late.
+LAST_IF_LEFT = 0.5  # of a part's time. The end is then as often early as late.
 
 
 class Accumulator:
@@ -34,6 +34,7 @@ class Accumulator:
         self._driver, self._access, self._optimizer = parts.driver, parts.access, optimizer
         self._scale: Callable[[Tensor], Any] = (lambda loss: loss) if scaler is None else scaler.scale
         self._times_s: deque[float] = deque(maxlen=REMEMBERED)
+        self._backward_times_s: deque[float] = deque(maxlen=REMEMBERED)
 
     def run(
         self, batch: Batch, loss_of: Callable[[Batch], Tensor], size: int, seconds: float | None
@@ -53,17 +54,17 @@ class Accumulator:
         self._driver.hold_gradient()
         for done in range(size, whole + 1, size):
             began_at = monotonic()
-            is_last = (
-                done + size > whole or began_at + LAST_IF_LEFT * median_low(self._times_s or [0]) > until
-            )
             part = batch._part(done - size, done)
             loss = loss_of(part)
             part._require_mask()
             total += number_in(loss)  # this waits for a GPU, so that the clock follows it
-            if is_last:
+            forward_at = monotonic()
+            left_s = until - forward_at - median_low(self._backward_times_s or [0])
+            if is_last := done + size > whole or left_s < LAST_IF_LEFT * median_low(self._times_s or [0]):
                 self._end_with(batch, done)
             self._scale(loss * (size / len(batch))).backward()
             self._times_s.append(monotonic() - began_at)
+            self._backward_times_s.append(monotonic() - forward_at)
             if is_last:
                 break
         return total * size / len(batch)
