@@ -105,7 +105,7 @@ def test_small_reservoirs_are_enough_to_finish_together_and_replays_keep_their_s
     nodes = [Node(seed, size, replay_share=replay_share) for seed in range(6)]
     for node in nodes:
         node.buffer.resize(2e7, 2.56e6)
-    assert train(nodes, 600 // size, size) > 0.8
+    assert train(nodes, 600 // size, 2 * size) > 0.8
     replayed = sum((node.replays for node in nodes), Counter())
     assert replayed.total() / 3600 == pytest.approx(replay_share, abs=0.02)
     if replay_share:
@@ -121,6 +121,9 @@ def test_trainers_that_only_replay_finish_together_too(size):
 
 def test_no_thinning_takes_a_sample_that_is_on_the_shortlist():
     train([node := Node(0, 1)], 40, 1)
+    while not any(draw.fresh for draw in node.batcher._carried):
+        node.offer(max(SIZES))
+        node.train(min(SIZES) * BYTE_S)
     listed = [draw for draw in node.batcher._carried if draw.fresh]
     node.offer()
     node.buffer.thin_to(100)

@@ -23,7 +23,7 @@ MOST_MISJUDGED = 4  # a trainer that has had only small samples may expect so ma
 LIKE = 1.05  # a batch may take this many times what was named, since a prediction moves a little
 MOST_WEIGHED = 64  # stagers; if there are more, these stand for them all
 MOST_TIMES = 16  # that are tried
-IDLE_COST = 32.0  # the claim that is worth a usual batch's time of one trainer
+IDLE_COST = 16.0  # the claim that is worth a usual batch's time of one trainer
 
 
 class _Expected(NamedTuple):

@@ -112,7 +112,7 @@ class Shortlist:
             self._spares.append(replay)
 
     def _usable_spares(self, listed: int) -> list[Draw]:
-        if listed + self._owed.total() <= -MOST_BORROWED * self.trainers:
+        if listed + self._owed.total() < -MOST_BORROWED * self.trainers:
             return []
         return [x for x in self._spares if self._owed[size_class(x.block)] > -MOST_CLAIM * self.trainers]
 

@@ -13,6 +13,8 @@ from random import Random
 from headrace.stager.samples.blocks import BlockPool, StoredBlock
 
 FEW = 64  # blocks
+LAST_IS_WORTH = 3  # times another sample of its class: without it, a stager cannot match the others' rounds
+LEAVES_ROOM = 2 / 3  # of a reservoir: beside a larger sample, it cannot hold one of each class
 REMEMBERED = 2048  # arrivals
 
 
@@ -26,21 +28,30 @@ class SizeMix:
     def __init__(self) -> None:
         self.had: Counter[int] = Counter()
         self._roundings: dict[int, float] = {}  # uniform: a class may be due a fraction of a sample
+        self._largest, self._worth = 0, LAST_IS_WORTH
 
-    def least_needed(self, blocks: list[StoredBlock], random: Random) -> StoredBlock:
+    def least_needed(self, blocks: list[StoredBlock], capacity: float, random: Random) -> StoredBlock:
         """The unluckiest of the class that has kept the largest share."""
         held = Counter(map(size_class, blocks))
         for each in held:
             self._roundings.setdefault(each, random.random())
-        most = max(held, key=lambda each: (held[each] - self._roundings[each]) / max(1, self.had[each]))
+        self._largest = max(self._largest, *(block.nbytes for block in blocks))
+        self._worth = LAST_IS_WORTH if self._largest <= LEAVES_ROOM * capacity else 1
+
+        def kept_share(each: int) -> float:
+            kept = (held[each] - self._roundings[each]) / (self._worth if held[each] == 1 else 1)
+            return kept / max(1, self.had[each])
+
+        most = max(held, key=kept_share)
         return max((block for block in blocks if size_class(block) == most), key=lambda block: block.luck)
 
     def picks(self, blocks: list[StoredBlock], weights: Sequence[float], random: Random) -> Iterator[int]:
         """The blocks' places, in a random order whose first has the era's mix."""
         held = Counter(map(size_class, blocks))
-        # A class that is due less than one sample is here only by luck, and that has weighted it already.
-        usual = [each for each in held if self.had[each] * len(blocks) >= self.had.total()]
-        scale = sum(held[each] for each in usual) / max(1, sum(self.had[each] for each in usual))
+        # A rare class is here only by luck, and that has weighted it already.
+        usual = [each for each in held if self._worth * self.had[each] * len(blocks) >= self.had.total()]
+        rare = len(blocks) - sum(held[each] for each in usual)
+        scale = (self._worth * len(blocks) - rare) / max(1, sum(self.had[each] for each in usual))
         by_class = {each: scale * self.had[each] / held[each] for each in usual}
         odds = {at: weights[at] * by_class.get(size_class(block), 1.0) for at, block in enumerate(blocks)}
         while odds:
