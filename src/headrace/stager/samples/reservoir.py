@@ -235,7 +235,7 @@ class Reservoir:
             if len(held) == len(stratum.blocks) == 1:
                 return
             if stratum.is_few:
-                self.remove(stratum.sizes.least_needed(stratum.blocks, self._random))
+                self.remove(stratum.sizes.least_needed(stratum.blocks, self.capacity, self._random))
             else:
                 is_open = stratum is self.strata[-1]
                 self.remove(stratum.worst() if is_open else self._random.choice(stratum.blocks))
