@@ -190,3 +190,17 @@ def test_the_simulator_notices_replays_beyond_the_limit(monkeypatch):
     monkeypatch.setattr(story, "draw", slowed)
     monkeypatch.setattr(ReplayAllowance, "_balance", lambda self: 1e9)
     assert any(name == "Reuse" for seed in (20, 40) for name, _ in story.simulate(seed).violations)
+
+
+def test_the_others_train_beside_a_trainer_that_comes_back_with_the_last_fresh_samples(monkeypatch):
+    monkeypatch.setitem(globals(), "COMPUTE_S", 0.01)
+    with slow_run(load=0.6, step_s=0.4) as (world, site):
+        world.run(4)
+        site.posts["trainer-0"].program.busy = "during", 1.8
+        world.run(0.4)
+        end_the_stream(site)
+        until_closed(world, site)
+        assert not list(Checks(site).violations())
+        assert site.posts["trainer-0"].program.contributed_at > 5.8
+        alone = [version for version, step in site.truth.updates.items() if len(step.gradients) == 1]
+        assert len([version for version in alone if version > max(site.truth.updates) - 60]) <= 3

@@ -102,12 +102,12 @@ def test_a_buffer_that_overflows_for_good_keeps_every_sizes_share(monkeypatch):
 
 @pytest.mark.parametrize(("size", "replay_share"), [(1, 0.5), (2, 0.5), (1, 0.8), (2, 0.2), (1, 0.0)])
 def test_small_reservoirs_are_enough_to_finish_together_and_replays_keep_their_shares(size, replay_share):
-    nodes = [Node(seed, size, replay_share=replay_share) for seed in range(6)]
+    nodes = [Node(seed, size, replay_share=replay_share) for seed in range(18)]
     for node in nodes:
         node.buffer.resize(2e7, 2.56e6)
-    assert train(nodes, 600 // size, 2 * size) > 0.8
+    assert train(nodes, 400 // size, 2 * size) > 0.8
     replayed = sum((node.replays for node in nodes), Counter())
-    assert replayed.total() / 3600 == pytest.approx(replay_share, abs=0.02)
+    assert replayed.total() / 7200 == pytest.approx(replay_share, abs=0.02)
     if replay_share:
         assert [replayed[nbytes] / replayed.total() for nbytes in SIZES] == pytest.approx(SHARES, abs=0.04)
 

@@ -6,6 +6,7 @@
 import math
 from collections.abc import Iterable, Iterator
 
+from headrace.core.eras import Use
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import BatchServed, ServedBatch
 from headrace.stager.samples.batching import Batcher, count_of, split
@@ -143,14 +144,17 @@ class ReplayAllowance:
         self._allowance = 0.0
         self._credited = 0  # the fresh samples that have added to it
         self._had_fresh_at = 0  # the last version at which fresh samples were served, or might yet come
+        self._used_by_all = 0  # the fresh samples that the whole run had used by then, in this era
 
     def note_shortage(self, session: TrainerSession) -> None:
         """Call when this trainer finds too few fresh samples, before asking `can_fill`."""
         assignment = self._view.assignment
         if assignment is None or not self._has_replays(session) or self._is_unlimited():
             return
-        if self._buffer.ready or not assignment.samples.last_samples:
-            self._had_fresh_at = self._view.version
+        # Anybody's fresh samples count, or a trainer that comes back with the last would end the run alone.
+        used_by_all = self._buffer.reservoir.eras[-1].samples[Use.REPLAY]
+        if self._buffer.ready or not assignment.samples.last_samples or used_by_all != self._used_by_all:
+            self._had_fresh_at, self._used_by_all = self._view.version, used_by_all
         self._settle()
 
     def can_fill(self, session: TrainerSession) -> bool:
