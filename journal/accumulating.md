@@ -11,7 +11,8 @@ With a log-normal spread of 0.3, a round waits for the unluckiest of 16 trainers
 | Stop on the leader's word | Not built. The trainer reads nothing while it computes, and the leader's time for a batch would follow from times that follow it. |
 | **One larger batch, gone through in parts for a time that the loop names** | On paper 0.86 for the time of six. The gradient says how many of its batch's first samples it is of, and nothing else in the protocol changes. |
 
-The last part is chosen before it begins: it is the one after which less than half a part's time would be left. Its weight is then known, so its backward pass is sent as it goes.
+The last part is chosen after its forward pass: it is the one after which less than half a part's time would be left. Its weight is then known, so its backward pass is sent as it goes.
+At first it was chosen before the forward pass, whose luck then spread the trainers' ends. On paper that cost 0.02 of the share; the results below are from then.
 The stager learns a trainer's cost from what it served, not from what was computed. Otherwise a slow trainer, which simply does fewer parts, would be cut as well.
 
 **Result: 0.72,** against a target of 0.85, in one run of `python -m benchmarks uneven --only accumulate`, for the time of eight batches. Its 16 trainers shared 4 cores of a busy machine.
@@ -39,4 +40,4 @@ Its first batches are halves, as it has nothing to replay. Time was taken to fol
 ## Steadier predictions
 
 The level of a trainer's cost was the median of five batches, which errs by 5.5% at a spread of 0.1. It is now that of 32, unless the last five differ from it by more than chance, and errs by under 4%. So a batch is now cut
-when it would be 3% too long, and not 10%. **What this gains in goodput was not measured.**
+when it would be 3% too long, and not 10%. **What this gains in goodput was not measured.** [Where the time goes](uneven.md#where-the-time-goes) has what is left.

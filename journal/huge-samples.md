@@ -39,17 +39,65 @@ One run each, on 4 cores of a busy machine. Each row adds to the one above.
 
 **Thinning was biased too.** With a stock of three samples, a large one sets off the very thinning that drops it. A stock of up to eight samples is now left alone.
 
-**The target of 0.85 is missed.** A reservoir of 256 MB holds about nine of these samples, and changes slowly. So one stager replays large samples for minutes while another has none, and no order
+**That design missed the target of 0.85,** and [claims](#claims-in-place-of-a-fixed-list) replaced it. A reservoir of 256 MB holds about nine of these samples, and changes slowly. So one stager replays large samples for minutes while another has none, and no order
 can match those. On paper that alone holds six trainers to about 0.8 of what the model gives. Choosing replays by size would mend it, and would bias them.
 
 **Learning.** A small network was fitted to three synthetic functions, one for each size, with Adam at the better of two rates, and two seeds. In 1,200 steps of six samples, the held-out loss was 0.0137 and 0.0123
 with one size in each step, and 0.0140 and 0.0129 with mixed ones. In the 692 steps that waiting for all allows in that time, it was 0.0165 and 0.0140. No real model was tried.
+
+## Claims in place of a fixed list
+
+A quiet machine gave 0.57 for `single`. `python -m tests.simulator.workloads` runs the frozen workloads through the real roles, with bytes scaled down and 30 ms of exchange. Moving a sample takes no time there.
+Its trace of every stager's list, round by round, showed three causes.
+
+1. **The shuffle evens out bytes,** so a stager that holds two large samples is sent nothing else. It runs dry of small ones, and forces long rounds on stagers that have only those.
+2. **A reservoir of nine often lacks a size.**
+3. **The intake was measured too low,** so fresh samples ran short. It counted only fresh bytes, and only while more were waiting.
+
+Now a replay that is drawn only leaves its size class *owed* one, and a class may be replayed before it is owed. The leader adds up all stagers' claims, and names the time that serves most, less a cost for idleness.
+A stager with too few large fresh samples thus replays more large ones, another fewer, and the sum stays true. Fresh samples go in the first round of their size.
+
+Each figure is the mean of three seeds in the simulator, or of one where marked †. Rows 2 to 4 had early forms of the reservoir below, and the old intake.
+
+| Design | `single` | `large` | In `single`: fresh share of bytes; bias by time; wait in steps, median and p99 |
+|---|---|---|---|
+| The list of 16 | 0.647 | 0.721 | 0.43; 0.125; 3.4, 14 |
+| 24 more replays on it, and fresh samples first † | 0.79 | 0.90 | 0.51; 0.095; 1.3, 9 |
+| Claims, with a cost of 4 for a batch's idleness † | 0.76 | 0.80 | 0.46; 0.091; 1.2, 7 |
+| The same with 12 † | 0.80 | | 0.46; 0.143; 1.4, 9 |
+| **With 16, and the intake from all applied bytes** | **0.885** | **0.897** | 0.49; 0.069; 2.5, 10 |
+| That, but with the old reservoir | 0.81 | | 0.49; 0.104; 1.9, 10 |
+| That, but with each claim held within 12 | 0.75 | | 0.45; 0.097; 2.0, 11 |
+
+The longer list clogged with replays drawn from a young reservoir, and their bias by size was 0.20. It is `patches/long-shortlist.patch`, for 05fb3a0e.
+
+In `single` the trainers now compute for 0.90 of the time, wait 0.03 for each other and 0.05 for the exchange. So no policy can pass 0.95 there.
+**The waits and the bias by time still miss 4 steps and 0.05.** A large sample waits for a large round, which comes every two steps on average, and in `large` every four.
+Chance alone gives much of that bias, as a step has only 12 used samples. Learning was not measured again: the steps are as alike in size as in the trial above.
+
+## The mix of sizes in a small buffer
+
+[Bug 862](bugs/bug-862-full-buffer-favours-small-samples.md). A fixed correction depends on what else is going on, as the wrong guess below shows. So both buffers now count, for each class of sizes within a factor of two.
+
+- **A full buffer** still drops by priority. Once the rest fit, the next goes too if its class has lost too little, while the largest block would find no room.
+- **A reservoir of up to 64 single samples** lets go from the class that has kept most, and draws each class by how many it has had. The last of a class counts thrice, so that every stager can match a round.
+
+The large samples' share, which should be 0.125, in one stager's real buffer. A mean sample is 0.27 MB, and a large one 0.96.
+
+| Room, MB | Used, of twice the intake: before; after | Room, MB | Replayed: before; after |
+|---|---|---|---|
+| 2 | 0.074; 0.119 | 1.5 | 0.082; 0.111 |
+| 4 | 0.099; 0.117 | 2.56 | 0.090; 0.125 |
+| 8 | 0.112; 0.122 | 4 | 0.108; 0.128 |
+
+A reservoir that one sample nearly fills still gives 0.10. One that also holds blocks of many small samples keeps the old rule.
 
 ## Wrong guesses
 
 - **"Evicting until the rest fit counts against large blocks, so judge each as if it were the largest."** In the reservoir this replayed large samples at 0.22 for a share of 0.125: one that holds a large block holds
   few, so each is drawn more often, and the old rule's bias cancels exactly that. In the unseen buffer it is right for one stager alone, but a real run then dropped 5% of the large and 14% of the small.
   The likely reason is that the shuffle evens out bytes, so a stager that takes a large block is sent less of the rest. The code is in `patches/as-if-largest.patch`, for 9cd34c63's parent.
-  **Still open:** a buffer of 30 mean samples that overflows for good, at twice the intake and with no shuffle, uses small samples at 0.665 for a share of 0.625.
+  That the old rule's bias cancelled in the reservoir was wrong too: see the table above.
+- **"The small reservoir is what keeps stagers from matching."** A model with that reservoir and independent arrivals gave 0.85, and the simulator 0.65. The rest was in the arrivals.
 - **The first shortlist was all fresh,** since there was nothing to replay yet, and replays that left the reservoir while listed were not made up for. The run replayed 0.45, and failed its check of fair play.
 - **A listed sample waits longer:** the median wait is 4 to 6 steps, where it was under 2.

@@ -36,7 +36,7 @@ trainer saves one more batch from each burst than a busy one can. The verdict na
 
 At first nothing was filled in a plain drain, since rounds of replays would outrun the slow trainers that hold the last fresh samples. But the last versions
 then came from one stalled trainer each, at a high learning rate, and `learning`'s slow run ended at 1.31 of the offline loss. So a stager now goes on filling
-for 24 versions after its last fresh sample. The same seed then gave 1.136, against a target of 1.15 (one run each). A loop that fetches ahead is told `Exhausted` after that.
+for 24 versions after its last fresh sample, and [since then](bugs/bug-822-easy-regions-lag.md) after anybody's. The same seed then gave 1.136, against a target of 1.15 (one run each). A loop that fetches ahead is told `Exhausted` after that.
 
 Training on is the last part of `draining`, and not a phase of its own, so nothing that reads the ledger had to change. It is counted from the end of the
 drain, and its start is in the keeper's durable state. Batches are filled during such a drain too, or a loop that fetches ahead would be told that the stream is over.

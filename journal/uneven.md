@@ -76,3 +76,28 @@ Headrace was tuned to the workload above, so more were frozen before any work on
 - In `jitter`, each batch draws its own factor. A loop that accumulates must keep that, and the batch's size and time.
 - **A wrong guess.** `late_start` first asked the run what it had dropped just as the first batch ended, and stopped 10 s later. It read 0, because the
   stagers drop that minute's samples only later. The window is now 100 s, and the ledger is read afterwards.
+
+## Where the time goes
+
+The share in `calm` had gone from 0.72 to 0.69, on different numbers of cores. Run in turn on 22 cores, with windows of 36 s, 674994e gave 0.691, 0.700 and 0.710, and 07a60e96 gave 0.679, 0.684 and, on a busy host, 0.644.
+So about 0.02 was lost. The likely cause is that an overload is now shed only after 30 s: until then four times the bytes reach the stagers, which took 65 to 78 s of processor time in place of 44 to 50.
+The bias by time rose too, from 0.05 to 0.07 or 0.08.
+
+The benchmark now prints each case's account of the trainers' time.
+
+| `calm` | Computing | Waiting for the last gradient | From that to the next batch | Missed, and the ends |
+|---|---|---|---|---|
+| The two quiet runs | 0.67, 0.69 | 0.16, 0.18 | 0.15, 0.11 | 0.03, 0.02 |
+| The simulator, whose exchange takes 30 ms | 0.74 | 0.17 | 0.08 | 0.01 |
+
+**The roofline.** These are the shares for 16 trainers whose batches are cut perfectly, with a spread of 0.1, from 100,000 drawn rounds. They bound a starved trainer's busy share too.
+
+| The exchange, ms | 0 | 10 | 20 | 30 | 55 |
+|---|---|---|---|---|---|
+| Waiting for all, or the best fixed deadline | 0.841 | 0.818 | 0.796 | 0.776 | 0.729 |
+| A leader that knows every gradient's time beforehand | 0.852 | 0.828 | 0.805 | 0.784 | 0.735 |
+
+The real exchange, with the optimizer's step, took 45 to 60 ms. **So the target of 0.80 is missed, and no policy reaches it until that is under 20 ms.** Perfect cuts would gain about 0.04.
+
+**Tried, and not kept.** Slow trainers had 0.71 of a batch where 0.65 would be right, since the leader's time is the longest of several guesses. Aiming lower by each trainer's own spread
+took the share of computing from 0.736 to 0.737, in two seeds of the simulator: the smaller batches cost what the shorter wait gained.

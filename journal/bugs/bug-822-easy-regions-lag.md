@@ -6,7 +6,17 @@
 
 **Cause.** Probably that half of each batch comes from one moment of the run. [A perfect online sampler](../learning.md#wrong-guesses) with the same share of replays does as badly, so it is not the mixing among nodes.
 
-**Fix.** None was tried. Less replay is far worse, and offline training's mix needs the whole stream to be stored first.
+**A second cause, now fixed.** On a quiet machine a run ended with up to 44 versions from one trainer. It had stalled with the last fresh samples, while the others used up their 24 versions of replays.
+Six runs gave 1.39, 1.45, 1.50, 1.77, 1.91 and 1.54, with about 0, 4, 8, 20, 24 and 44 such versions; three were of 674994e. Those 24 now count from anybody's last fresh sample
+(`tests/simulator/test_replay.py`).
+
+**Fix.** None for the first cause. The excess is nearly all in the run's first third. These were tried on the perfect sampler, with seed 0, and none meets 1.45:
+
+| As it is | Replays favour the old; strongly | Replays favour the new | Three quarters replayed | Fresh samples spread over 30 steps | 24 last versions of replays; 100 |
+|---|---|---|---|---|---|
+| 1.52 | 1.50; 1.56 | 1.61 | 1.49 | 1.55 | 1.58; 1.49 |
+
+With 1,850 rounds of the schedule's 2,000, as a real run has, that sampler gives 1.42, and 1.34 if the last 24 are replays.
 
 **Measured again** with [weighted replays](../replay-weights.md), on four busy cores: 1.26 and 1.42 for seeds 0 and 1, and 1.08 for seed 0 with the schedule's last quarter after the stream
 (`trained_on_largest_region_ratio`). The targets are 1.45 and 1.25. But rounds were slow there, so the stalling trainers missed only 35 to 41% of them in place of 75%, batches had 460 samples in place of 352,
