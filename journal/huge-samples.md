@@ -90,7 +90,7 @@ The large samples' share, which should be 0.125, in one stager's real buffer. A 
 | 4 | 0.099; 0.117 | 2.56 | 0.090; 0.125 |
 | 8 | 0.112; 0.122 | 4 | 0.108; 0.128 |
 
-A reservoir that one sample nearly fills still gives 0.10. One that also holds blocks of many small samples keeps the old rule.
+A reservoir that one sample nearly fills still gives about 0.10, and so do the replays beside a stager's first 80 fresh samples, since large ones wait longer for their first use. One that also holds blocks of many small samples keeps the old rule.
 
 ## Wrong guesses
 
