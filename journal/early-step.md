@@ -55,7 +55,12 @@ It also takes one more copy of the state, so unasked it is only for a state unde
 | A transformer of 6.3 M | 203 | 178 | 175 | 173 |
 | With clipping | 206 | **211** | 199 | 202 |
 
-Clipping is the worst case, as nothing can be stepped early. A first trace of it showed the copy of the state taking 32 of the 140 ms between two passes, which led to the third change. That was not timed by itself.
+Where PyTorch's own step is cheap, Headrace still loses. In a later run of the plain loop, SGD took **209** ms against 158 for the FNO, and **238** against 196 for the transformer. A fused AdamW took **240** against 189.
+
+The early step by itself, in `step` with two trainers on those cores: 652 and 585 ms at 25 M, against 647 and 600 without. In the second pair's traces the next forward pass began 76 ms after the last `step`, in place of 93:
+the checks took 33, the decision 10, the copy of the weights 13, and the optimizer 14 in place of 38. At 1 M it lost, with 91 against 81, so unasked it needs a state of 16 MB. **Nothing here has been timed on idle cores.**
+
+With clipping nothing can be stepped early. A first trace of that showed the copy of the state taking 32 of the 140 ms between two passes, which led to the third change. That was not timed by itself.
 
 ## Wrong guesses
 

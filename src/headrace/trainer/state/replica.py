@@ -53,6 +53,7 @@ log = logging.getLogger(__name__)
 
 SEED_ELEMENTS = 256
 SPARE_SHARE = 1 / 64  # of the machine's memory: what a replica may take for stepping early, unasked
+LEAST_EARLY_BYTES = 16 << 20  # of the state, unasked: with 1 M parameters, stepping early lost
 CHANGED = (
     "The weights, a buffer or the optimizer's state changed outside trainer.step, which cannot take effect. "
     "If the script did that, make the change before the loop (under Lightning, in `setup`) or in "
@@ -113,7 +114,8 @@ class TorchReplica:
             )
             self.ahead.close()
             self.ahead = None
-        if may_step_early and (step_ahead or self.state_bytes <= SPARE_SHARE * machine_bytes()):
+        size_suits = LEAST_EARLY_BYTES <= self.state_bytes <= SPARE_SHARE * machine_bytes()
+        if may_step_early and (step_ahead or size_suits):
             self.early = EarlySweep(optimizer, gradients, is_asked_for=bool(step_ahead))
         self.steps_ahead = self.ahead is not None
         self.hears_means = self.steps_ahead or self.early is not None
