@@ -15,6 +15,7 @@ RETRAIN_INVARIANTS = (
     "C6_GoesWhereAsked C6_AbandonedIsKept C6_OnlyTheNewScript "
     "I13_FreshOnceInAHistory I13_ReplaysOnlyWhatIsUsed"
 )
+STRIKE_INVARIANTS = "I9_OneCopyOnlyIfAlone I11_NotStruckTwice I18_NoRoundWaitsForThePaused"
 ROUND_FAULTS = "diverge grad weights abandon reconnect cutoff replan restore takeover expel crash"
 RECOVERY_FAULTS = "misstep corrupt restore takeover twice"
 
@@ -68,6 +69,11 @@ def an_agreement(replicas: int, versions: int, places: str = "first second", fir
 def a_split() -> Case:
     constants = {"Nodes": frozenset({1, 2}), "Faulty": 1, "Bug": "none"}
     return Case("Split", constants, ["I3_AFaultWinsOnlyUnopposed"])
+
+
+def some_strikes(stagers: int, most: int) -> Case:
+    constants = {"Stagers": frozenset(range(1, stagers + 1)), "MaxFaults": most, "Bug": "none"}
+    return Case("Strikes", constants, STRIKE_INVARIANTS.split())
 
 
 DAMAGE = an_agreement(2, 2, "base moments", first=2)
@@ -129,6 +135,11 @@ BUGS = {
     "obeys_an_old_term": (a_round("a", "takeover"), "I9_TwoCopies"),
     "applies_any_mean": (a_round("a", "restore"), "I2_OnlyDecidedApplied"),
     "applies_before_the_decision": (a_round("a"), "I2_OnlyDecidedApplied"),
+    "strikes_one_that_has_just_missed": (some_strikes(2, 2), "I11_NotStruckTwice"),
+    "is_alone_on_a_relays_word": (some_strikes(2, 2), "I9_OneCopyOnlyIfAlone"),
+    "keeps_the_silent_before_a_row_has_the_mean": (some_strikes(3, 2), "I18_NoRoundWaitsForThePaused"),
+    "counts_on_the_row_of_the_silent": (some_strikes(3, 2), "I18_NoRoundWaitsForThePaused"),
+    "counts_on_a_row_of_one": (some_strikes(3, 2), "I18_NoRoundWaitsForThePaused"),
     "applies_out_of_turn": (a_recovery(2, 3, "restore"), "P3_Gapless"),
     "loads_an_older_version": (a_recovery(2, 1), "P3_Gapless"),
     "applies_to_another_state": (a_recovery(2, 2, "misstep"), "I3_OneStateAVersion"),

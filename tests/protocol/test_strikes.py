@@ -1,12 +1,15 @@
-"""What a stager makes of its drafts' progress, and whom relays and the leader then give up."""
+"""What a stager makes of its drafts' progress, and whom relays and the leader then give up (I11, I18)."""
 
 from itertools import combinations
 from random import Random
 
 import pytest
 
+from headrace.protocol.round.copies import Copies
 from headrace.protocol.round.strikes import Course, DraftProgress, latest_worthwhile
 from headrace.protocol.run.vigilance import PulseWatch, Vigilance
+from tests.protocol.machines import grid
+from tests.protocol.rig import Leader, computing, sealed
 
 
 def draft(course, usual_s, writes):
@@ -67,3 +70,48 @@ def test_accusations_of_one_stager_are_not_heeded_once_they_keep_proving_vain():
         paused.append(vigilance.heeds(2))
         vigilance.note({1, 2}, {2}, 0.0)
     assert lossy == [True, True, False, False] and all(paused)
+
+
+def test_a_relay_waits_longer_for_a_mate_whose_pulses_have_lapsed_but_not_for_ever():
+    watch, accused_in = PulseWatch(), []
+    for tick in range(60):
+        for mate in {1, 2, 3} - ({2} if tick % 10 > 5 or tick >= 40 else set()):
+            watch.hear(mate)
+        accused_in += [tick] * len(watch.tick(3))
+    assert [tick // 10 for tick in accused_in] == [0, 4]
+
+
+@pytest.mark.parametrize(("misses", "is_struck"), [(0, True), (1, False)])
+def test_a_gradient_that_slips_is_struck_unless_its_trainer_has_just_missed(misses, is_struck):
+    leader, others = Leader(16), [*range(1, 16)]
+    leader.at(0.0, *map(computing, others), computing(16, misses=misses))
+    _, planned = leader.at(0.3, computing(16, 0.2, misses=misses, slip_s=0.3))
+    assert planned == (others if is_struck else [*others, 16])
+
+
+@pytest.mark.parametrize(
+    ("rows", "with_shares", "is_enough"),
+    [
+        ([{1, 2}, {3, 4}], {3, 4}, True),
+        ([{1, 2}, {3, 4}], {1, 2, 3}, False),
+        ([{1, 2}, {3}], {1, 2, 3}, False),
+    ],
+)
+def test_only_another_whole_row_of_two_or_more_can_do_without_a_silent_stager(rows, with_shares, is_enough):
+    routes = grid(4, 2)
+    routes.owners_by_group = dict(enumerate(rows))
+    copies = Copies(routes)
+    for stager in with_shares:
+        copies.hear(stager, 0, 7)
+    assert copies.can_do_without({1}) == is_enough
+
+
+@pytest.mark.parametrize("is_summed", [True, False])
+def test_a_silent_stager_stays_in_the_plan_only_if_the_sums_are_done(is_summed):
+    leader, everybody = Leader(4, 65536), [1, 2, 3, 4]
+    leader.at(0.0, *map(computing, everybody))
+    attempt, owners = leader.rounds.plan_for(0).attempt, leader.rounds.routes.owners
+    assert owners == {1, 2}
+    leader.at(0.5, *(sealed(s, attempt=attempt, share=7 * (is_summed and s in owners)) for s in everybody))
+    leader.silent = {4}
+    assert leader.at(0.6) == ("SUMMING", everybody if is_summed else [1, 2, 3])

@@ -387,6 +387,7 @@ class Coordinator:
             membership.patience_s,
             membership.answer_s,
             alone=len(membership.seen) - len(left_out) <= 1
+            # I9: a relay's word alone does not make a stager the last one.
             and membership.are_gone(left_out - self._quarantined, now),
             rows_are_whole=not self._quarantine.lately(now),
             sidelined=sidelined,
@@ -509,6 +510,7 @@ class Coordinator:
             return set()
         membership, longest_s = self._membership, self._config.run.lost_after_s / 2
         silent, wasted_s = planned.needs & membership.silent(now), self.round.wasted_s
+        # I18: a pause after the sums does not begin them again, or frequent ones would end no round.
         if silent and self.round.phase is RoundPhase.SUMMING and planned.copies.can_do_without(silent):
             return silent
         if wasted_s <= membership.patience_s:

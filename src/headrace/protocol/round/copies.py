@@ -43,7 +43,9 @@ class Copies:
     def can_do_without(self, stagers: set[int]) -> bool:
         """Whether a group with none of these has the result, which its owners will then each have whole."""
         return any(
-            len(owners) > 1 and owners.isdisjoint(stagers) and owners <= self._shares.keys()
+            len(owners) > 1  # I18: a row of one makes no second copy
+            and owners.isdisjoint(stagers)  # I18: a silent owner's mates never get its slices
+            and owners <= self._shares.keys()  # I18: a sum that a silent stager still owes never comes
             for owners in self._groups
         )
 

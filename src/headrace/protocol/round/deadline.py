@@ -166,9 +166,13 @@ class RoundDeadline:
         ends_at = max(self._usual_due_at, usual_at) + self._spread_s
         redone_at = now + (planned.progress * self._history.redo_s(survey) if planned else 0.0)
         free_until = max(ends_at, redone_at)
-        # A heavy batch is not struck, nor is one whose trainer has just missed (I11).
         spared = self._owed.union(p for p, until in self._heavy.awaited_until.items() if now < until)
-        late = {p: at for p, at in comes_at.items() if at > free_until and p not in spared}
+        late = {
+            p: at
+            for p, at in comes_at.items()
+            if at > free_until
+            if p not in spared  # I11: a heavy batch is not struck, nor one whose trainer has just missed
+        }
         waits = ((at, still_open[p].trainers) for p, at in late.items())
         until = latest_worthwhile(waits, free_until, STRIKE_COST * self._gradient_s)
         return {p for p, at in late.items() if at > until}

@@ -59,7 +59,7 @@ class _Term:
 @dataclass(slots=True)
 class _Record:
     debt_s: float = 0.0
-    others_s: float = 0.0  # the most that any other owner is late by in a round, on average
+    others_s: float = 0.0  # what the latest `FEW` other owners are all late by in a round, on average
     why: str = ""
     is_holding_up: bool = False  # it has run up debt while the open round was overdue
     relieved: _Term = field(default_factory=_Term)
