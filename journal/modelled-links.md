@@ -18,7 +18,7 @@ So 512 calm nodes keep 0.95 of the pace of 8, and the target of 0.9 is missed wi
 That is about what a pause takes to be noticed, by heartbeats that come every 0.16 s and a patience that grows by 0.4 s at 100 M. Rows now [find pauses themselves](strikes.md), which these figures are too early for.
 
 With that, 512 nodes at 1 M kept 0.83 with one of each. At 1.3 B and 1 s of compute, 8 nodes kept 0.85 in calm and 0.27 with one of each, and 512 calm nodes 0.82, over 6 rounds each.
-No case of 2,048 nodes was finished.
+No case of 2,048 nodes was finished. [Later runs](many-faults.md) have links that connections share.
 
 **Why it is coarse.** A real large model has thousands of slices, and a round of 512 nodes would be millions of messages. So each owner has at most four. A round still takes 15 to 60 s of a core at 512 nodes.
 

@@ -31,7 +31,7 @@ Every slice of a mean has the same contributors (I8). So whoever decides a strik
 | A late trainer | "Inputs are late", which cost the prototype 10% of its gradients under real products | Its own stager says how late, and the leader weighs that against the others' lateness |
 | What must be proved again | I5, I8, I9 and the TLA+ models | Nothing: it only chooses between plans |
 
-The first column is reasoning, and was not built. In the traces a pause in `grey` cost 50 to 60 ms until it was noticed, and 9 to 18 ms to sum again, of which tags could save a fifth.
+The first column is reasoning; its row sums were [raced later](many-faults.md#tagged-sums). In the traces a pause in `grey` cost 50 to 60 ms until it was noticed, and 9 to 18 ms to sum again, of which tags could save a fifth.
 That is under 5 ms a pause, or 0.015 of `always_paused_briefly` and 0.001 of `fleet`. So the second was built.
 
 **Slips** (`protocol/round/strikes.py`). A stager holds each draft against the course of the last one that took its usual time. That needs no heartbeat, and one timer.
