@@ -2,11 +2,12 @@
 
 Both shard the same model inside each node, on the same cores, and its layers sleep where a GPU would compute.
 The peer gets the faster of one and two links for each pair of processes, and Headrace then gets the same. The
-second team joins a run that is under way. The case `1b` needs about 130 GB of memory and 30 GB of disk, with
-LD_PRELOAD=libtcmalloc_minimal.so.4: glibc's heap, which is told to keep what is freed, grows much further.
+second team joins a run that is under way. The case `1b` needs about 100 GB of memory and 30 GB of disk. Both
+systems run under tcmalloc, which like a GPU's allocator keeps what is freed, and uses it again.
 """
 
 import argparse
+import ctypes.util
 import json
 import os
 import socket
@@ -27,7 +28,7 @@ import numpy as np
 import psutil
 
 import headrace
-from benchmarks.teams.trainer import NODES, Case, Step
+from benchmarks.teams.trainer import FIRST, NODES, Case, Step
 from headrace.launch.team import team_command
 
 CASES = {
@@ -38,6 +39,7 @@ CASES = {
 }
 TRAINER = [sys.executable, "-m", "benchmarks.teams.trainer"]
 ENV = {"PYTHONPATH": str(Path(__file__).parents[2]), "OMP_NUM_THREADS": "1"}
+ALLOCATOR = ctypes.util.find_library("tcmalloc_minimal")
 SIMULATION = """
 import itertools, os, sys, time, numpy, headrace
 with headrace.Producer() as out:
@@ -130,8 +132,10 @@ def run_headrace(
             return sum(sum(psutil.Process(run.pid(f"stager-{n}")).cpu_times()[:2]) for n in range(NODES))
 
         watch.pids = lambda: [[*map(run.pids().get, (f"stager-{n}", f"trainer-{n}"))] for n in range(NODES)]
-        watch.until(lambda: len(steps("trainer-0")) > 1)
         joiner = run.add_trainer(stager=1)
+        watch.until(lambda: len(steps(FIRST)) > 2)
+        time.sleep(_median_s(steps(FIRST)[1:]) / 2)  # a joiner comes in the middle of a round, on average
+        (watch.folder / "join").touch()
         watch.until(lambda: len(steps(joiner)) > 2)
         before_s = stagers_s()
         watch.until(lambda: len(steps(joiner)) > 2 + case.steps)
@@ -145,15 +149,17 @@ def run_headrace(
             "passes_s": statistics.median(step.passes_s for step in timed),
             "stager_s": stager_s,
             "join_s": counted.at - attached.at,
-            "node_gb": max(watch.peak_gb),
-            "joiner_gb": watch.peak_gb[1],
         }
-        print(system, result, flush=True)
+        print(system, result, watch.peak_gb, flush=True)
         (watch.folder / "finish").touch()
-        headrace.stop(run.directory, patience_s=3 * _median_s(timed), wait=False)
+        headrace.stop(run.directory, patience_s=_median_s(timed), wait=False)
         run.wait(PATIENCE_S)
         steps(joiner)  # which raises if any trainer's weights were wrong
-    return result
+    return result | {
+        "node_gb": max(watch.peak_gb),
+        "donor_gb": watch.peak_gb[0],
+        "joiner_gb": watch.peak_gb[1],
+    }
 
 
 def transfer_s(nbytes: int) -> float:
@@ -197,7 +203,7 @@ def measure(name: str, wanted: list[str], links: list[int]) -> dict[str, Any]:
 
 
 def _env(links: int) -> dict[str, str]:
-    return ENV | {"GLOO_SOCKET_IFNAME": ",".join(["lo"] * links)}
+    return ENV | {"GLOO_SOCKET_IFNAME": ",".join(["lo"] * links), "LD_PRELOAD": ALLOCATOR or ""}
 
 
 def _median_s(steps: list[Step]) -> float:
@@ -210,6 +216,8 @@ def main(argv: list[str]) -> dict[str, Any]:
     parser.add_argument("--links", nargs="+", type=int, default=[1, 2], help="those to try for the peer")
     parser.add_argument("--short", action="store_true", help="leave out the stager's cost, and the commits'")
     options, result = parser.parse_args(argv), {}
+    if not ALLOCATOR and options.only != ["tiny"]:
+        parser.error("Memory cannot be compared under glibc's allocator: install libtcmalloc-minimal4.")
     for name in options.only:
         result |= measure(
             name, [] if options.short else ["commits" if name == "1b" else "cost"], options.links

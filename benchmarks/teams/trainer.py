@@ -20,6 +20,7 @@ import headrace
 from benchmarks.harness import layered
 
 RATE, NODES = 1e-4, 2
+FIRST = "trainer-0"  # the other waits until it is told to join
 
 
 @dataclass(frozen=True)
@@ -106,6 +107,8 @@ def main(folder: Path, system: str) -> None:
             note(version)
         return check(case, model, version)
     trainer = headrace.Trainer(model, optimizer, mesh=mesh)
+    while os.environ["HEADRACE_NAME"] != FIRST and not (folder / "join").exists():
+        time.sleep(0.01)
     note(0)
     for _ in trainer.batches(1):
         began = time.monotonic()

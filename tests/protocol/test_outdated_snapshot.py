@@ -3,11 +3,14 @@
 from random import Random
 from types import SimpleNamespace
 
+import pytest
+
 from headrace.core.messages import (
     Assignment,
     Attach,
     FileChunk,
     GroupReport,
+    Load,
     Reached,
     Snapshot,
     Unavailable,
@@ -96,3 +99,17 @@ def test_no_restore_begins_while_a_joiner_can_have_a_snapshot_that_a_stager_has_
         answer.release()
         run.train(3)
         assert not run.restores
+
+
+@pytest.mark.parametrize("joiners", [1, 2])
+def test_a_trainer_may_give_a_large_snapshot_back_only_if_no_other_loads_it(joiners, monkeypatch):
+    monkeypatch.setattr("headrace.protocol.recovery.donor.MOST_KEPT_BYTES", 0)
+    with story(homes=(0,), stagers=2) as run:
+        run.train(2)
+        chunks = run.hold(FileChunk, to="stager-1")
+        for _ in range(joiners):
+            run.add_trainer(stager=1)
+        run.until("the snapshot is on its way", lambda: chunks.caught)
+        run.wait(0.2)
+        chunks.release()
+        run.next(Load, lambda load: load.is_own == (joiners == 1))

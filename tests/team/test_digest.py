@@ -4,6 +4,7 @@ from itertools import pairwise, product
 import pytest
 import torch
 
+from headrace.trainer.team import digest
 from headrace.trainer.team.boxes import box_of, cut, do_tile
 from headrace.trainer.team.digest import MASK, keyed_sum
 
@@ -30,3 +31,14 @@ def test_the_keys_are_those_of_stored_runs():
 
     word = torch.tensor([[-3]], dtype=torch.int32)
     assert keyed_sum(word, ((5, 6), (7, 8))) == -3 * key(0, 5) * key(1, 7) * key(2, 0) & MASK
+
+
+def test_the_native_sums_on_threads_are_numpys(monkeypatch):
+    draw = random.Random(0)
+    shapes = [[draw.randint(1, 70) for _ in range(draw.randrange(4))] for _ in range(100)]
+    tensors = [torch.randint(-(1 << 31), 1 << 31, shape, dtype=torch.int32) for shape in shapes]
+    boxed = [(each, box_of(each)) for each in (*tensors, torch.randn(9, 33, dtype=torch.float64))]
+    monkeypatch.setattr(digest, "BYTES_PER_THREAD", 1)
+    sums = digest.keyed_sums(boxed)
+    monkeypatch.setattr(digest, "NATIVE", False)
+    assert sums == [keyed_sum(*each) for each in boxed]

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import torch
 
-from headrace.core.chunks import WHOLE, Share, ShareWriter
+from headrace.core.chunks import WHOLE, Share, ShareWriter, pace_in
 from headrace.core.columns import checksum
 from headrace.storage import snapshot
 from headrace.trainer.team import saving
@@ -44,7 +44,7 @@ def state_of(seed):
     return {"rate": 0.1, "tensors": [*tensors, torch.ones(0, 2), torch.tensor(5)]}
 
 
-def saved(state, share, room, meanwhile=lambda: None):
+def saved(state, share, room, meanwhile=lambda: None, tell=None):
     shared = threading.Barrier(SIZE), [None] * SIZE, np.zeros(1 << 20, np.uint8)
 
     def save(number):
@@ -53,7 +53,10 @@ def saved(state, share, room, meanwhile=lambda: None):
         channel.exchange("", None)
         meanwhile()
         channel.exchange("", None)
+        if tell:
+            own.stream(tell)
         own.start()
+        own._ended.wait()  # `wait` would hurry it
         return own.wait(), own.nbytes
 
     with ThreadPoolExecutor(SIZE) as pool:
@@ -64,6 +67,8 @@ def saved(state, share, room, meanwhile=lambda: None):
 @pytest.fixture(autouse=True)
 def small_window(monkeypatch):
     monkeypatch.setattr(saving, "WINDOW_BYTES", 1 << 10)
+    monkeypatch.setattr(saving, "THREAD_FROM_BYTES", 0)
+    monkeypatch.setattr(saving, "STREAM_AHEAD_BYTES", 1)
 
 
 @pytest.mark.parametrize("share", [WHOLE, Share(1, 3)])
@@ -87,3 +92,36 @@ def test_too_little_room_is_left_alone_and_the_size_is_reported(share):
     room = np.zeros(1000, np.uint8)
     assert saved(state_of(0), share, room) == (None, len(snapshot.dumps(state_of(0))))
     assert not room.any()
+
+
+@pytest.mark.parametrize("is_read", [True, False])
+@pytest.mark.parametrize("share", [WHOLE, Share(1, 3)])
+def test_a_stream_is_described_first_and_is_finished_even_if_nobody_reads(share, is_read, monkeypatch):
+    monkeypatch.setattr(saving, "SILENCE_S", 1000 if is_read else 0)
+    file, told = snapshot.dumps(state := state_of(0)), []
+    room = np.zeros(share.room(len(file)) + 16, np.uint8)
+
+    def tell(nbytes, check, filled):
+        expected = np.zeros(len(room) - 16, np.uint8)
+        ShareWriter(share, len(file), expected).add(np.frombuffer(file, np.uint8)[:filled])
+        assert (nbytes, check) == (len(file), checksum(file)) and (room[:-16] == expected).all()
+        told.append(filled)
+        pace_in(room)[:] = filled * is_read + 1
+
+    saved(state, share, room, tell=tell)
+    assert told[0] == 0 and told[-1] == len(file) and len(told) > 8
+
+
+def test_a_stream_stops_when_it_is_told_to_or_when_the_state_changes():
+    state, room = state_of(0), np.zeros(8 << 20, np.uint8)
+    for spoil in (lambda: pace_in(room).fill(0), lambda: state["tensors"][3].add_(1)):
+        told = []
+        saved(state, WHOLE, room, tell=lambda *news, spoil=spoil, told=told: (told.append(news), spoil()))
+        assert told[-1][2] < told[-1][0]
+
+
+def test_complex_weights_are_read_in_place_wherever_they_lie():
+    for dtype in (torch.float32, torch.float64):
+        for length in range(4):
+            state = [torch.ones(length, dtype=dtype), torch.randn(5, dtype=dtype.to_complex())]
+            torch.testing.assert_close(snapshot.views(snapshot.dumps(state), None), state, rtol=0, atol=0)

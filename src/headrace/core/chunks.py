@@ -6,8 +6,10 @@ and a reader takes them from all in turn. The file's checksum then proves that t
 
 from typing import Annotated
 
+import numpy as np
 import xxhash
 from msgspec import Meta, Struct
+from numpy.typing import NDArray
 
 from headrace.core.columns import Bytes
 
@@ -15,6 +17,8 @@ MOST_SHARES = 8  # each costs every keeper a socket
 LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES = 128 << 10, 2 << 20
 FEWEST_CHUNKS = 64  # so that a stager can pass a file on long before it has all of it
 MAX_FILE_BYTES = 1 << 37
+STREAM_AHEAD_BYTES = 128 << 20  # of its readers, to which a streamed share is written
+PACE_BYTES = 16  # at the end of its room
 
 
 def chunk_bytes(file_bytes: int) -> int:
@@ -26,6 +30,11 @@ def chunk_at(file_bytes: int, offset: int) -> int:
     """The size of the chunk that starts at this offset, or 0 if none does."""
     size = chunk_bytes(file_bytes)
     return min(size, file_bytes - offset) if 0 <= offset < file_bytes and not offset % size else 0
+
+
+def pace_in(room: Bytes) -> NDArray[np.int64]:
+    """The word in which a stager says how far to write a streamed share, as a busy trainer reads no link."""
+    return room[: len(room) // 8 * 8].view(np.int64)[-1:]
 
 
 class Share(Struct, frozen=True, array_like=True):

@@ -107,6 +107,9 @@ class Memory(Protocol):
     def file(self, nbytes: int, warm: bool = False) -> Bytes:
         """As `take`, for a snapshot that no other will follow. Once free, it is given back by `shed`."""
 
+    def spend(self, part: Bytes) -> None:
+        """Nobody will read this part of a piece again, so `shed` may give its pages back."""
+
     def trim(self) -> None:
         """Give back the slots and the scratch memory that have been free since before the last call."""
 

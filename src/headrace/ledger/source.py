@@ -15,7 +15,7 @@ import msgspec
 
 from headrace.core import migrations
 from headrace.core.archive import Archive, Manifest
-from headrace.core.columns import checksum
+from headrace.core.columns import Bytes, checksum
 from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, FileChunk, WantFile
@@ -55,6 +55,8 @@ MOST_HELD_BYTES = 128 * MB  # of segments that were fetched to follow the chain;
 SUPERSEDED = "The run got further than the keepers' directories here, as reached-N.json shows"
 
 T = TypeVar("T")
+
+Room = bytearray | memoryview
 
 
 class MissingFile(HeadraceError):
@@ -283,6 +285,15 @@ class Source:
         with closing(self):
             return self._read(file)
 
+    def fill(self, room: Bytes, file: FileRef) -> None:
+        """As `file`, but into memory of just its size, with no other copy on the way."""
+        with closing(self):
+            for path in self._paths(file):
+                with suppress(OSError), path.open("rb") as opened:
+                    if opened.readinto(room.data) and checksum(room) == file.digest:
+                        return
+            self._from_keepers(file, lambda: room.data)
+
     def checkpoint(self, commit: Commit) -> tuple[Commit, bytes]:
         """Reads this checkpoint or, if the run has moved on and deleted it, a later one, and says which."""
         try:
@@ -327,20 +338,25 @@ class Source:
                     return named
         return None
 
+    def _paths(self, file: FileRef) -> list[Path]:
+        return [self._run.keeper_directory(index) / file.kind / file.name for index in self._disks]
+
     def _on_disk(self, file: FileRef) -> tuple[Path, bytes] | None:
-        for index in self._disks:
+        for path in self._paths(file):
             with suppress(OSError):
-                data = (path := self._run.keeper_directory(index) / file.kind / file.name).read_bytes()
-                if checksum(data) == file.digest:
+                if checksum(data := path.read_bytes()) == file.digest:
                     return path, data
         return None
 
     def _read(self, file: FileRef) -> bytes:
         if found := self._on_disk(file):
             return found[1]
+        return bytes(self._from_keepers(file, bytearray))
+
+    def _from_keepers(self, file: FileRef, room: Callable[[], Room]) -> Room:
         for index in list(self._keepers):
             try:
-                if checksum(data := self._fetch(index, file)) == file.digest:
+                if checksum(data := self._fetch(index, file, room())) == file.digest:
                     return data
             except OSError:
                 # It goes to the back of the line, or it would hold up every file.
@@ -353,21 +369,22 @@ class Source:
             f"or put it back as {self._run.directory}/keeper-N/{file.kind}/{file.name}."
         )
 
-    def _fetch(self, index: int, file: FileRef) -> bytes:
+    def _fetch(self, index: int, file: FileRef, data: Room) -> Room:
         """As much as that keeper has."""
         if index not in self._connections:
             self._connections[index] = Connection(self._run, self._run.config.run.keepers[index], ASK_S)
         connection = self._connections[index]
         connection.send(WantFile(file, for_reader=True))
-        data = bytearray()
-        while len(data) < file.nbytes:
+        at = 0
+        while at < file.nbytes:
             reply = connection.receive(FETCH_S)
             if reply is None:
                 raise TimeoutError
-            if not isinstance(reply[0], FileChunk):
+            if not isinstance(reply[0], FileChunk) or at + len(reply[1]) > file.nbytes:
                 break
-            data += bytes(reply[1])
-        return bytes(data)
+            data[at : at + len(reply[1])] = reply[1].data
+            at += len(reply[1])
+        return data
 
 
 def _generation(pointer: CommitPointer) -> int:

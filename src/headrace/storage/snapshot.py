@@ -416,11 +416,7 @@ def weights_in(data: Bytes, kind: WeightsKind) -> dict[str, Any]:
     state = weights_alone(state, kind) if "optimizer" in state else state
     if "refusal" in state:
         raise HeadraceError(state["refusal"])
-    weights = model_weights(state)
-    for name, value in weights.items():
-        if isinstance(value, Tensor) and value.is_complex() and value.layout is torch.strided:
-            weights[name] = torch.view_as_complex(torch.view_as_real(value).clone())  # it may not be aligned
-    return weights
+    return model_weights(state)
 
 
 def optimizer_state(state: dict[str, Any]) -> dict[str, Any]:
@@ -502,7 +498,9 @@ def _rebuild(tensors: list[Tensor], tag: str, payload: Any) -> Tensor:
     if tag == "tensor":
         return tensors[int(payload)]
     if tag == "complex_tensor":
-        return torch.view_as_complex(tensors[payload])
+        pairs = tensors[payload]  # which a file aligns only as it does real numbers
+        is_aligned = not (pairs.storage_offset() % 2 or pairs.data_ptr() % (2 * pairs.element_size()))
+        return torch.view_as_complex(pairs if is_aligned else pairs.clone())
     if tag == "transposed":
         return _rebuild(tensors, *payload).mT
     if tag == "compressed":

@@ -1,6 +1,7 @@
 """The interfaces that the trainer's protocol needs from a model. state/replica.py has PyTorch's."""
 
-from typing import Any, NoReturn, Protocol
+from collections.abc import Callable
+from typing import Any, NoReturn, Protocol, runtime_checkable
 
 from numpy.typing import NDArray
 
@@ -51,6 +52,14 @@ class Saving(Protocol):
 
     def wait(self) -> int | None:
         """The whole file's checksum. None if there was too little room, or the state changed meanwhile."""
+
+
+@runtime_checkable
+class Streamable(Protocol):
+    """A `Saving` that can write its share only as it is read: see protocol/recovery/share_stream.py."""
+
+    def stream(self, tell: Callable[[int, int, int], None]) -> None:
+        """Before `start`. A thread will `tell` the file's size and checksum, and how far it has written."""
 
 
 class Replica(Protocol):

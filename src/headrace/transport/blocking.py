@@ -39,7 +39,6 @@ class Connection:
         tls = None if endpoint.family == socket.AF_UNIX else contexts(run).dialer
         sock = sockets.connect(endpoint, run.config.run.lost_after_s)
         self._sock: Stream = sock
-        self._poll = select.poll()
         try:
             self._open(sock, run.link_key, tls, timeout_s)
         except BaseException as error:
@@ -116,8 +115,8 @@ class Connection:
         return left_s
 
     def _wait(self, event: int, timeout_s: float | None) -> bool:
-        self._poll.register(self._sock, event)
-        return bool(self._poll.poll(None if timeout_s is None else min(max(0.0, timeout_s), 2e6) * 1000))
+        (poll := select.poll()).register(self._sock, event)  # its own, as one thread may send and one receive
+        return bool(poll.poll(None if timeout_s is None else min(max(0.0, timeout_s), 2e6) * 1000))
 
     def _give_up(self, error: BaseException) -> None:
         if isinstance(error, Refused | BadFrame):

@@ -195,6 +195,9 @@ class Arena:
             threading.Thread(target=_advise_on, args=(array, MADV_POPULATE_WRITE), daemon=True).start()
         return array
 
+    def spend(self, part: Bytes) -> None:
+        self._spent.append(part)
+
     def trim(self) -> None:
         self._scratch.trim()
         self._remove_beside(self._slots.trim)
@@ -278,6 +281,12 @@ def private_view(fd: int, offset: int, nbytes: int) -> Bytes:
     mapping = mmap.mmap(fd, skipped + nbytes, access=mmap.ACCESS_COPY, offset=offset - skipped)
     mapping.madvise(mmap.MADV_DONTDUMP)
     return np.frombuffer(mapping, np.uint8, nbytes, skipped)
+
+
+def give_back(part: Bytes) -> None:
+    """Of another process's arena. Several may unmap their pages at once, though only one can free them."""
+    for advice in (mmap.MADV_DONTNEED, mmap.MADV_REMOVE):
+        _advise_on(part, advice)
 
 
 def _touch(mapping: mmap.mmap, offsets: range) -> None:

@@ -201,6 +201,7 @@ class Save(Message):
     room: int
     source: FileRef | None = None  # the checkpoint that a new trainer is to make its first weights of
     weights: WeightsKind | None = None  # for followers: only these, in place of the whole state
+    may_stream: bool = False  # see SavedSoFar
 
 
 class Saved(Message):
@@ -212,6 +213,13 @@ class Saved(Message):
     checksum: int | None  # of the whole file; None if the share was not written
 
 
+class SavedSoFar(Message):
+    """From a trainer that writes its share only as it is read. The first has `filled` at 0; Saved follows."""
+
+    saved: Saved
+    filled: Natural  # the share's bytes before this offset in the file are written
+
+
 class Load(Message):
     """Load the snapshot that lies here."""
 
@@ -219,6 +227,7 @@ class Load(Message):
     state: int
     offset: int
     nbytes: int
+    is_own: bool = False  # nobody else will read it, so the trainer is to give its pages back
 
 
 class Keep(Message):

@@ -47,6 +47,7 @@ class UpdatesPassedOn:
 
     lacks: int  # the oldest update that one of this node's trainers still waits for, or 0
     joining: bool  # one of them waits for a snapshot
+    snapshot: int = 0  # the version of the one that is on its way, if any
 
 
 @dataclass(slots=True)
@@ -149,8 +150,8 @@ class UpdateLog:
                 if _is_our_turn(decision.version, run):
                     self._our_turns.add(decision.version)
                 return [PassUpdatesOn()]
-            case UpdatesPassedOn(lacks, joining):
-                self._trim(1 if joining else lacks, run)
+            case UpdatesPassedOn(lacks, joining, snapshot):
+                self._trim(min(snapshot + 1, lacks or snapshot + 1) if joining else lacks, run)
             case UpdateFetched():
                 self._retry_at = 0.0
             case LogPolled():
@@ -227,6 +228,10 @@ class Joiner:
     @property
     def source(self) -> int | None:
         return self.phase.source if self.phase else None
+
+    @property
+    def version(self) -> int:
+        return self.phase.snapshot.version if isinstance(self.phase, FetchingSnapshot) else 0
 
     def step(self, event: JoinEvent, run: RunFacts, now: float) -> JoinEffects:
         match self.phase, event:

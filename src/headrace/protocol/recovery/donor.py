@@ -8,6 +8,7 @@ is never copied or committed (C1).
     ARRIVING      coming in for a joiner on this node, and passed on to other joiners as it does
     READY         whole, and known to be its version's state
 
+A team's share may be READY before it is written: see share_stream.py.
 Whoever asks hangs up, served or not. stager/training/catch_up.py is the shell.
 """
 
@@ -17,21 +18,24 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Any
 
-from headrace.core.chunks import MOST_SHARES, Share, chunk_at
+from headrace.core.chunks import MOST_SHARES, Share, chunk_at, chunk_bytes
 from headrace.core.fetch import WINDOW
 from headrace.core.layout import ModelSpec
 from headrace.core.memory_budget import MOST_UPDATES
 from headrace.core.messages import Snapshot, Unavailable, WantChunk, WantSnapshot
 from headrace.core.records import FileRef, FirstWeights
 from headrace.protocol.effects import Buffer
+from headrace.protocol.recovery.share_stream import ShareStream, StreamEffect
 from headrace.protocol.replica.node import needing_snapshot
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import RunFacts, ShareSaved, Ticked
 
 KEEP_S = 2.0  # after its last reader, since joiners come in crowds and can share a snapshot
+MOST_KEPT_BYTES = 1 << 30  # a larger one takes so long to arrive that a crowd has asked for it by then
 MOST_HELD = 3  # one for a checkpoint, one for joiners, and one that is being replaced
 LARGE_MODEL_BYTES = 4 << 20  # saving one takes long enough to be worth waiting for the best moment
 HEADER_BYTES = 64 << 10  # room for a file's header to grow
+PLAIN_SAVES = 8  # are made after a stream has failed, since the next might fail alike
 
 Reader = Any  # the shell's name for whoever is asking, which is only compared here
 
@@ -115,13 +119,14 @@ class AskToSave:
     untrained: bool
     share: Share
     room_bytes: int
-    source: FileRef | None = None  # see Save
+    source: FileRef | None = None  # see Save, as for the next
+    may_stream: bool = False
 
 
 DonorEvent = (ReaderAsked | ReaderGone | DigestsRecorded | TrainerMoved | ShareSaved | NoRoomToSave) | (
     ArrivalBegan | ArrivalGrew | ArrivalEnded | Ticked
 )
-DonorEffect = AnswerReader | SendChunk | DropReader | AskToSave
+DonorEffect = AnswerReader | SendChunk | DropReader | AskToSave | StreamEffect
 Effects = list[DonorEffect]
 
 
@@ -142,8 +147,11 @@ class _HeldShare:
     offer: tuple[ModelSpec, FirstWeights] | None = None  # of the trainer that saved it, if on this node
     source: FileRef | None = None  # see Save
     readers: dict[Reader, list[int]] = field(default_factory=dict)  # and the offsets that each waits for
+    stream: ShareStream | None = None
 
     def answers(self, wanted: WantSnapshot) -> bool:
+        if self.stream and self.stream.spent:
+            return False
         snapshot = self.snapshot
         recent = wanted.version <= snapshot.version and (wanted.version < 0) == (snapshot.version < 0)
         return recent and (snapshot.share, self.source) == (wanted.share, wanted.source)
@@ -157,6 +165,7 @@ class SnapshotDonor:
         self._states: dict[int, int] = {}  # recent versions' digests, as recorded by the leader
         self._saved: deque[int] = deque(maxlen=MOST_SHARES)  # their digests are kept, however slow the saves
         self._file_bytes = 0  # a snapshot's size is at most this, as far as is known
+        self._plain_saves = 0  # that are still to be made
 
     @property
     def passes_on(self) -> bool:
@@ -178,7 +187,7 @@ class SnapshotDonor:
             case DigestsRecorded():
                 self._note_states(run)
             case Ticked():
-                effects = self._drop_unused(now)
+                effects = self._drop_streams(list(sessions), now) + self._drop_unused(now)
             case ReaderAsked(reader, WantSnapshot() as wanted):
                 self._requests[reader] = wanted, now
                 if wanted.state:
@@ -200,7 +209,8 @@ class SnapshotDonor:
                 return self._on_arrival_grew(filled, now)
             case ArrivalEnded(whole):
                 arrival, self._arrival = self._arrival, None
-                return self._drop(arrival, now) if arrival and not whole else []
+                is_kept = arrival and whole and (arrival.readers or arrival.filled <= MOST_KEPT_BYTES)
+                return self._drop(arrival, now) if arrival and not is_kept else []
         if self._requests:
             effects += self._check_records(run, now)
             effects += self._serve(run, list(sessions), now)
@@ -258,9 +268,9 @@ class SnapshotDonor:
     def _ask_to_save(self, session: TrainerSession, wanted: WantSnapshot, now: float) -> Effects:
         file_bytes = max(self._file_bytes, session.state_bytes + HEADER_BYTES)  # Saved says if it is too few
         self._saved.append(session.replica.sent)
-        ask = AskToSave(
-            session, wanted.version < 0, wanted.share, wanted.share.room(file_bytes), wanted.source
-        )
+        may_stream, self._plain_saves = not self._plain_saves, max(0, self._plain_saves - 1)
+        room_bytes = wanted.share.room(file_bytes)
+        ask = AskToSave(session, wanted.version < 0, wanted.share, room_bytes, wanted.source, may_stream)
         return [*self._make_room(wanted.share, now), ask]
 
     def _on_saved(self, event: ShareSaved, run: RunFacts, now: float) -> Effects:
@@ -270,6 +280,8 @@ class SnapshotDonor:
             return []
         if saved.checksum is None or not saved.nbytes:
             return []
+        if event.filled:
+            return self._on_stream_grew(event.room, event.filled, now)
         number = run.version + 1 if saved.version < 0 else saved.version  # first weights become the next
         file = FileRef("checkpoint", number, saved.checksum, saved.nbytes)
         snapshot = Snapshot(file, saved.version, saved.state, event.share)
@@ -277,7 +289,29 @@ class SnapshotDonor:
         held = _HeldShare(
             snapshot, event.room, phase, file.nbytes, now, offer=event.offer, source=event.source
         )
+        if event.filled == 0:
+            held.filled, held.stream = 0, ShareStream(event.room, event.share, file.nbytes)
         return self._hold(held, now)
+
+    # Streams.
+
+    def _on_stream_grew(self, room: Buffer, filled: int, now: float) -> Effects:
+        if (held := next((each for each in self._held if each.data is room), None)) is None:
+            return []
+        nbytes = held.snapshot.file.nbytes
+        held.filled = nbytes if filled >= nbytes else filled - filled % chunk_bytes(nbytes)
+        return [effect for reader in held.readers for effect in self._send_chunks(held, reader, now)]
+
+    def _drop_streams(self, sessions: list[TrainerSession], now: float) -> Effects:
+        """Those that their trainers have left unfinished, and those that can serve nobody any more."""
+        effects: Effects = []
+        for held in self._held.copy():
+            if stream := held.stream:
+                is_growing = any(each.saving and each.saving.room is held.data for each in sessions)
+                is_cut_short = held.filled < held.snapshot.file.nbytes and not is_growing
+                if is_cut_short or stream.is_in_the_way or (stream.spent and not held.readers):
+                    effects += self._drop(held, now)
+        return effects
 
     # Holding shares against the record.
 
@@ -324,6 +358,7 @@ class SnapshotDonor:
             if held.phase is not SharePhase.UNCONFIRMED
             and held.snapshot.file == file
             and held.snapshot.share.locate(file.nbytes, offset) is not None
+            and not (held.stream and held.stream.refuses(offset))
         ]
         if not alike or not chunk_at(file.nbytes, offset):
             return [AnswerReader(reader, Unavailable())]
@@ -333,7 +368,8 @@ class SnapshotDonor:
             self._forget(reader, now)
             return [DropReader(reader)]
         waiting.append(offset)
-        return self._send_chunks(held, reader, now)
+        pacing = held.stream.on_asked(reader, offset) if held.stream else []
+        return [*pacing, *self._send_chunks(held, reader, now)]
 
     def _on_arrival_grew(self, filled: int, now: float) -> Effects:
         if (held := self._arrival) is None:
@@ -361,15 +397,14 @@ class SnapshotDonor:
 
     def _make_room(self, share: Share, now: float) -> Effects:
         """For a newer snapshot, which will answer every request that an idle one of the same share could."""
-        self._held = [
-            held
-            for held in self._held
-            if held.phase is not SharePhase.READY or held.readers or held.snapshot.share != share
-        ]
+        effects: Effects = []
+        for held in self._held.copy():
+            if held.phase is SharePhase.READY and not held.readers and held.snapshot.share == share:
+                effects += self._drop(held, now)
         if len(self._held) < MOST_HELD:
-            return []
+            return effects
         spare = min(self._held, key=lambda old: (bool(old.readers), old.used_at))
-        return self._drop(spare, now)
+        return effects + self._drop(spare, now)
 
     def _drop_unused(self, now: float) -> Effects:
         effects: Effects = []
@@ -387,13 +422,17 @@ class SnapshotDonor:
         held.readers.clear()
         for reader in readers:
             self._forget(reader, now)
-        return [DropReader(reader) for reader in readers]
+        if held.stream and held.stream.has_failed:
+            self._plain_saves = PLAIN_SAVES
+        return [*map(DropReader, readers), *(held.stream.end() if held.stream else ())]
 
     def _forget(self, reader: Reader, now: float) -> None:
         self._requests.pop(reader, None)
         for held in self._held:
             if held.readers.pop(reader, None) is not None:
                 held.used_at = now
+                if held.stream:
+                    held.stream.forget(reader)
 
 
 def _share_saved_by(session: TrainerSession) -> Share | None:

@@ -115,7 +115,7 @@ class RemoteReplica:
         if version <= self.sent:
             return None
         self._loading, self.skips_ahead = at_hand.data, False
-        return self._move(version, Load(version, state, at_hand.offset, at_hand.nbytes))
+        return self._move(version, Load(version, state, at_hand.offset, at_hand.nbytes, at_hand.is_own))
 
     def reconcile(self, run: RunFacts) -> Keep | GoBack | None:
         """Holds what the trainer has against what the run has."""

@@ -14,6 +14,8 @@ session_events.py, and stager/training/trainers.py is the shell.
 from dataclasses import dataclass
 from random import Random
 
+from msgspec.structs import replace
+
 from headrace.core.files import transfer_time_s
 from headrace.core.messages import (
     Abandon,
@@ -32,6 +34,7 @@ from headrace.core.messages import (
     Probe,
     Reached,
     Saved,
+    SavedSoFar,
     Slot,
     Trace,
     Verdict,
@@ -87,7 +90,7 @@ class TrainerSession:
         self.speed = Speed()
         self.replica, self.supply = RemoteReplica(attach, self.speed), Supply(random, mark)
         self.saving: ev.SaveWanted | None = None  # until it has answered
-        self.has_begun_save = False
+        self.has_begun_save = self._is_streaming = False
         # Its gradients.
         self.phase: Between | Computing = Between()
         self.submitted_on = -1  # the latest version whose round it is done with
@@ -283,11 +286,14 @@ class TrainerSession:
                     return effects
             case Abandon(batch) if batch in self.supply.batches:
                 effects = self._on_abandon(message)
+            case SavedSoFar(saved, filled) if self.saving and self.saving.request.may_stream:
+                self._is_streaming = True
+                return [self._share_saved(self.saving, saved, filled)]
             case Saved() if self.saving:
-                asked, self.saving, self.has_begun_save = self.saving, None, False
-                save = asked.request
-                what = self.offer, save.source, save.weights
-                effects = [ev.ShareSaved(save.share, asked.room, save.room, message, *what)]
+                # A part of a streamed share may be gone, so that is never taken for a new one.
+                saved = replace(message, checksum=None) if self._is_streaming else message
+                effects = [self._share_saved(self.saving, saved)]
+                self.saving, self.has_begun_save, self._is_streaming = None, False, False
             case Leave(version, state):
                 self.replica.leaver, self.supply.wants = Leaver(self.trainer, version, state), False
                 self.replica.skips_ahead, self._told_fate = False, None
@@ -300,6 +306,11 @@ class TrainerSession:
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
                 return []
         return [*effects, ev.StatusChanged()]
+
+    def _share_saved(self, asked: ev.SaveWanted, saved: Saved, filled: int | None = None) -> ev.ShareSaved:
+        save = asked.request
+        what = self.offer, save.source, save.weights
+        return ev.ShareSaved(save.share, asked.room, save.room, saved, *what, filled)
 
     def _is_expected(self, run: RunFacts) -> bool:
         """It was in the last round and is on its way to this one, which the leader assumes anyway."""

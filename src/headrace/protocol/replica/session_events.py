@@ -130,6 +130,7 @@ class SnapshotAtHand:
     data: Buffer
     offset: int
     nbytes: int
+    is_own: bool = False  # see Load
 
 
 @dataclass(slots=True)
@@ -270,6 +271,7 @@ class ShareSaved:
     offer: tuple[ModelSpec, FirstWeights] | None = None  # the trainer's
     source: FileRef | None = None  # see Save, as for the next
     weights: WeightsKind | None = None
+    filled: int | None = None  # see SavedSoFar; None once the trainer has done with the room
 
 
 @dataclass(slots=True)

@@ -4,7 +4,7 @@ Those machines decide what to fetch, from whom, and what to give. Here links are
 is set aside, and the bytes of updates and snapshots are moved.
 """
 
-from headrace.core.chunks import MOST_CHUNK_BYTES, chunk_at
+from headrace.core.chunks import MOST_CHUNK_BYTES, chunk_at, pace_in
 from headrace.core.columns import Bytes, checksum
 from headrace.core.config import MB
 from headrace.core.fetch import WINDOW, Fetch, Outcome
@@ -24,6 +24,7 @@ from headrace.core.messages import (
 from headrace.core.records import Decision
 from headrace.core.sums import Vector
 from headrace.protocol.recovery import catch_up, donor
+from headrace.protocol.recovery.share_stream import GiveBack, PaceSaver
 from headrace.protocol.replica.session_events import SaveWanted, StatusChanged
 from headrace.stager.training.trainers import Trainers
 from headrace.stager.view import View
@@ -83,7 +84,7 @@ class UpdateLinks(Receiver):
                     joining = self._joiner.is_needed or any(
                         s.replica.skips_ahead for s in trainers.sessions.values()
                     )
-                    self._step(catch_up.UpdatesPassedOn(trainers.lacks(), joining))
+                    self._step(catch_up.UpdatesPassedOn(trainers.lacks(), joining, self._joiner.version))
                 case catch_up.AskDonor(source, request, limit_s):
                     link = view.dial(source, "catch_up", self)
                     link.send(request)
@@ -130,6 +131,10 @@ class DonorLinks(Receiver):
                     link.close()
                 case donor.AskToSave():
                     self._ask_to_save(effect)
+                case PaceSaver(room, wanted):
+                    pace_in(room)[:] = wanted
+                case GiveBack(room, start, stop):
+                    view.memory.spend(room[start:stop])
 
     def _ask_to_save(self, ask: donor.AskToSave) -> None:
         memory = self._view.memory
@@ -137,7 +142,9 @@ class DonorLinks(Receiver):
             room = (memory.file if ask.untrained else memory.take)(ask.room_bytes)
         except MemoryError:
             return self.step(donor.NoRoomToSave())
-        request = Save(ask.untrained, ask.share, memory.locate(room), len(room), ask.source)
+        request = Save(
+            ask.untrained, ask.share, memory.locate(room), len(room), ask.source, may_stream=ask.may_stream
+        )
         self._trainers.step(ask.session, SaveWanted(request, room))
 
     def _send_updates(self, link: Link, wanted: WantUpdates) -> None:
@@ -194,7 +201,7 @@ class JoinerLinks(Receiver):
                 case catch_up.LoadIntoTrainers(snapshot):
                     data, self._data, self._fetch = self._data, NOTHING, None
                     self._giver.step(donor.ArrivalEnded(whole=True))
-                    self._trainers.load(snapshot, data)
+                    self._trainers.load(snapshot, data, self._giver.machine.passes_on)
                 case catch_up.EndTransfer():
                     self._end_transfer()
                 case StatusChanged():

@@ -80,7 +80,7 @@ class Trainers(Receiver):
         self._retained: deque[tuple[float, Bytes]] = deque(maxlen=MOST_RETAINED)  # and until when
         self._last_gradients: deque[tuple[int, int]] = deque(maxlen=MOST_LINKS_RECALLED)  # of lost links
         self._wake_at = 0.0
-        self._has_served_model = False
+        self._has_served_model = self._keeps_pages = False
         self._count_alive = count_alive
         self._unattached: list[tuple[int, float]] = []  # the run's version and the time when each was missed
         self._count_at = 0.0  # it takes some time, so it is done only while one may be unattached
@@ -173,6 +173,7 @@ class Trainers(Receiver):
         view = self._view
         if attach.pins:  # for good: neither a closed link nor a death shows that its GPU has let go
             view.memory.keep_pages()
+            self._keeps_pages = True
         for old in [old for old, session in self.sessions.items() if session.trainer == attach.trainer]:
             old.close()  # it hung up before it dialled again, so what is unread there must stay so
             self.on_down(old)
@@ -242,9 +243,11 @@ class Trainers(Receiver):
         offset = self._view.memory.locate(result.vector)
         self._step_all(ev.MeanGrew(result.base, result.token, offset, result.stored))
 
-    def load(self, snapshot: Snapshot, data: Bytes) -> None:
-        for session in self.wanting_snapshot():
-            self.step(session, ev.SnapshotAtHand(snapshot, data, self._view.memory.locate(data), len(data)))
+    def load(self, snapshot: Snapshot, data: Bytes, is_passed_on: bool) -> None:
+        wanting, offset = self.wanting_snapshot(), self._view.memory.locate(data)
+        is_own = len(wanting) == 1 and not (is_passed_on or self._keeps_pages)
+        for session in wanting:
+            self.step(session, ev.SnapshotAtHand(snapshot, data, offset, len(data), is_own))
         self.send_updates()
 
     def release_room(self) -> None:

@@ -15,12 +15,12 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.measures import Means, Measures
-from headrace.core.messages import Abandon, BatchRef, Load, Message, Save, Slot, Written
+from headrace.core.messages import Abandon, BatchRef, Load, Message, Save, Saved, SavedSoFar, Slot, Written
 from headrace.core.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine
-from headrace.trainer.interfaces import Replica, Saving, StateChanged
+from headrace.trainer.interfaces import Replica, Saving, StateChanged, Streamable
 
 log = logging.getLogger(__name__)
 
@@ -89,6 +89,7 @@ class ReplicaDriver(Generic[BatchT]):
         # Called before first weights are saved, with the checkpoint that they are to be made of, if any.
         self.prepare_offer: Callable[[FileRef | None], None] = lambda source: None
         self.goes_by: Callable[[int], bool] = lambda digest: False  # see state/other_digests.py
+        self.give_back: Callable[[Bytes], None] = lambda memory: None
         self._copies: dict[int, BatchT] = {}  # by the batch's number
         self._draft: Draft | None = None
         self._saving: Saving | None = None
@@ -288,6 +289,9 @@ class ReplicaDriver(Generic[BatchT]):
                 state = replica.digest()
                 if isinstance(message, Load) and state != message.state and self.goes_by(message.state):
                     state = replica.digest()
+                # Now, since the next update copies the state. A team's digest shows that all have loaded.
+                if isinstance(message, Load) and message.is_own:
+                    self.give_back(self._memory[message.offset : message.offset + message.nbytes])
                 return ev.DigestRead(message, state)
             case ev.StartSave(request, wait):
                 room = self._memory[request.offset : request.offset + request.room]
@@ -296,6 +300,8 @@ class ReplicaDriver(Generic[BatchT]):
                     self._saving = replica.begin_giving(request.weights, room)
                 else:
                     self._saving = replica.begin_save(request.share, room)
+                if request.may_stream and not wait and isinstance(self._saving, Streamable):
+                    self._stream(self._saving)
                 self._saving.start()
                 return self._end_save() if wait or self._saving.done() else None
             case ev.AwaitSave(postponed):
@@ -340,6 +346,14 @@ class ReplicaDriver(Generic[BatchT]):
         if draft := self._draft:
             self._draft = draft.vector = None
             self._replica.begin_gradient(None)
+
+    def _stream(self, saving: Streamable) -> None:
+        send, version, state = self._send, self.machine.version, self.machine.state
+
+        def tell(nbytes: int, checksum: int, filled: int) -> None:
+            send(SavedSoFar(Saved(version, state, nbytes, checksum), filled))
+
+        saving.stream(tell)
 
     def _end_save(self, postponed: Message | ev.Leaving | None = None) -> ev.SaveEnded:
         saving = self._saving

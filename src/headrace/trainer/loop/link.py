@@ -32,7 +32,7 @@ from headrace.trainer.loop import signals
 from headrace.trainer.loop.ending import MISSED_THE_END
 from headrace.trainer.loop.parts import Parts
 from headrace.trainer.team.alone import Line
-from headrace.transport.memory import ArenaView, private_view
+from headrace.transport.memory import ArenaView, give_back, private_view
 from headrace.transport.presence import Seat
 
 log = logging.getLogger(__name__)
@@ -45,7 +45,7 @@ CONNECT_TIMEOUT_S = 10.0
 class StagerLink:
     def __init__(self, parts: Parts) -> None:
         self._parts, self._access, self._driver = parts, parts.access, parts.driver
-        self._device = parts.replica.device
+        self._device, self._driver.give_back = parts.replica.device, give_back
         self._close_detector = CloseDetector(parts.run, f"`headrace stager` on node {parts.node}")
         self._connection: Line | None = None
         self.seat = Seat(parts.run, parts.node, self._close_in_child)
@@ -199,9 +199,9 @@ class StagerLink:
     def _send(self, message: Message, *payload: Any) -> None:
         self._parts.tracer.note(message)
         # What the stager said before it went is still to be read; reading then finds the link down.
-        if self._connection:
+        if connection := self._connection:
             with suppress(OSError):
-                self._connection.send(message, *payload)
+                connection.send(message, *payload)
 
     def _connect(self) -> Line | None:
         """None if the trainer is closed first."""

@@ -56,7 +56,9 @@ class OwnWeights:
             sources.load_file(self._replica, self._optimizer, self._file)
             self._file = None
         elif source and source != self._loaded:
-            data = Source.with_records(self._run, at_hand=True).file(source)
+            data = self._replica.read_once(
+                source.nbytes, lambda room: Source.with_records(self._run, at_hand=True).fill(room, source)
+            )
             sources.load_checkpoint(self._replica, data, source.number)
             self._loaded = source
         elif not source and request and request.is_of_a_checkpoint:

@@ -7,7 +7,7 @@ the optimizer themselves, so the constructor first puts it to a trial (`optimize
 import ctypes
 import logging
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from typing import Any, NoReturn
@@ -322,7 +322,7 @@ class TorchReplica:
         self.discard()
         self._settings.start()
 
-    def save(self) -> bytes:
+    def save(self) -> Bytes | bytes:
         self.state.form.check_entries()
         return snapshot.dumps(self.state.tree())
 
@@ -345,6 +345,15 @@ class TorchReplica:
             finally:
                 self.state.load(data, self._read, self._before_change)
         _return_freed_memory()
+
+    def load_tree(self, tree: dict[str, Any]) -> None:
+        """One from `state.tree`, with parts of a saved state in place of its own."""
+        self.load(snapshot.dumps(tree))
+
+    def read_once(self, nbytes: int, read_into: Callable[[Bytes], None]) -> Bytes:
+        """A file to load. A team has one copy of it, which its captain reads."""
+        read_into(room := np.empty(nbytes, np.uint8))
+        return room
 
     def _find_device(self) -> Device:
         refuse_sharded(self._model)

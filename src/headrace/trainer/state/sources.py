@@ -1,6 +1,7 @@
 """Gives a replica the state that a retrain begins from: a checkpoint of the run's, or a file of weights."""
 
 import logging
+import zipfile
 from pathlib import Path
 from typing import Any
 
@@ -9,6 +10,7 @@ import torch
 from torch import Tensor
 from torch.optim import Optimizer
 
+from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
 from headrace.trainer.optimizer import migration, optimizing
@@ -22,20 +24,20 @@ log = logging.getLogger(__name__)
 INCIDENTAL = {"initial_lr", "max_lr", "min_lr", "base_momentum", "max_momentum", "swa_lr", "param_names"}
 
 
-def load_checkpoint(replica: TorchReplica, data: bytes, version: int) -> None:
+def load_checkpoint(replica: TorchReplica, data: Bytes, version: int) -> None:
     """All of it, as in a resume. Another kind of optimizer can have only its weights."""
     try:
         return replica.load(data)
     except ValueError:
         own = replica.state.tree()
-    saved = snapshot.loads(data, like={"scheduler": snapshot.Lenient(own["scheduler"])})
+    saved = snapshot.views(data, like={"scheduler": snapshot.Lenient(own["scheduler"])})
     parts = _weights(own, saved, f"Checkpoint {version}")
     if "hyperparameters" in saved:
         _refuse_stale_copies(own, parts, f"Checkpoint {version}, being of another optimizer,")
         log.warning("Checkpoint %d is of another optimizer or average: only its weights are taken.", version)
     else:
         parts |= migration.from_unnumbered(saved, own)
-    replica.load(snapshot.dumps(own | parts))
+    replica.load_tree(own | parts)
 
 
 def load_file(replica: TorchReplica, optimizer: Optimizer, path: Path) -> None:
@@ -44,7 +46,8 @@ def load_file(replica: TorchReplica, optimizer: Optimizer, path: Path) -> None:
         if path.suffix == ".safetensors":
             saved: Any = safetensors.torch.load_file(path)
         else:
-            saved = torch.load(path, map_location="cpu", weights_only=True)
+            # Mapped, so that a teammate reads only its own boxes. PyTorch's oldest format cannot be.
+            saved = torch.load(path, map_location="cpu", weights_only=True, mmap=zipfile.is_zipfile(path))
     except Exception as error:  # safetensors and PyTorch have no narrower class for bad input
         raise HeadraceError(
             f"Cannot read {path} ({error}): give a file of weights that the trainers' nodes can see."
@@ -61,7 +64,7 @@ def load_file(replica: TorchReplica, optimizer: Optimizer, path: Path) -> None:
         parts["optimizer"] = _with_moments(own["optimizer"], saved["optimizer"], settings, path)
     else:
         _refuse_stale_copies(own, parts, path)
-    replica.load(snapshot.dumps(own | parts))
+    replica.load_tree(own | parts)
 
 
 def _with_moments(own: Any, saved: Any, settings: set[str], path: Path) -> Any:

@@ -10,6 +10,8 @@ import math
 import os
 from collections.abc import Callable
 from functools import lru_cache
+from importlib import import_module
+from importlib.util import find_spec
 from typing import Any
 
 import msgspec
@@ -18,27 +20,47 @@ import torch
 from torch import Tensor
 
 from headrace.core.columns import checksum
+from headrace.core.hashing import usable_threads
 from headrace.storage import snapshot
 from headrace.trainer.team.boxes import Box, box_of
 from headrace.trainer.team.tensors import local
+from headrace.trainer.threads import side_by_side
 
 CHUNK_WORDS = 1 << 24  # on a GPU, where a chunk needs 8 bytes a word
 MASK = (1 << 64) - 1
 _WORDS = {1: torch.uint8, 2: torch.int16}
+BYTES_PER_THREAD = 32 << 20
+
+_native = import_module("headrace.core._keyed") if find_spec("headrace.core._keyed") else None
+NATIVE = bool(_native and _native.usable())
 
 
 def team_digest(state: object, exchange: Callable[[str, Any], list[Any]]) -> int:
     """If two copies of anything differ, it never gives the same twice. So that state passes no check."""
     text, tensors = snapshot.flatten(state, canonical=True)
     rest = checksum(text, msgspec.json.encode([(str(each.dtype), [*each.shape]) for each in tensors]))
-    boxes = map(box_of, tensors)
-    own = [(box, keyed_sum(local(each), box)) for each, box in zip(tensors, boxes, strict=True)]
+    boxes = [*map(box_of, tensors)]
+    own = [*zip(boxes, keyed_sums([*zip(map(local, tensors), boxes, strict=True)]), strict=True)]
     everyone = exchange("a digest", (rest, own, os.urandom(8)))
     by_tensor = [set(sums) for sums in zip(*(sums for _, sums, _ in everyone), strict=False)]
     if any(each != rest for each, _, _ in everyone) or any(len(dict(s)) < len(s) for s in by_tensor):
         return checksum(everyone[0][2])
     totals = [sum(value for _, value in sums) & MASK for sums in by_tensor]
     return checksum(msgspec.json.encode([rest, totals]))
+
+
+def keyed_sums(boxed: list[tuple[Tensor, Box]]) -> list[int]:
+    sums, left = [0] * len(boxed), enumerate(boxed)
+
+    def take_turns(_: int) -> None:
+        for number, each in left:
+            sums[number] = keyed_sum(*each)
+
+    threads = sum(values.nbytes for values, _ in boxed) // BYTES_PER_THREAD
+    if not all(values.is_cpu for values, _ in boxed):  # another thread would use another stream
+        threads = 1
+    side_by_side(take_turns, [*range(max(1, min(threads, usable_threads())))])
+    return sums
 
 
 def keyed_sum(values: Tensor, box: Box) -> int:
@@ -50,8 +72,11 @@ def keyed_sum(values: Tensor, box: Box) -> int:
     )
     row_keys, column_keys = _keys(box, max(size // 4, 1), words.device)
     rows = words.view(len(row_keys), -1)
-    if rows.is_cpu:  # NumPy widens the words a few at a time, where PyTorch would copy them all
-        sums = np.einsum("ij,j->i", rows.numpy(), column_keys.numpy())
+    if rows.is_cpu:
+        if _native and NATIVE and size >= 4:
+            _native.row_sums(rows.numpy(), column_keys.numpy(), sums := np.empty(len(rows), np.int64))
+        else:  # NumPy widens the words a few at a time, where PyTorch would copy them all
+            sums = np.einsum("ij,j->i", rows.numpy(), column_keys.numpy())
         return int(np.dot(sums, row_keys.numpy())) & MASK
     chunks = rows.split(max(1, CHUNK_WORDS // rows.shape[1]))  # type: ignore[no-untyped-call]
     return int((torch.cat([(chunk * column_keys).sum(1) for chunk in chunks]) * row_keys).sum()) & MASK

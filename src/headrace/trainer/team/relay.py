@@ -6,12 +6,13 @@ see it close, and keeps what it has lent, for as long as any of them could still
 """
 
 import os
+import threading
 from collections import deque
 from contextlib import suppress
 from typing import Any
 
 from headrace.core.columns import Bytes
-from headrace.core.messages import Message, Slot, Written
+from headrace.core.messages import Message, SavedSoFar, Slot, Written
 from headrace.core.run import Run
 from headrace.trainer.team.channel import TeamBroken
 from headrace.trainer.team.lockstep import Lockstep
@@ -25,6 +26,7 @@ class Relay:
         self._lockstep, self._channel, self._whole = lockstep, lockstep.channel, [(0, elements)]
         self._connection: Connection | None = None  # the captain's
         self._early: deque[tuple[Message, Bytes]] = deque()  # what the captain has read in a backward pass
+        self._sending = threading.Lock()
 
         def dial() -> None:
             self._connection = Connection(run, address, timeout_s)
@@ -36,13 +38,15 @@ class Relay:
         self._channel.notes.clear()
 
     def send(self, message: Message, *payload: Any) -> None:
+        if isinstance(message, SavedSoFar):  # from the captain's saving thread, for the whole team
+            return self._write(message)
         if not isinstance(message, Written) or message.ranges == self._whole:
             self._lockstep.exchange(type(message).__name__, None)
         elif not self._connection:  # of this trainer's own boxes, from a hook
             self._channel.tell(message)
         if self._connection:
-            self._pass_notes_on(self._connection)
-            self._connection.send(message, *payload)
+            self._pass_notes_on()
+            self._write(message, *payload)
 
     def receive(self, timeout_s: float) -> tuple[Message, Bytes] | None:
         def read() -> tuple[Message, Bytes] | None:
@@ -60,7 +64,7 @@ class Relay:
                 slots += self._channel.notes
                 self._channel.notes.clear()
                 return slots
-            self._pass_notes_on(self._connection)
+            self._pass_notes_on()
             while received := self._connection.receive(0.0):
                 self._early.append(received)
                 if isinstance(received[0], Slot):
@@ -74,7 +78,12 @@ class Relay:
         if self._connection:
             self._connection.close()
 
-    def _pass_notes_on(self, connection: Connection) -> None:
+    def _write(self, message: Message, *payload: Any) -> None:
+        if self._connection:
+            with self._sending:
+                self._connection.send(message, *payload)
+
+    def _pass_notes_on(self) -> None:
         """The others' announcements, in one message for each draft."""
         joined: dict[tuple[int, int], list[tuple[int, int]]] = {}
         self._channel.read_notes()
@@ -82,4 +91,4 @@ class Relay:
             note = self._channel.notes.popleft()
             joined.setdefault((note.draft, note.samples), []).extend(note.ranges)
         for (draft, samples), ranges in joined.items():
-            connection.send(Written(draft, samples, sorted(ranges)))
+            self._write(Written(draft, samples, sorted(ranges)))

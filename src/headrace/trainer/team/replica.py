@@ -1,6 +1,8 @@
 """One teammate's part of a replica. Every teammate makes the same calls on it, in the same order."""
 
 import json
+import mmap
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -9,7 +11,6 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.distributed.device_mesh import DeviceMesh
-from torch.utils._pytree import tree_map_only
 
 from headrace.core.chunks import Share
 from headrace.core.columns import Bytes
@@ -94,12 +95,20 @@ class TeamReplica(TorchReplica):
     def gradient_stands(self) -> bool:
         return all(self._lockstep.exchange("a gradient's check", super().gradient_stands()))
 
-    def save(self) -> bytes:
+    def save(self) -> Bytes:
         """Of this trainer's boxes alone, which is all that the trial needs."""
         tree = self.state.tree()
         tensors = snapshot.flatten(tree, canonical=False)[1]
         self._others_bytes = sum((t.numel() - local(t).numel()) * t.element_size() for t in tensors)
-        return snapshot.dumps(tree_map_only(Tensor, local, tree))
+        return _boxes_file(tree)
+
+    def read_once(self, nbytes: int, read_into: Callable[[Bytes], None]) -> Bytes:
+        room = self._lockstep.channel.shared_memory(nbytes)
+        self._lockstep.agree("a file", lambda: read_into(room))
+        return room
+
+    def load_tree(self, tree: dict[str, Any]) -> None:
+        self.load(_boxes_file(self._divided(_own_boxes(tree), self.state.tree())))
 
     def _saving_of(self, tree: dict[str, Any], share: Share, room: Bytes) -> Saving:
         return TeamSaving(self._lockstep, self._saves, tree, share, room)
@@ -129,6 +138,9 @@ class TeamReplica(TorchReplica):
         state = snapshot.views(data, like)
         if not isinstance(state, dict) or state.get("structure") != self.state.structure.saved_digest:
             return state  # which is refused, or read again
+        return self._divided(state, like)
+
+    def _divided(self, state: Any, like: Any) -> Any:
         own = self.state.structure.as_saved(self._model.state_dict(keep_vars=True))
         weights = {
             name: distributed_like(value, state["model"].pop(name))
@@ -164,3 +176,16 @@ class TeamReplica(TorchReplica):
                 first = [box for box, _ in held].index(box_of(tensor))
                 data = snapshot.dumps(local(tensor)) if first == self._lockstep.channel.number else b""
                 local(tensor).copy_(snapshot.loads(self._lockstep.exchange("a first weight", data)[first]))
+
+
+def _own_boxes(tree: dict[str, Any]) -> Any:
+    """Not by PyTorch's `tree_map`, which would keep the old moments alive until a collection."""
+    text, tensors = snapshot.flatten(tree, canonical=False)
+    return snapshot.unflatten(text, [local(each).detach() for each in tensors], tree)
+
+
+def _boxes_file(tree: dict[str, Any]) -> Bytes:
+    """In a mapping of its own, since an allocator might keep that much for good."""
+    image = snapshot.image(_own_boxes(tree))
+    room: Bytes = np.frombuffer(mmap.mmap(-1, image.nbytes, mmap.MAP_PRIVATE), np.uint8)
+    return np.concatenate([np.frombuffer(image.header, np.uint8), *image.arrays], out=room)

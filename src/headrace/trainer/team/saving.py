@@ -4,31 +4,37 @@ If the whole file is wanted, each trainer writes its boxes straight into the sta
 tensors pass through a *window* of shared memory, a few at a time, in which their boxes meet. They pass twice,
 since the file begins with a checksum of their hashes. As in state/saving.py, threads do this while the loop
 computes, and what they read is checked against sums that were taken before the loop ran again (C1).
+
+A share that is streamed (protocol/recovery/share_stream.py) is described before it is written. So the tensors
+pass through the window twice, for the header and for the checksum, and go into the room at the third pass.
 """
 
 import threading
-from collections.abc import Iterable, Iterator
+import time
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from itertools import accumulate
+from itertools import accumulate, chain, count
 from typing import Any
 
 import numpy as np
 import torch
 import xxhash
 
-from headrace.core.chunks import WHOLE, Share, ShareWriter
+from headrace.core.chunks import PACE_BYTES, STREAM_AHEAD_BYTES, WHOLE, Share, ShareWriter, pace_in
 from headrace.core.columns import Bytes
+from headrace.core.files import SILENCE_S
 from headrace.core.hashing import hash_array_alone
 from headrace.storage import snapshot
-from headrace.trainer.state.saving import run_beside
+from headrace.trainer.state.saving import THREAD_FROM_BYTES, run_beside
 from headrace.trainer.team.boxes import box_of, cut, writers_of
 from headrace.trainer.team.channel import Channel, TeamBroken
-from headrace.trainer.team.digest import keyed_sum
+from headrace.trainer.team.digest import keyed_sum, keyed_sums
 from headrace.trainer.team.lockstep import Lockstep
 from headrace.trainer.team.tensors import local
 
 WINDOW_BYTES = 32 << 20  # or the largest tensor's
-ALIGNMENT = 64
+HASHING_WINDOW_BYTES, LARGE_BYTES = 256 << 20, 1 << 20  # so that several trainers have a large tensor to hash
+LOOK_EVERY_S = 0.005
 
 
 class _GivenUp(Exception):
@@ -36,7 +42,7 @@ class _GivenUp(Exception):
 
 
 class TeamSaving:
-    """Implements `interfaces.Saving`. The threads have a channel of their own."""
+    """Implements `interfaces.Saving` and `Streamable`. The threads have a channel of their own."""
 
     def __init__(self, lockstep: Lockstep, channel: Channel, state: Any, share: Share, room: Bytes) -> None:
         self._lockstep, self._channel, self._share, self._room = lockstep, channel, share, room
@@ -45,14 +51,19 @@ class TeamSaving:
         boxes = [*map(box_of, self._tensors)]
         writers = writers_of(lockstep.exchange("a save", boxes))
         self._own = {
-            number: (local(tensor).detach(), box, keyed_sum(local(tensor), box))
+            number: (local(tensor).detach(), box)
             for number, (tensor, box) in enumerate(zip(self._tensors, boxes, strict=True))
             if writers[number][box] == channel.number and local(tensor).numel()
         }
+        self._sums = dict(zip(self._own, keyed_sums([*self._own.values()]), strict=True))
         self.nbytes = sum(self._sizes)  # and the header's, once that is made
         self._checksum: int | None = None
         self._is_cancelled = self._has_started = False
-        self._ended = threading.Event()
+        self._ended, self._hurry = threading.Event(), threading.Event()
+        self._tell: Callable[[int, int, int], None] | None = None
+
+    def stream(self, tell: Callable[[int, int, int], None]) -> None:
+        self._tell = tell if self.nbytes >= THREAD_FROM_BYTES else None
 
     def start(self) -> None:
         self._has_started = True
@@ -62,58 +73,104 @@ class TeamSaving:
         return all(self._lockstep.exchange("a save's progress", self._ended.is_set()))
 
     def wait(self) -> int | None:
+        self._hurry.set()
         self._ended.wait()
         return self._lockstep.exchange("a save's end", self._checksum)[0]
 
     def cancel(self) -> None:
         self._is_cancelled = True
+        self._hurry.set()
         if self._has_started:
             self._ended.wait()
 
     def _run(self) -> None:
         try:
             with suppress(_GivenUp, TeamBroken):
-                (self._write_whole if self._share == WHOLE else self._write_share)()
+                self._write()
         except BaseException as error:
             self._channel.give_up(repr(error))  # or the other threads would wait for this one
         finally:
             self._ended.set()
 
+    def _write(self) -> None:
+        header, self._order = snapshot.header_of(self._text, self._tensors, [0] * len(self._tensors))
+        self._first, self.nbytes = len(header), self.nbytes + len(header)
+        spare = len(self._room) - self._share.room(self.nbytes)
+        if self._tell and spare >= PACE_BYTES:
+            self._write_as_read(self._tell)
+        elif spare >= 0:
+            (self._write_whole if self._share == WHOLE else self._write_share)()
+
     def _write_whole(self) -> None:
-        header, order = snapshot.header_of(self._text, self._tensors, [0] * len(self._tensors))
-        self.nbytes += len(header)
-        if self.nbytes > len(self._room):
-            return
-        starts = accumulate((self._sizes[number] for number in order), initial=len(header))
-        places = [(n, self._room[at : at + self._sizes[n]]) for n, at in zip(order, starts, strict=False)]
-        self._fill(places)
-        header, _ = self._header(places)
+        self._fill(places := self._places(self._order, self._room[self._first :]))
+        header = self._header(places)
         if not self._channel.number:
-            self._room[: len(header)] = np.frombuffer(header, np.uint8)
+            self._room[: len(header)] = header
             self._checksum = xxhash.xxh3_64_intdigest(self._room[: self.nbytes].data)
 
     def _write_share(self) -> None:
-        channel = self._channel
-        window = channel.shared_memory(max([WINDOW_BYTES, *self._sizes]))
-        header, order = self._header(self._gathered([*range(len(self._tensors))], window))
-        self.nbytes += len(header)
-        if self._share.room(self.nbytes) > len(self._room):
-            return
-        writer = None if channel.number else ShareWriter(self._share, self.nbytes, self._room)
-        if writer:
-            writer.add(np.frombuffer(header, np.uint8))
-        for _, whole in self._gathered(order, window):
-            if writer:
-                writer.add(whole)
-        self._checksum = writer.checksum() if writer else None
+        writer = ShareWriter(self._share, self.nbytes, self._room)
+        [*self._show(self._hashed_header(), writer.add)]
+        self._checksum = writer.checksum()
 
-    def _header(self, wholes: Iterable[tuple[int, Bytes]]) -> tuple[bytes, list[int]]:
+    def _write_as_read(self, tell: Callable[[int, int, int], None]) -> None:
+        header, whole = self._hashed_header(), xxhash.xxh3_64()
+        [*self._show(header, lambda piece: whole.update(piece.data))]
+        self._checksum = checksum = whole.intdigest()
+        if is_captain := not self._channel.number:
+            pace_in(self._room)[:] = STREAM_AHEAD_BYTES
+        writer = ShareWriter(self._share, self.nbytes, self._room)
+        for filled in chain(
+            [0], self._lay_out(header) if self._share == WHOLE else self._show(header, writer.add)
+        ):
+            if is_captain:
+                tell(self.nbytes, checksum, filled)
+            if not self._channel.exchange("the readers", is_captain and self._await_readers(filled))[0]:
+                return
+
+    def _await_readers(self, filled: int) -> bool:
+        """Until they are near. False if the stager has no more use for the share."""
+        pace, mark, deadline = pace_in(self._room), 0, 0.0
+        while 0 < (wanted := int(pace[0])) <= filled < self.nbytes and not self._hurry.wait(LOOK_EVERY_S):
+            if wanted >= mark:
+                mark, deadline = wanted + WINDOW_BYTES, time.monotonic() + SILENCE_S
+            elif time.monotonic() > deadline:
+                self._hurry.set()
+        return wanted > 0
+
+    def _lay_out(self, header: Bytes) -> Iterator[int]:
+        """Writes the whole file into the room. Yields how far it has come."""
+        if not self._channel.number:
+            self._room[: len(header)] = header
+        at = len(header)
+        for group in self._groups(WINDOW_BYTES):
+            self._fill(places := self._places(group, self._room[at:]))
+            yield (at := at + sum(len(place) for _, place in places))
+
+    def _show(self, header: Bytes, take: Callable[[Bytes], None]) -> Iterator[int]:
+        """Has the captain `take` the whole file, in order. Yields how far it has come."""
+        at = 0
+        for piece in chain([header], (whole for _, whole in self._gathered(WINDOW_BYTES))):
+            if not self._channel.number:
+                take(piece)
+            is_further = (at + len(piece)) // WINDOW_BYTES > at // WINDOW_BYTES
+            if (at := at + len(piece)) == self.nbytes or is_further:
+                yield at
+
+    def _hashed_header(self) -> Bytes:
+        return self._header(self._gathered(HASHING_WINDOW_BYTES))
+
+    def _header(self, wholes: Iterable[tuple[int, Bytes]]) -> Bytes:
         """The trainers take turns at hashing."""
-        channel = self._channel
-        hashes = {n: hash_array_alone(whole) for n, whole in wholes if n % channel.size == channel.number}
+        channel, large = self._channel, count()
+        turns = ((n, whole, next(large) if len(whole) >= LARGE_BYTES else n) for n, whole in wholes)
+        hashes = {
+            n: hash_array_alone(whole) for n, whole, turn in turns if turn % channel.size == channel.number
+        }
         for some in channel.exchange("the hashes", dict(hashes)):
             hashes |= some
-        return snapshot.header_of(self._text, self._tensors, [hashes[n] for n in sorted(hashes)])
+        header, _ = snapshot.header_of(self._text, self._tensors, [hashes[n] for n in sorted(hashes)])
+        return np.frombuffer(header, np.uint8)
 
     def _fill(self, places: list[tuple[int, Bytes]]) -> None:
         """Returns once every trainer's boxes of these tensors are there."""
@@ -121,25 +178,31 @@ class TeamSaving:
         if not all(self._channel.exchange("the boxes", is_sound and not self._is_cancelled)):
             raise _GivenUp
 
-    def _gathered(self, order: list[int], window: Bytes) -> Iterator[tuple[int, Bytes]]:
+    def _gathered(self, window_bytes: int) -> Iterator[tuple[int, Bytes]]:
         """Each whole tensor's number and bytes, which last until the next is taken."""
-        for group in self._groups(order, window):
-            self._fill(group)
-            yield from group
+        window = self._channel.shared_memory(max([window_bytes, *self._sizes]))
+        for group in self._groups(len(window)):
+            self._fill(places := self._places(group, window))
+            yield from places
             self._channel.exchange("a free window", None)
 
-    def _groups(self, order: list[int], window: Bytes) -> Iterator[list[tuple[int, Bytes]]]:
-        group: list[tuple[int, Bytes]] = []
-        at = 0
-        for number in order:
-            if at + (size := self._sizes[number]) > len(window):
+    def _groups(self, most_bytes: int) -> Iterator[list[int]]:
+        group: list[int] = []
+        nbytes = 0
+        for number in self._order:
+            if group and nbytes + self._sizes[number] > most_bytes:
                 yield group
-                group, at = [], 0
-            group.append((number, window[at : at + size]))
-            at += size + -size % ALIGNMENT
+                group, nbytes = [], 0
+            group.append(number)
+            nbytes += self._sizes[number]
         yield group
 
+    def _places(self, numbers: list[int], room: Bytes) -> list[tuple[int, Bytes]]:
+        """End to end. The file has the widest elements first, so each tensor is aligned."""
+        starts = accumulate((self._sizes[number] for number in numbers), initial=0)
+        return [(n, room[at : at + self._sizes[n]]) for n, at in zip(numbers, starts, strict=False)]
+
     def _put(self, number: int, whole: Bytes) -> bool:
-        values, box, expected = self._own[number]
+        values, box = self._own[number]
         place = cut(torch.from_numpy(whole).view(values.dtype).view(self._tensors[number].shape), box)
-        return keyed_sum(place.copy_(values), box) == expected
+        return keyed_sum(place.copy_(values), box) == self._sums[number]
