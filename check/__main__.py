@@ -13,6 +13,7 @@ from pathlib import Path
 
 from check import story
 from check.cluster.site import refusal
+from check.faults.deck import DECKS
 from check.judge.evidence import load
 from check.judge.verdict import judge
 from check.mix import draw_mix
@@ -36,6 +37,8 @@ def parse() -> argparse.Namespace:
         parser.error(str(error))
     if unknown := set(args.mix) - set(known := draw_mix(args.seed, {})):
         parser.error(f"The mix has no {', '.join(unknown)}. It has: {', '.join(sorted(known))}.")
+    if set(story.odds(args.faults)) <= set(DECKS["teams"]) and not (known | args.mix)["team"]:
+        parser.error("""These faults need teams: add --mix '{"team": 2}'.""")
     if args.keep and (args.keep / "records").exists():
         parser.error(f"{args.keep} has a run in it already. Give --keep a new directory.")
     if not args.judge and (why := refusal()):

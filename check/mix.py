@@ -18,6 +18,7 @@ PLAIN: Mix = dict.fromkeys((
 ), False) | {
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
     "followers": 0, "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
+    "team": 0,
 }  # fmt: skip
 RARE_SETTINGS = [
     ("simulation.ring_mb", 0.1),
@@ -109,6 +110,11 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
     mix["train_on"] *= mix["settings"].get("training.replay_share") != 0
     mix["int8"] &= not mix["bf16"]
     mix["bad_disk"] %= mix["keepers"]
+    if mix["team"]:  # which has a loop of its own
+        plain = [
+            [node, "slow" if style == "slow" else "plain", size] for node, style, size in mix["trainers"]
+        ]
+        mix |= {"trainers": plain[:3], "framework": "", "interrupts": False}
     mix["interrupts"] &= not mix["framework"]  # which would end its loop
     if mix["members"]:
         mix["c_ranks"] = []
@@ -128,6 +134,8 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
             for node, style, batch in mix["trainers"]
         ],
         "followers": 4 * (seed % 10 in (1, 2, 6, 7, 8)),
+        "team": {9: 2, 14: 3, 18: 2}.get(seed % 20, 0),  # the processes of every trainer
+        "sharded": seed % 3 != 2,  # under FSDP2; or else each teammate has the whole model
         "burst": 0,
         "columns": 1 << 15,  # of the model, which is the most gradients that the run can have
         "env": {},  # for every process

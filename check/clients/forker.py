@@ -13,7 +13,7 @@ from typing import Any
 import torch
 import torch._dynamo  # an optimizer imports it at its first step
 
-from check.clients import follower, frameworks, loop
+from check.clients import follower, frameworks, loop, team
 
 CLONE_NEWTIME = 0x80
 
@@ -48,4 +48,5 @@ def fork_trainers() -> dict[str, Any]:
 
 if __name__ == "__main__":
     ours = fork_trainers()
-    (follower if "follows" in ours else frameworks if ours["mix"]["framework"] else loop).run(ours)
+    script = team if ours["mix"]["team"] else frameworks if ours["mix"]["framework"] else loop
+    (follower if "follows" in ours else script).run(ours)

@@ -60,12 +60,21 @@ class Model(torch.nn.Module):
         return optimizer, LambdaLR(optimizer, [lambda _: 1.0, lambda n: 1 / (1 + n / 100)])
 
 
+def own(tensor: Any) -> Any:
+    return tensor.to_local() if hasattr(tensor, "to_local") else tensor
+
+
+def whole(tensor: Any) -> Any:
+    """Every trainer of a team must ask for it."""
+    return tensor.detach().full_tensor() if hasattr(tensor, "full_tensor") else tensor.detach()
+
+
 def decode(tensors: list[torch.Tensor], sign: int = 1) -> tuple[list[tuple[int, float]], float]:
     """Each column's coefficient, and the most by which any row differs from the first."""
     rows = [
         torch.roll(row, -shift(layer, at)) * (sign / scale(layer, at))
         for layer, tensor in enumerate(tensors)
-        for at, row in enumerate(tensor.detach())
+        for at, row in enumerate(whole(tensor))
     ]
     columns = rows[0].nonzero().flatten()
     uneven = max(float((row - rows[0]).abs().max()) for row in rows)
@@ -75,7 +84,7 @@ def decode(tensors: list[torch.Tensor], sign: int = 1) -> tuple[list[tuple[int, 
 def crc(tensors: Iterable[torch.Tensor]) -> int:
     value = 0
     for tensor in tensors:
-        value = zlib.crc32(tensor.detach().contiguous().reshape(-1).numpy().data, value)
+        value = zlib.crc32(whole(tensor).contiguous().reshape(-1).numpy().data, value)
     return value
 
 

@@ -34,7 +34,7 @@ class Training:
         self.record = Recorder(Path(job["root"], "records", job["life"]))
         self.orders = Orders(Path(job["root"], "orders"), job["life"], self.record)
         torch.set_num_threads(1)
-        self.model: Any = models.Model(self.mix["rows"], self.mix["columns"])
+        self.model: Any = self.build()
         self.optimizer, self.scheduler = self.model.optimizer(
             job["rate"], self.mix["fused"], self.mix["progress"]
         )
@@ -48,6 +48,9 @@ class Training:
         self.handed: int | None = None  # a checksum of the gradient that the optimizer was last given
         if self.style == "hooked":
             self.optimizer.register_step_pre_hook(self.see_gradient)
+
+    def build(self) -> Any:
+        return models.Model(self.mix["rows"], self.mix["columns"])
 
     def wrong(self, promise: str, what: str) -> None:
         self.record("wrong", promise=promise, what=what)
@@ -176,7 +179,7 @@ class Training:
         if not odd and signal.SIGUSR1 in self.signals:
             self.signals.remove(signal.SIGUSR1)
             self.record("tampered")
-            model.layers[1].data[0, 0] += 1
+            models.own(model.layers[1].data)[:1, 0] += 1
             odd = "spoilt"
         odd = odd or ("spoilt" if self.is_wrong else None)
         seconds = (
@@ -193,7 +196,7 @@ class Training:
         model.drift += self.column % 7
         loss = self.backward(seconds)
         if odd == "nan":
-            model.layers[0].grad[0, 0] = float("nan")
+            models.own(model.layers[0].grad)[:1, 0] = float("nan")
         return None if odd == "skip" else loss
 
     def backward(self, seconds: float) -> torch.Tensor:

@@ -158,7 +158,7 @@ class Cluster:
         environment |= {"HEADRACE_JOIN": "1", "HEADRACE_START": str(role.lives), **role.env}
         with (self.root / "logs" / role.name).open("a") as log:
             if role.kind == "trainer":
-                role.process = self._fork(role, environment, log.name)
+                role.process, role.is_team = self._fork(role, environment, log.name), bool(self.mix["team"])
             else:
                 role.process = subprocess.Popen(
                     self.site.command(role.node, [*role.prefix, *self._command(role)]),
@@ -274,10 +274,12 @@ class Cluster:
         self.struck_at = now()
         self.record(event, **fields)
 
-    def send(self, roles: list[Role], number: signal.Signals, children: bool = True) -> None:
+    def send(self, roles: list[Role], number: signal.Signals, children: bool = True, first: int = 0) -> None:
+        """Without `children`, only to the process that has the place `first` in each family."""
         with self.lock:
             victims = [role for role in roles if role.process]
-            targets = [process for role in victims for process in role.family()[: None if children else 1]]
+            places = slice(None) if children else slice(first, first + 1)
+            targets = [process for role in victims for process in role.family()[places]]
             began = now()
             for role in victims:
                 role.struck |= number in ENDING_SIGNALS

@@ -34,11 +34,14 @@ class Role:
         self.held = 0  # how many faults keep it from being started
         self.struck = False  # a fault told this life to end
         self.returns = False  # it was told to leave, and is started again whenever it has
+        self.is_team = False
 
     def family(self) -> list[psutil.Process]:
-        """Its process, and then a keeper's children, such as its etcd."""
+        """Its process, and then a keeper's children, such as its etcd. A team's trainers come first."""
         with contextlib.suppress(psutil.Error):
             if process := self.process:
                 parent = psutil.Process(process.pid)
+                if self.is_team:
+                    return [*sorted(parent.children(), key=lambda child: child.pid), parent]
                 return [parent, *(parent.children(recursive=True) if self.kind == "keeper" else [])]
         return []

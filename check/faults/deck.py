@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from check.cluster.cluster import Cluster
-from check.faults import cards, disks, grey, network, processes, retrains, scripts
+from check.faults import cards, disks, grey, network, processes, retrains, scripts, teams
 from check.records import now
 
 Fault = Callable[[Cluster], None]
@@ -99,13 +99,21 @@ DECKS: dict[str, dict[Fault, float]] = {
     "grey": dict.fromkeys(grey.GREY, 0.7)
     | {grey.grey_and_blow: 3, grey.rack_switched_off: 1, grey.half_preempted: 1, grey.new_leader_at_peak: 1},
     "retrains": {retrains.retrain: 2},
+    "teams": {
+        teams.kill_teammate: 15,
+        teams.pause_teammate: 10,
+        teams.teammate_in_join: 6,
+        teams.teammate_in_retrain: 6,
+    },
     "aimed": {cards.aimed: 20},
     "storm": {storm: 3},
 }
 
 
 def fits(c: Cluster, fault: Fault) -> bool:
-    """A lone keeper's disk is the only copy, and a framework's loop takes few orders."""
-    if c.mix["framework"] and fault in scripts.OWN_LOOP_ONLY:
+    """A lone keeper's disk is the only copy, and a framework's or a team's loop takes few orders."""
+    if (c.mix["framework"] or c.mix["team"]) and fault in scripts.OWN_LOOP_ONLY:
         return False
+    if fault in DECKS["teams"]:
+        return bool(c.mix["team"])
     return len(c.keepers) > 1 or "disk" not in fault.__name__

@@ -3,13 +3,14 @@
 import re
 import subprocess
 import time
+from collections.abc import Callable
 
 from check.cluster.cluster import HEADRACE, Cluster
 from check.cluster.roles import Role
 from check.records import until
 
 
-def retrain(c: Cluster) -> None:
+def retrain(c: Cluster, strike: Callable[[Cluster, list[Role], list[Role]], None] | None = None) -> None:
     if not (c.in_step() and c.commits()):
         return
     source, old = c.seen.committed, list(c.trainers)
@@ -23,7 +24,7 @@ def retrain(c: Cluster) -> None:
         with c.down(old):
             # Others may be going through the list, so it is replaced whole.
             c.trainers = old + (new := [_successor(each, env) for each in old])
-            _strike(c, old, new)
+            (strike or _strike)(c, old, new)
             until(lambda: command.poll() is not None, 90)
             command.kill()
             made = re.search(r"at version (\d+)", said := command.stdout.read())

@@ -64,6 +64,7 @@ def judge(record: Record) -> dict[str, Any]:
         "applied_by_style": Counter(ev.trainers[g["by"]]["style"] for g in ev.applied),
         "c_ranks": sorted({e["rank"] for e in ev.of("rank", "start") if e["native"]}),
         "framework": ev.mix["framework"],
+        "team": ev.mix.get("team", 0),
     }
     for e in ev.events["figures"]:  # a benchmark's own
         ev.figures |= e["figures"]
