@@ -100,7 +100,7 @@ class TeamGradients(Gradients):
         self.clear_padding(vector)
 
     def elements_read(self, length: int) -> list[range]:
-        return [*map(self.boxes.elements_of, self.held), range(self.pairs or self.count, length)]
+        return [*map(self.boxes.elements_of, self.held), range(self._flags_at, self.elements)]
 
     def install(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool = False) -> None:
         read, flags = self.boxes.reader(mean, read_only and clip_norm is None), self.flags_in(mean)
