@@ -11,7 +11,16 @@ from collections import defaultdict
 from msgspec import Struct
 from msgspec.structs import replace
 
-from headrace.cli.plan_round import Job, Network, Stage, busiest, checkpoint_cost, stages_of, tail_s
+from headrace.cli.plan_round import (
+    Job,
+    Network,
+    Stage,
+    busiest,
+    checkpoint_cost,
+    stages_of,
+    tail_s,
+    unread_bytes,
+)
 from headrace.core import int8
 from headrace.core.config import LEAST_MEMORY_MB, MB, Config
 from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
@@ -122,7 +131,7 @@ def _predict(config: Config, job: Job, network: Network) -> Prediction:
         sockets=_sockets(config, job, routes, stages),
         carry_over_mb=round(job.nodes * _saved_bytes(config, budget) / 1e6),
         memory_mb=memory_mb,
-        peak_trainer_mb=memory_mb["trainer"] + round(_snapshot_bytes(job) / 1e6),
+        peak_trainer_mb=memory_mb["trainer"] + round(_snapshot_bytes(job, network) / 1e6),
         gpu_mb=round(job.on_gpus * _replica_bytes(job) / job.team / 1e6),
         checkpoint_s=round(checkpoint.takes_s, 1),
         checkpoint_mb_s=round(len(config.run.keepers) * job.state_bytes / every_s / 1e6, 1),
@@ -253,9 +262,11 @@ def _replica_bytes(job: Job) -> float:
     return job.state_bytes + job.model_bytes
 
 
-def _snapshot_bytes(job: Job) -> float:
-    """The stager has one. A team loads it where it lies, and any other trainer copies it first."""
-    return job.state_bytes * (1 + job.on_a_node * (job.team == 1))
+def _snapshot_bytes(job: Job, network: Network) -> float:
+    """The stager has one, which a lone trainer copies. A team has done with it before it keeps a copy."""
+    if job.team == 1:
+        return job.state_bytes * (1 + job.on_a_node)
+    return unread_bytes(job, network) if job.keeps_copy else job.state_bytes
 
 
 def _memory_mb(config: Config, job: Job, models: Models, budget: Budget, ring: float) -> dict[str, int]:

@@ -48,7 +48,7 @@ class Rates(NamedTuple):
 # Those of GPUs are worked out from a bus of 50 GB/s, or 10 with no pinning, and memory of 4 TB/s.
 RATES = {  # by whether it is a teammate, and on a GPU
     (False, False): Rates(5e9, 10e9, 2e9, 24e9, 12e9, 1.5e9, 10e9),
-    (True, False): Rates(5e9, 10e9, 2e9, 5.9e9, 5e9, 0.7e9, 3e9),
+    (True, False): Rates(5e9, 10e9, 2e9, 15e9, 5e9, 0.7e9, 3e9),
     (False, True): Rates(50e9, 500e9, 400e9, 300e9, 2000e9, 1.3e9, 2000e9, 50e9),
     (True, True): Rates(3.3e9, 5e9, 400e9, 500e9, 2000e9, 0.7e9, 2e9, 10e9),
 }
@@ -153,6 +153,12 @@ def checkpoint_cost(config: Config, job: Job, network: Network, exchange_share: 
     stored_s = max(sent_s, job.state_bytes / min(network.link_bytes_s, FILE_BYTES_S))
     delays_s = checked_s + max(0.0, saved_s - job.compute_s) + sent_s * exchange_share
     return CheckpointCost(checked_s + max(saved_s, job.compute_s) + stored_s, delays_s)
+
+
+def unread_bytes(job: Job, network: Network) -> float:
+    """Of a snapshot that a team streams: what is left when its gradient is ready, which it must then hold."""
+    reading_s = job.compute_s - job.state_bytes / job.team / RATES[True, job.on_gpus].save
+    return max(0.0, job.state_bytes - max(0.0, reading_s) * min(network.link_bytes_s, FILE_BYTES_S))
 
 
 def stages_of(routes: Routes, network: Network) -> tuple[Stage, Stage]:
