@@ -133,8 +133,9 @@ def run_headrace(
 
         watch.pids = lambda: [[*map(run.pids().get, (f"stager-{n}", f"trainer-{n}"))] for n in range(NODES)]
         joiner = run.add_trainer(stager=1)
-        watch.until(lambda: len(steps(FIRST)) > 2)
-        time.sleep(_median_s(steps(FIRST)[1:]) / 2)  # a joiner comes in the middle of a round, on average
+        watch.until(lambda: len(steps(FIRST)) > 1 and (watch.folder / "ready").exists())
+        last = steps(FIRST)[-1]  # a joiner comes in the middle of a round, on average
+        time.sleep(max(0, last.at + last.passes_s / 2 - time.monotonic()))
         (watch.folder / "join").touch()
         watch.until(lambda: len(steps(joiner)) > 2)
         before_s = stagers_s()
@@ -198,6 +199,7 @@ def measure(name: str, wanted: list[str], links: list[int]) -> dict[str, Any]:
     if "commits" in wanted:
         runs["committing"] = run_headrace(case, peer["links"], commit_every_s=60)
         figures["checkpoint_kept"] = ours["mean_step_s"] / runs["committing"]["mean_step_s"]
+        figures["extra_copies"] += max(0, runs["committing"]["node_gb"] - ours["node_gb"]) / model_gb
     rounded = {system: {key: round(value, 3) for key, value in run.items()} for system, run in runs.items()}
     return {name: rounded} | {f"{figure}_{name}": round(value, 3) for figure, value in figures.items()}
 

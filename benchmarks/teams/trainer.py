@@ -108,6 +108,7 @@ def main(folder: Path, system: str) -> None:
         return check(case, model, version)
     trainer = headrace.Trainer(model, optimizer, mesh=mesh)
     while os.environ["HEADRACE_NAME"] != FIRST and not (folder / "join").exists():
+        (folder / "ready").touch()
         time.sleep(0.01)
     note(0)
     for _ in trainer.batches(1):

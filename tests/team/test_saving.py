@@ -44,7 +44,7 @@ def state_of(seed):
     return {"rate": 0.1, "tensors": [*tensors, torch.ones(0, 2), torch.tensor(5)]}
 
 
-def saved(state, share, room, meanwhile=lambda: None, tell=None):
+def saved(state, share, room, meanwhile=lambda: None, tell=None, within_s=1e9):
     shared = threading.Barrier(SIZE), [None] * SIZE, np.zeros(1 << 20, np.uint8)
 
     def save(number):
@@ -54,7 +54,7 @@ def saved(state, share, room, meanwhile=lambda: None, tell=None):
         meanwhile()
         channel.exchange("", None)
         if tell:
-            own.stream(tell)
+            own.stream(tell, within_s)
         own.start()
         own._ended.wait()  # `wait` would hurry it
         return own.wait(), own.nbytes
@@ -94,10 +94,14 @@ def test_too_little_room_is_left_alone_and_the_size_is_reported(share):
     assert not room.any()
 
 
-@pytest.mark.parametrize("is_read", [True, False])
+@pytest.mark.parametrize(
+    ("is_read", "silence_s", "within_s"), [(True, 1e9, 1e9), (False, 0, 1e9), (False, 1e9, 0)]
+)
 @pytest.mark.parametrize("share", [WHOLE, Share(1, 3)])
-def test_a_stream_is_described_first_and_is_finished_even_if_nobody_reads(share, is_read, monkeypatch):
-    monkeypatch.setattr(saving, "SILENCE_S", 1000 if is_read else 0)
+def test_a_stream_is_described_first_and_is_finished_even_if_nobody_reads(
+    share, is_read, silence_s, within_s, monkeypatch
+):
+    monkeypatch.setattr(saving, "SILENCE_S", silence_s)
     file, told = snapshot.dumps(state := state_of(0)), []
     room = np.zeros(share.room(len(file)) + 16, np.uint8)
 
@@ -108,7 +112,7 @@ def test_a_stream_is_described_first_and_is_finished_even_if_nobody_reads(share,
         told.append(filled)
         pace_in(room)[:] = filled * is_read + 1
 
-    saved(state, share, room, tell=tell)
+    saved(state, share, room, tell=tell, within_s=within_s)
     assert told[0] == 0 and told[-1] == len(file) and len(told) > 8
 
 

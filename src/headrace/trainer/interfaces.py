@@ -58,8 +58,11 @@ class Saving(Protocol):
 class Streamable(Protocol):
     """A `Saving` that can write its share only as it is read: see protocol/recovery/share_stream.py."""
 
-    def stream(self, tell: Callable[[int, int, int], None]) -> None:
-        """Before `start`. A thread will `tell` the file's size and checksum, and how far it has written."""
+    def stream(self, tell: Callable[[int, int, int], None], within_s: float) -> None:
+        """Before `start`. A thread will `tell` the file's size and checksum, and how far it has written.
+
+        It waits for the readers only as long as it can still end `within_s`.
+        """
 
 
 class Replica(Protocol):

@@ -86,6 +86,11 @@ class OwnGradients:
         return self.phase.outcome if isinstance(self.phase, Settled) else None
 
     @property
+    def compute_s(self) -> float:
+        """The last one's."""
+        return self._compute_s
+
+    @property
     def is_suspended(self) -> bool:
         """The loop has begun a gradient that will miss if the replica moves on."""
         return self._suspension is not Suspension.NONE

@@ -95,6 +95,10 @@ class ReplicaMachine:
         return self._moves.decision
 
     @property
+    def compute_s(self) -> float:
+        return self._gradients.compute_s
+
+    @property
     def exhausted(self) -> bool:
         return self._batches.exhausted
 

@@ -353,7 +353,7 @@ class ReplicaDriver(Generic[BatchT]):
         def tell(nbytes: int, checksum: int, filled: int) -> None:
             send(SavedSoFar(Saved(version, state, nbytes, checksum), filled))
 
-        saving.stream(tell)
+        saving.stream(tell, self.machine.compute_s)
 
     def _end_save(self, postponed: Message | ev.Leaving | None = None) -> ev.SaveEnded:
         saving = self._saving

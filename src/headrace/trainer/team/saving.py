@@ -35,6 +35,7 @@ from headrace.trainer.team.tensors import local
 WINDOW_BYTES = 32 << 20  # or the largest tensor's
 HASHING_WINDOW_BYTES, LARGE_BYTES = 256 << 20, 1 << 20  # so that several trainers have a large tensor to hash
 LOOK_EVERY_S = 0.005
+MARGIN = 1.25  # on the time that writing the rest should take
 
 
 class _GivenUp(Exception):
@@ -62,8 +63,9 @@ class TeamSaving:
         self._ended, self._hurry = threading.Event(), threading.Event()
         self._tell: Callable[[int, int, int], None] | None = None
 
-    def stream(self, tell: Callable[[int, int, int], None]) -> None:
+    def stream(self, tell: Callable[[int, int, int], None], within_s: float) -> None:
         self._tell = tell if self.nbytes >= THREAD_FROM_BYTES else None
+        self._end_by = time.monotonic() + within_s
 
     def start(self) -> None:
         self._has_started = True
@@ -120,18 +122,25 @@ class TeamSaving:
         if is_captain := not self._channel.number:
             pace_in(self._room)[:] = STREAM_AHEAD_BYTES
         writer = ShareWriter(self._share, self.nbytes, self._room)
+        writing_s, began = 0.0, time.monotonic()
         for filled in chain(
             [0], self._lay_out(header) if self._share == WHOLE else self._show(header, writer.add)
         ):
             if is_captain:
                 tell(self.nbytes, checksum, filled)
-            if not self._channel.exchange("the readers", is_captain and self._await_readers(filled))[0]:
+            writing_s += time.monotonic() - began
+            latest = self._end_by - MARGIN * writing_s * (self.nbytes / max(1, filled) - 1)
+            is_wanted = is_captain and self._await_readers(filled, latest)
+            began = time.monotonic()
+            if not self._channel.exchange("the readers", is_wanted)[0]:
                 return
 
-    def _await_readers(self, filled: int) -> bool:
-        """Until they are near. False if the stager has no more use for the share."""
+    def _await_readers(self, filled: int, latest: float) -> bool:
+        """Until they are near, or `latest`. False if the stager has no more use for the share."""
         pace, mark, deadline = pace_in(self._room), 0, 0.0
-        while 0 < (wanted := int(pace[0])) <= filled < self.nbytes and not self._hurry.wait(LOOK_EVERY_S):
+        while 0 < (wanted := int(pace[0])) <= filled < self.nbytes:
+            if time.monotonic() > latest or self._hurry.wait(LOOK_EVERY_S):
+                break
             if wanted >= mark:
                 mark, deadline = wanted + WINDOW_BYTES, time.monotonic() + SILENCE_S
             elif time.monotonic() > deadline:
