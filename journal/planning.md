@@ -79,14 +79,17 @@ one each, on four busy cores. The measured passes were given as the compute, and
 | The same, with passes of 4 s | 4.15 | 4.30 | -3% | -50% |
 | 30 M, two teams of eight | 3.10 | 3.70 | -16% | -91% |
 | 0.9 B, one team of four | 34.1 | 41.8 | -18% | -63% |
+| 1 B, two teams of four, on 32 quiet cores. The digest's rate is from this run. | 18.3 | 18.7 | -2% | -17% |
 | 101 M on [one H200](gpu.md#what-has-been-run), with that day's code | 0.283 | 0.281 | +1% | +5% |
 
 | A trainer node, GB | Predicted | Measured | At its peak: predicted | Measured |
 |---|---|---|---|---|
 | 100 M, two teams of two, freed memory given back at once | 4.3 | 4.2 | 5.5 | 5.6 |
 | 0.9 B, one team of four, tcmalloc | 35.2 | 44.2 | 46.0 | Over 49.7 |
+| 1 B, two teams of four, tcmalloc, with streamed snapshots | 39.2 | 39.2 to 40 | 39.2 | 44.7 |
 
-The rates for GPUs are from bandwidths. Those for a team on GPUs, for several trainers on a node and for checkpoints have been held against no run.
+The rates for GPUs are from bandwidths. Those for a team on GPUs and for several trainers on a node have been held against no run.
+At 1 B a checkpoint was to take 29 s and hold versions up for 1% of the time. It took about 42 s, and [17%](teams.md#two-teams-at-a-billion-parameters).
 
 ## The rings of whole arrays
 

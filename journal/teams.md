@@ -21,8 +21,8 @@ against hybrid sharding's 117. Teams are for large models, so we did not merge t
 The prototype kept whole gradients in C order, so that unlike layouts could train together. That needs strided writes, a writer of its own for each wire, and a norm that is summed in integers. And it does not hold anyway,
 since fused AdamW rounds by the shards' sizes. With the layout in the fingerprint, the vector can be that of a model whose parameters are the boxes, and the lone trainer's writer and reader serve.
 
-The digest must still be the same for every layout, since a resume checks it. So it is a keyed sum, whose parts add up. It runs at 5.9 GB/s a core in NumPy, against 30 for a lone trainer's XXH3, on 34 MB.
-A kernel in C was not tried. Trusting a loaded file's digest in place of checking it would have allowed XXH3, and would have weakened C2.
+The digest must still be the same for every layout, since a resume checks it. So it is a keyed sum, whose parts add up. In NumPy it ran at 5.9 GB/s a core on 34 MB, and at 2.6 on 500 MB on a busy machine.
+`core/_keyed.c` gave 4.7 to 7.3 there, and on four quiet threads takes 0.2 s for 3 GB. Trusting a loaded file's digest in place of checking it would have allowed XXH3, and would have weakened C2.
 A lone trainer and a team have different digests, as a CPU and a GPU already had, so after a load each tries the other kinds (`state/other_digests.py`).
 
 ## The orphan's slot
@@ -92,22 +92,66 @@ glibc gave the peer 11.3 copies and our trainers 15.9. The benchmark also took t
 | A whole file is written in one pass, straight into the room | The save took 4.1 s, and then under 2, on cores whose load varied. The header is padded, so that its checksum's digits do not move the tensors. |
 | The copy of the state is not made anew after the first gradient, on a CPU | About 0.8 s of page faults in a joiner's second update |
 
-**2.5 copies cannot be reached this way.** The donor's state moves on at each version, so it must hold all 3 copies of a snapshot while that travels, beside at least 2 of vectors.
-Fetching shares from several donors, as checkpoints do, would divide the 3. With one donor, the run would have to stand still. A checkpoint's room still stays for the next one, since giving it back lowers no peak.
+## Streaming a snapshot
 
-A join takes up to a round until the donor saves, one more until it says so, which is at its next `step`, and one or two until a gradient counts. We did not make the saving thread answer by itself:
-on GPUs a large save outlasts the passes, so nothing would be gained.
+The donor's state moves on at each version. So it must hold whatever has not been read by then: at least the state, less the link's rate times a version. Only standing still would avoid that.
+
+| Option | Why not |
+|---|---|
+| The donor stands still while it is read | A paused reader would stop it, and each missed update is a vector to hold. |
+| The small run's copy is the file | It gains nothing in a large run, or if reading outlasts a version. The stager would have to lend the copy its memory for good. |
+| The snapshot serves as the next copy | The old copy is needed until the digest is on record, and a share is no copy. |
+| Write only as it is read, and give the pages back behind the readers (chosen, and alone built) | It meets the bound, but passes over the state three times, since the header and the checksum come first. With versions of a second or two it saves little. |
+
+The saving thread describes the file itself, so a transfer no longer waits for the donor's next `step`. The stager paces it by a word in the room, since a busy trainer reads no link.
+These are copies of the model, with two teams of two at 200 M under tcmalloc on five busy cores, in one run before and one after.
+
+| Change | Before | After |
+|---|---|---|
+| A streamed share: the donor's room, at its fullest | 3, which stayed | 0.66 |
+| The trial's files have mappings of their own: the trainers, in a calm run | 9.7 | 7.9 |
+| A joiner's log drops the updates that its snapshot has: its vectors | 3.5 | 2.5 |
+| All three: the join | 35.6 s, or 3.3 versions | 28.3 s, or 3.2 |
+| The trial no longer fills a bfloat16 mean's padding in every teammate: a joiner's trainers, at 1 B | 6.3 | 4.3 |
+| A joiner gives a snapshot of over 1 GB back before its first update copies the state | They overlapped by 2 | No overlap at 1 B, for 3.5 s of the join |
+| A retrain's checkpoint is read once into the team's shared memory, and a file of weights is mapped. Counted, not measured. | 3 or more in each teammate | 3 in all; 6 while another optimizer's is taken apart |
+
+## Two teams at a billion parameters
+
+Each of these ran once, on a virtual machine with 32 cores. Hybrid sharding took 19.25 s a version and 20.3 GB a node, with one link; two were not tried. A plain transfer of the state took 6.4 s.
+
+| | A version: median, mean | Its passes | The join | Donor's peak | Joiner's peak |
+|---|---|---|---|---|---|
+| No commits, before the trial's padding was mended. Our limit of 470 s ended it in the closing save. | 18.7 s, 18.8 s | 16.4 s | 83 s | 43.3 GB | 46.3 GB |
+| A commit each minute. It finished, with the right weights. Its cores waited 37 s in all for their host. | 20.3 s, 22.6 s | 17.7 s | 101 s | 44.7 GB | 42.2 GB |
+
+**Memory.** A calm node has 7.5 copies in its trainers and 2.3 in its stager, which is 1.8 beyond the peer and the copy. The joiner's peak was 2.49 beyond them.
+The donor's was 3.1, since half of the snapshot was still unread when its gradient was ready. A plan that is replaced adds a fifth vector for a while.
+
+**The join** is half a version's wait, 5 s to describe the file, the transfer, 1 s to load, 3.5 s to give the pages back, 4 s for a first update that is repeated, and a gradient.
+The transfer took 18 s beside a keeper's, and 24 s in the first run, where the joiner's pages came at 0.4 GB/s. We think that the machine had never touched them, and touched them all before the second.
+Both times the joiner began 10 s after the donor. The leader waited 8 s and closed 1 to 3 s before the gradient came, which cost a version; the second time the joiner then sat one more out.
+A transfer of 12 s should just make that round, for a ratio near 1.2. So would loading boxes as they arrive, which we did not build: a failed transfer would leave half a model, and nothing to pass on.
+
+**Commits.** Our wrong guess was that a keeper would read 12 GB within a version. It took about 36 s, and each team began on the rest only once its gradient was in, which held that version up for 6 s.
+The thread now times its own writing, and stops waiting early enough to end with the gradient. That has not been measured at this size, and will hold a little more memory.
+The passes beside a save also took 2.4 s longer, so we expect 0.96 at best.
 
 ## The stager's cost was its idle time
 
 At 30 M parameters, in one run each, a stager spent 181 ms on a lone trainer's version of 0.7 s, 338 ms on one of 4.3 s, and 261 ms on a team of eight's of 3.5 s. So it spends 4% of a core on heartbeats and samples,
 and the ratio of 1.32 mostly said that the team's passes are slower on CPUs. Between the lone trainer's two figures, at equal times, it is 0.9. The benchmark now gives both the same time for their passes.
 
-## Near a billion parameters
+## One team near a billion parameters, before streaming
 
 One team of four trained 0.9 B parameters for four versions on four busy cores, with tcmalloc, at 42 s a version, of which the passes took 30. Its node peaked at 44.2 GB, and at 34.6 in the trial.
 We ended it in the closing save, when it passed the 49.5 GB that it was allowed, so its weights were not checked.
 On 32 quiet cores, hybrid sharding took 18.2 s a version and 20.3 GB a node in the case `1b`, also with tcmalloc. Our limit of 290 s ended that run before the teams had a result.
+
+## From outside
+
+In `python -m check` each teammate's gradient has another size, so a wrong weighting inside a team shows in the mean. No launcher ends a dead trainer's teammates there.
+Seeds 9, 14, 18 and 29 passed, with five retrains in which a teammate was killed or paused, at least four of them with int8. Seed 38 failed L1: the audit did not excuse a rank that was frozen for 7.5 s.
 
 ## What failed on the way
 

@@ -1,8 +1,8 @@
 """A share that passes through its donor's memory, where another would lie in it whole.
 
 Its trainer describes the file first, and then writes only a little ahead of the fastest reader. The donor
-gives back what lies well behind the slowest. No reader can hold the trainer up: it writes all the rest in time
-for its next update, or once the readers stall. See journal/teams.md.
+gives back what lies well behind the slowest. No reader can hold the trainer up: it writes all the rest in
+time for its next update, or once the readers stall. See journal/teams.md.
 """
 
 from dataclasses import dataclass
