@@ -28,6 +28,10 @@ class Copies:
         if share:
             self._shares[stager] = share
 
+    @property
+    def has_whole(self) -> bool:
+        return bool(self._wholes)
+
     def in_stagers(self, needed: int) -> int:
         """The result's digest, if so many stagers agree on it; else 0."""
         return _agreed(self._wholes.values(), needed)
@@ -35,6 +39,13 @@ class Copies:
     def is_at_hand(self, with_replicas: list[int], digest: int) -> bool:
         """Whether one of these stagers has the whole result, if there are any."""
         return not with_replicas or digest in map(self._wholes.get, with_replicas)
+
+    def can_do_without(self, stagers: set[int]) -> bool:
+        """Whether a group with none of these has the result, which its owners will then each have whole."""
+        return any(
+            len(owners) > 1 and owners.isdisjoint(stagers) and owners <= self._shares.keys()
+            for owners in self._groups
+        )
 
     def in_groups(self) -> int:
         """The same, if two groups do."""
