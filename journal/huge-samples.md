@@ -71,7 +71,10 @@ Each figure is the mean of three seeds in the simulator, or of one where marked 
 
 The longer list clogged with replays drawn from a young reservoir, and their bias by size was 0.20. It is `patches/long-shortlist.patch`, for 05fb3a0e.
 
-In `single` the trainers now compute for 0.90 of the time, wait 0.03 for each other and 0.05 for the exchange. So no policy can pass 0.95 there.
+**One real run of `single`,** on 4 cores of a busy machine, gave 0.772, with 0.018 discarded and a bias by size of 0.020. Its trainers computed for 0.80 of the time, and waited 0.06 for each other
+and 0.11 for the exchange, which took 70 ms there. The bias by time was 0.098, and the p99 wait 13 steps. So **0.85 has not been shown.**
+
+In the simulator's `single` the trainers compute for 0.90 of the time, wait 0.03 for each other and 0.05 for the exchange. So no policy can pass 0.95 there.
 **The waits and the bias by time still miss 4 steps and 0.05.** A large sample waits for a large round, which comes every two steps on average, and in `large` every four.
 Chance alone gives much of that bias, as a step has only 12 used samples. Learning was not measured again: the steps are as alike in size as in the trial above.
 
