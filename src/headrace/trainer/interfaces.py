@@ -1,6 +1,7 @@
 """The interfaces that the trainer's protocol needs from a model. state/replica.py has PyTorch's."""
 
-from typing import Any, NoReturn, Protocol
+from collections.abc import Callable
+from typing import Any, NoReturn, Protocol, runtime_checkable
 
 from numpy.typing import NDArray
 
@@ -53,11 +54,23 @@ class Saving(Protocol):
         """The whole file's checksum. None if there was too little room, or the state changed meanwhile."""
 
 
+@runtime_checkable
+class Streamable(Protocol):
+    """A `Saving` that can write its share only as it is read: see protocol/recovery/share_stream.py."""
+
+    def stream(self, tell: Callable[[int, int, int], None], within_s: float) -> None:
+        """Before `start`. A thread will `tell` the file's size and checksum, and how far it has written.
+
+        It waits for the readers only as long as it can still end `within_s`.
+        """
+
+
 class Replica(Protocol):
     """Weights, buffers, optimizer and scheduler: all that a version is."""
 
     spec: ModelSpec
-    steps_ahead: bool
+    steps_ahead: bool  # on shadows, which take memory of their own, and check the moments as they are made
+    hears_means: bool  # it has a use for `mean_ready`
     exposes_mean: bool  # `apply` may make its vector a `.grad`, to which the script's code could write
     state_bytes: int  # about the size of a snapshot, once the optimizer has stepped
 
@@ -89,7 +102,7 @@ class Replica(Protocol):
         """Clear the gradients, and undo what forward passes have done to the buffers."""
 
     def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
-        """For a replica that steps ahead: these ranges of a mean that is not yet decided are in place."""
+        """If it `hears_means`: these ranges of a mean that is not yet decided are in place."""
 
     def apply(
         self, vector: NDArray[Any], loss: float, token: int = 0, decision: Decision | None = None
@@ -97,7 +110,7 @@ class Replica(Protocol):
         """Discard, then move one version on with this mean, which must be left unchanged."""
 
     def keep_copy(self) -> None:
-        """Copy the state that `digest` describes, over any earlier copy."""
+        """Copy the state that `digest` describes, over any earlier copy. `apply` must come next."""
 
     def drop_copy(self) -> None: ...
 
