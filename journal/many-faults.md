@@ -28,11 +28,11 @@ The changes were run together, so each one's own gain is read from the traces.
 | 32 nodes, 25 M, 0.8 Gbit/s, 3 s of compute, one of each fault, a pause every 10 s; 12 rounds † | 0.580 | 0.627 |
 | 64 nodes, 100 M, three of each; 15 rounds † | 0.595 | 0.751 |
 | 512 nodes, 1 M, 1% with each; 15 rounds † | 0.66, on the earlier model | 0.834 |
-| 512 nodes, 1 M, one of each; 15 rounds | 0.83, on the earlier model | not finished |
+| 512 nodes, 1 M, one of each; 15 rounds | 0.83, on the earlier model | 0.851 |
 | 2,048 nodes, 1 M, one of each; 10 rounds | | 0.715, and 0.81 in the last five |
 | 2,048 nodes, 1 M, 1% with each; stopped after 10 rounds | No version in the first 3 s | Three rounds of 2.6 to 5 s, then 0.74 s a round: about 0.66 |
 
-† Before the last change, and with the second wrong guess below still in. Eight calm nodes keep about 0.95, so the targets at 512 and 2,048 nodes are 0.855 and 0.81.
+† Before the last change, and at 512 nodes with the second wrong guess below still in. Eight calm nodes keep about 0.95, so the targets at 512 and 2,048 nodes are 0.855 and 0.81.
 
 ## Tagged sums
 
