@@ -16,6 +16,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 from zipfile import ZIP_LZMA, ZipFile
+from zlib import crc32
 
 import msgspec
 import numpy as np
@@ -121,9 +122,10 @@ class Processes:
             return subprocess.Popen(argv, env=env, stdout=log, stderr=log)
 
 
-def write_settings(workload: Workload, run: Path, keepers: list[str]) -> None:
+def write_settings(workload: Workload, run: Path, keepers: list[str], start: float) -> None:
     settings = workload.run_settings()
-    settings["run"]["keepers"] = keepers
+    # Without an id, the ranks of two runs with one secret would put into each other's feeders.
+    settings["run"] |= {"keepers": keepers, "id": 1 + crc32(f"{keepers} {start}".encode())}
     settings.setdefault("simulation", {})["ranks"] = workload.simulation.ranks
     lines = []
     for section, values in settings.items():
@@ -206,7 +208,7 @@ def run_machine(workload: Workload, options: argparse.Namespace) -> dict[str, An
     desk.announce(opens_at := options.start - time.time() + time.monotonic())
     closes_at, statuses, late = opens_at + workload.seconds, [], []
     if ours:
-        write_settings(workload, desk.run, options.keepers)
+        write_settings(workload, desk.run, options.keepers, options.start)
     if (options.role, options.index) == ("keeper", 0):
         threading.Thread(target=follow_status, args=(desk.run, opens_at, statuses), daemon=True).start()
         if workload.training.layers:

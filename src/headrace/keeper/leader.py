@@ -120,6 +120,7 @@ log = logging.getLogger(__name__)
 
 TICK_S = 0.02
 REVIEW_GAP_S = 6e-5  # for each stager, since a review passes over them all
+BUSY_S_A_STAGER, BUSY_S_A_FEEDER = 2e-4, 2e-5  # the longest callback of a sound leader: journal/control.md
 UNCALLED_S = 2.0
 MAKE_WAY_AFTER_S = 60.0  # of leading with a hung disk
 HUNG_DISK = "a copy of the checkpoint: mend the disk of keeper {}, which hangs, or start the other keepers"
@@ -262,6 +263,8 @@ class Leader:
             is_uncalled=self._clock() - self._called_at > UNCALLED_S,
             feeder=self._admission.children.some_address(),
             lacks_after=self._checkpoints.restores.lacks_after,
+            busy_s=BUSY_S_A_STAGER * len(self._membership.members)
+            + BUSY_S_A_FEEDER * self._admission.feeders,
         )
 
     def end(self) -> None:

@@ -86,6 +86,11 @@ class Admission:
         return min(self.throttle.rate, self._horizon.rate)
 
     @property
+    def feeders(self) -> int:
+        """With those that have yet to find this leader."""
+        return len(self._heard_at)
+
+    @property
     def every_s(self) -> float:
         return max(MIN_EVERY_S, len(self._heard_at) / REPORTS_PER_S)
 

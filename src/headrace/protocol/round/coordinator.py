@@ -172,7 +172,7 @@ class Coordinator:
         self._rows = Rows(self.layout, self._status_of)
         self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
-        self.decided_at = self._paced_at = now
+        self.decided_at = self._paced_at = self._judge_at = now
         self.batch_s = self.like_s = 0.0  # see Assignment
         self._cycles_s: deque[float] = deque(maxlen=9)
         self._overheads_s: deque[float] = deque(maxlen=9)  # what recent rounds took beyond that
@@ -482,9 +482,9 @@ class Coordinator:
         effects: list[CoordinatorEffect] = []
         if is_stuck:
             effects += self._judge_speeds(now, proven=slow_ends(planned.attempt, statuses))
-        elif self.slow_nodes.is_due(
-            self._round_s(), now
-        ):  # slices that trickle in could take many rounds' time
+        elif now >= self._judge_at and self.slow_nodes.is_due(self._round_s(), now):
+            self._judge_at = now + membership.reading_gap_s
+            # Slices that trickle in could take many rounds' time.
             effects += self._judge_speeds(now, is_held_up=True)
         if effects and not planned.needs.isdisjoint(self.slow_nodes.sidelined):
             return effects + self._step_round(PlanFailed(), now, "a stager is slow")
