@@ -3,7 +3,7 @@
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from headrace.core.messages import Heartbeat
+from headrace.core.messages import Heartbeat, LeaderReach
 from headrace.core.records import CommitPointer
 from headrace.protocol.log.election import SILENCE_S, Election, ElectionPhase, KeeperTicked, Lead, StepDown
 from headrace.protocol.log.peers import HeartbeatHeard, Learn, Peers
@@ -65,3 +65,11 @@ def test_after_a_cut_of_its_own_it_bids_only_once_the_leader_has_stopped_swappin
         return CompareAndSwap in standby.step(StoreRead((42, keys)), now)
 
     assert [bids(25, 1.0), bids(27, 1.15), bids(27, 1.3), bids(27, 1.6)] == [False, False, False, True]
+
+
+def test_a_large_runs_leader_may_be_silent_for_as_much_longer_as_it_said():
+    peers, heartbeat = Peers(3, 1, CommitPointer()), Heartbeat(0, True, LAST_HEARD, 0)
+    peers.step(HeartbeatHeard(replace(heartbeat, reach=LeaderReach(busy_s=0.5)), same_link=False), 0.0)
+    election = Election(peers, resume=None, now=0.0)
+    asks = [ReadStore in map(type, election.step(TICK, SILENCE_S + late_s)) for late_s in (0.49, 0.51)]
+    assert asks == [False, True]
