@@ -264,17 +264,3 @@ def test_overdue_samples_are_drawn_first():
     shop.add(1, 0, 64, 1)
     steps = [step for _ in range(6) for _, step, _ in priorities(shop.buffer.draw(64))]
     assert sum(step < 3 for step in steps) >= 192 - 16  # the rest are in open blocks
-
-
-def test_a_rank_whose_blocks_arrive_as_a_flood_ends_is_not_favoured():
-    """Rank 1's are two steps late, and only a trickle by then."""
-    shop, used = Shop(unseen_mb=2), Counter()
-    for time in range(6):
-        for _ in range(100):
-            shop.add(0, time, 40 * (time < 4), 1)
-            shop.add(2, time, 160 * (time < 4), 1)
-            shop.add(1, 2, 20 * (time >= 4), 1)
-            shop.buffer.mark_used(draws := shop.buffer.draw(2), 1)
-            used.update((rank, step) for rank, step, _ in priorities(d for d in draws if d.fresh))
-    used.update((block.span.put.rank, block.span.put.step) for block in shop.buffer.queue)
-    assert used[1, 2] == pytest.approx(used[0, 2], rel=0.3)

@@ -31,7 +31,6 @@ from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.samples.unseen_queue import MIX, UnseenQueue
 
 SPARED = 1e9  # a weight in the drop policy
-NEARLY_FULL = 0.7
 
 
 class ReplayBuffer:
@@ -53,7 +52,6 @@ class ReplayBuffer:
         self.ready = 0  # unseen samples that can be drawn
         self.served = 0  # unseen samples in batches whose fate is not known yet
         self.evicted_bytes = 0
-        self._latest_born = -inf  # stands in for a clock
         self.used = 0  # fresh samples, ever
         self.used_bytes = 0.0  # and their bytes
         self._ready_bytes = 0.0
@@ -122,14 +120,8 @@ class ReplayBuffer:
         block.deaths = died
         self.schemas[put.kind] = columns.schema
         self._first_steps.setdefault(put.rank, put.step)
-        self._weights.note_held(born, len(span), chance, weight)
-        self._latest_born = max(self._latest_born, born)
-        # A flood's last blocks face the overflows that they missed, or slow and heavy ranks would be favoured.
-        missed = self._overflows.lowest_after(born) if self.fill > NEARLY_FULL else inf
-        block.chance = min(chance, weight * missed)
-        if block.priority >= missed:
-            return self._drop(Draw(block, 0, len(span), True, block.chance), Reason.BUFFER_FULL)
         self._shares.note_arrival(put, len(span))
+        self._weights.note_held(born, len(span), chance, weight)
         self._count_ready(block, len(span))
         self._add_unseen(block)
 
@@ -214,7 +206,7 @@ class ReplayBuffer:
         bounds = np.array([self._chance(block) / block.weight for block in blocks])
         threshold = threshold_for(nbytes, sizes, bounds)
         self._thresholds.add(threshold)
-        self._overflows.add(inf, self._latest_born)
+        self._overflows.add(inf)
         for block in blocks:
             if block.priority >= threshold:
                 self._evict(block)
@@ -402,7 +394,7 @@ class ReplayBuffer:
         for worst in self._unseen.overflow():
             self.evicted_bytes += worst.nbytes
             self._thresholds.add(worst.priority)
-            self._overflows.add(worst.priority, self._latest_born)
+            self._overflows.add(worst.priority)
             self._evict(worst)
 
     def _evict(self, block: StoredBlock, reason: Reason = Reason.BUFFER_FULL) -> None:

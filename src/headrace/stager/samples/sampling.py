@@ -182,21 +182,17 @@ class Thresholds:
 
     def __init__(self) -> None:
         self.count = 0
-        self._rising: deque[tuple[int, float, float]] = deque(maxlen=MOST_REMEMBERED)
+        self._rising: deque[tuple[int, float]] = deque(maxlen=MOST_REMEMBERED)
 
-    def add(self, threshold: float, at: float = -inf) -> None:
+    def add(self, threshold: float) -> None:
         while self._rising and self._rising[-1][1] >= threshold:
             self._rising.pop()
-        self._rising.append((self.count, threshold, at))
+        self._rising.append((self.count, threshold))
         self.count += 1
 
     def lowest_since(self, count: int) -> float:
         """The lowest of the thresholds that were added after the first `count`."""
         return self._rising[bisect_left(self._rising, (count, 0.0))][1] if count < self.count else inf
-
-    def lowest_after(self, time: float) -> float:
-        place = bisect_right(self._rising, time, key=lambda thinning: thinning[2])
-        return self._rising[place][1] if place < len(self._rising) else inf
 
 
 class Sieve:
