@@ -32,13 +32,14 @@ class Attach(Message):
     orphaned_gradient: int  # a gradient whose verdict it never heard, or 0
     furthest: int = -1  # the latest version that it has ever held
     pins: bool = True  # it may pin the shared memory, though not before it is told an offset
-    steps_ahead: bool = False  # it wants to hear of the mean as that arrives
+    steps_ahead: bool = False  # it has shadows, which need memory, and it hears of means
     state_bytes: Natural = 0  # of its weights and its optimizer's state
     orphaned_base: int = -1  # the version that `orphaned_gradient` builds on
     has_copy: bool = False  # see Reached, as for the next
     is_repeated: bool = False
     weights: FirstWeights = FirstWeights()
     joins: bool = False  # the user has said that it is to load the run's weights, whatever its own
+    hears_means: bool = False  # it wants to hear of the mean as that arrives
 
 
 class WantBatch(Message):
@@ -201,6 +202,7 @@ class Save(Message):
     room: int
     source: FileRef | None = None  # the checkpoint that a new trainer is to make its first weights of
     weights: WeightsKind | None = None  # for followers: only these, in place of the whole state
+    may_stream: bool = False  # see SavedSoFar
 
 
 class Saved(Message):
@@ -212,6 +214,13 @@ class Saved(Message):
     checksum: int | None  # of the whole file; None if the share was not written
 
 
+class SavedSoFar(Message):
+    """From a trainer that writes its share only as it is read. The first has `filled` at 0; Saved follows."""
+
+    saved: Saved
+    filled: Natural  # the share's bytes before this offset in the file are written
+
+
 class Load(Message):
     """Load the snapshot that lies here."""
 
@@ -219,6 +228,7 @@ class Load(Message):
     state: int
     offset: int
     nbytes: int
+    is_own: bool = False  # nobody else will read it, so the trainer is to give its pages back
 
 
 class Keep(Message):
