@@ -63,6 +63,28 @@ GB/s of CPU time in the kernel alone, one run each, on a loaded Xeon whose plain
 We guessed that page walks were most of the cost; huge pages show them to be a sixth. With 2 KB ahead, `benchmarks cutting` went from 0.90 to 1.58 GB/s for 32^3 tiles with a halo, from 0.68 to 0.99 in Fortran order,
 and from 0.58 to 0.90 for 16^2. About 0.3 ms of Python for each block of 1 MB is now nearly half of the time. **Four times is missed,** and one core cannot reach it here: sending is another copy, so even free cutting would give under 2 GB/s.
 
+### Corners in place of tables
+
+The kernel now gets only the tiles' corners, and finds their cells itself. What is the same for every block is worked out once for each array, in a `TileReader`. Rows are asked for ahead from one tile into the next.
+A Fortran tile is written in the target's order, four rows at a time, through a transposition in registers. Full bunches take the same kernel. These were made together; the rows show where each matters.
+`benchmarks cutting --steps 3`, GB/s of CPU time, one run each on the loaded Xeon:
+
+| | Tables | **Corners** | And short rows copied inline (`patches/short-rows.patch`, against a40bb33b) |
+|---|---|---|---|
+| 32^3 | 2.41 | 2.34 | 2.76 |
+| 32^3, halo 2 | 1.61 | 2.10 | 2.11 |
+| The same, Fortran order | 0.98 | 2.03 | 1.89 |
+| The same, a strided view | 1.37 | 2.24 | 2.20 |
+| 16^3 x 4 components, halo 2 | 1.72 | 2.98 | 2.83 |
+| 128^2, halo 2 | 1.71 | 3.14 | 2.78 |
+| 16^2, halo 2 | 0.83 | 1.39 | 1.46 |
+| Bunches of 1,024 x 8 | 3.01 | 3.39 | 2.70 |
+| The same, Fortran order | 1.23 | 2.65 | 2.38 |
+
+We guessed that a call of `memcpy` for each row of 80 bytes held 16^2 back, but doing without it gained nothing. Such a row touches two or three cache lines, so 1.39 GB/s of tiles reads 2.2 to 3.3 GB/s of memory, and bunches, which are plain copies, reach 3.4.
+
+A feeder also lets go of a block as soon as its link has it, and not at the answer, so that `malloc` can give the next the same pages. That gain was not measured.
+
 ## Large samples
 
 A block is at least one sample, and openPMD's meshes are by default one sample each. Indexing 256 MB in one call took 0.2 to 1.2 s

@@ -54,3 +54,29 @@ Other sizes, one 2 s window each, after those changes:
 The feeder is the limit. By `perf`, 53% of it is the kernel (17% zeroing socket pages, 10% copying), 24% is the checksum,
 which is the first to read the ring from memory, and 20% is Python. A feeder thus sends about 1.3 GB/s, and the target
 needs 73 MB/s of each. A stager and its trainer take about 0.9 CPU-s/GB, or half a core at the 586 MB/s that is needed.
+
+## The roofline
+
+The targets are now 2 times SST's speed, and 2.5 hops. A byte is passed over six times, and once more by the benchmark. In CPU-s/GB, from `perf` in one run of `stream --nodes 2` on three cores of a busy Xeon, where a plain hop took 0.57:
+
+| | Passes over the bytes | The rest of the kernel | Python and the rest |
+|---|---|---|---|
+| Rank | 0.24, into the ring, with its Python | | |
+| Feeder | 0.15 checksum, from memory; 0.08 send | 0.21, of which 0.10 zeroes socket pages | 0.23 |
+| Stager | 0.20 receive; 0.05 checksum, in the cache | 0.06 | 0.44, with its rounds |
+| Trainer | 0.22 into the batch, with its step; 0.19 comparing | | |
+| Keepers and etcd | | | 0.46 |
+| All | 1.13 | 0.27 | 1.13 |
+
+**The first two columns are 2.5 hops already.** So the target needs either no Python at all, or a pass fewer. The rank's copy is what frees the simulation, the checksums keep samples intact, and the trainer's copy is why a batch may be kept.
+The keepers' cost goes by time and not by bytes, so it is ten times smaller at the rate of eight nodes.
+
+Two more designs were tried, in turn, twice each. Neither gains enough for its price. The patch applies to a40bb33b.
+
+| | Stager | Feeder | |
+|---|---|---|---|
+| **As it is** | 0.90, 0.87 | 0.73, 0.72 | |
+| Blocks of 4 MB | 0.81, 0.80 | 0.68, 0.70 | 4% of the whole, for a coarser shuffle |
+| `SO_RCVLOWAT` at a payload's rest (`patches/wake-for-whole-payloads.patch`) | 0.84, 0.88 | 0.68, 0.73 | Within the noise |
+
+We guessed that the Python was a cost for each block, but a quarter as many blocks saved little of it. `core/_hashes.c`, which prefetches, would checksum cold blocks in 0.12 against 0.14: 1% of the whole.
