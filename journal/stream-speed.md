@@ -80,3 +80,8 @@ Two more designs were tried, in turn, twice each. Neither gains enough for its p
 | `SO_RCVLOWAT` at a payload's rest (`patches/wake-for-whole-payloads.patch`) | 0.84, 0.88 | 0.68, 0.73 | Within the noise |
 
 We guessed that the Python was a cost for each block, but a quarter as many blocks saved little of it. `core/_hashes.c`, which prefetches, would checksum cold blocks in 0.12 against 0.14: 1% of the whole.
+
+## A slice of the full stream
+
+`benchmarks/workloads/slice.toml` and `slice-large.toml` are for `goodput --workload`, and need about 128 GB. **Neither has run at its size.** One try at the same rate, in bursts of a quarter of the size, had three cores of a machine with a load of up to 93.
+It made a version every 1.3 s where 0.92 would keep up, and was still draining when its 110 s ran out. So it gave no figures, and was not judged.

@@ -28,6 +28,9 @@ Cards are named in `staging.cards`. Finding them unasked could put a run on a ne
 
 The other 90 ms are the same on both: the gradient's first slices, the last sums and the decision. With 32 MB at 400 Mbit/s, on three busy cores, they weigh more: 748 and 421 ms, or 1.78.
 
+With four nodes on those cores, 96 MB at 600 Mbit/s gave 1.83 in one run, but **16 MB at 200 Mbit/s only 1.28 and 1.51.** We guessed that one socket's buffer swallowed a link's whole share.
+`TCP_NOTSENT_LOWAT` (`patches/stripes-hoard-nothing.patch`, against a40bb33b) gave 1.24, so that is not it. More likely a link then has too few slices to divide evenly, which was not traced.
+
 ## One card
 
 A link doubles its connections, up to four, only once each has delivered 0.8 GB/s for 0.1 s with frames still queued. So a thin link sends not one new byte, and a node with many peers, which share its rate, opens no more sockets.
@@ -55,6 +58,8 @@ tries the other cards once a link has been stuck for 0.5 s, and breaks it only i
 | Down | 1.15; 1.10 | 0.75; 0.75 | 0.88; 0.88 | 1.4; 0.6 |
 | Silent | 1.13; 1.07 | 0.75; 0.76 | 0.86; 0.88 | 1.4; 1.2 |
 | A hundredth of its rate | 0.88; 1.68 | 0.75; 0.76 | 0.75; 1.0 | 7.2; 1.5 |
+
+With four nodes and 16 MB, a card that was down or silent made the longest round 1.27 to 1.48 s, where one card needs 1.09.
 
 ## What is left
 
