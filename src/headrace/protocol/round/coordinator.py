@@ -172,7 +172,7 @@ class Coordinator:
         self._rows = Rows(self.layout, self._status_of)
         self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
-        self.decided_at = self._paced_at = now
+        self.decided_at = self._paced_at = self._judge_at = now
         self.batch_s = self.like_s = 0.0  # see Assignment
         self._cycles_s: deque[float] = deque(maxlen=9)
         self._overheads_s: deque[float] = deque(maxlen=9)  # what recent rounds took beyond that
@@ -387,6 +387,7 @@ class Coordinator:
             membership.patience_s,
             membership.answer_s,
             alone=len(membership.seen) - len(left_out) <= 1
+            # I9: a relay's word alone does not make a stager the last one.
             and membership.are_gone(left_out - self._quarantined, now),
             rows_are_whole=not self._quarantine.lately(now),
             sidelined=sidelined,
@@ -482,9 +483,9 @@ class Coordinator:
         effects: list[CoordinatorEffect] = []
         if is_stuck:
             effects += self._judge_speeds(now, proven=slow_ends(planned.attempt, statuses))
-        elif self.slow_nodes.is_due(
-            self._round_s(), now
-        ):  # slices that trickle in could take many rounds' time
+        elif now >= self._judge_at and self.slow_nodes.is_due(self._round_s(), now):
+            self._judge_at = now + membership.reading_gap_s
+            # Slices that trickle in could take many rounds' time.
             effects += self._judge_speeds(now, is_held_up=True)
         if effects and not planned.needs.isdisjoint(self.slow_nodes.sidelined):
             return effects + self._step_round(PlanFailed(), now, "a stager is slow")
@@ -509,6 +510,7 @@ class Coordinator:
             return set()
         membership, longest_s = self._membership, self._config.run.lost_after_s / 2
         silent, wasted_s = planned.needs & membership.silent(now), self.round.wasted_s
+        # I18: a pause after the sums does not begin them again, or frequent ones would end no round.
         if silent and self.round.phase is RoundPhase.SUMMING and planned.copies.can_do_without(silent):
             return silent
         if wasted_s <= membership.patience_s:
