@@ -2,7 +2,7 @@
 
 **Problem.** Nobody had driven the real leader at that size. The aim was no thread over half busy at 10 versions a second, and at most 256 sockets, also at a start, a change of leader and the death of a row.
 
-`python -m benchmarks control` runs three real keepers with etcd, and puppets on the real relay trees. **The aim is missed by far.**
+`python -m benchmarks control` runs three real keepers with etcd, and puppets on the real relay trees. **The aim is missed by far,** though [the full size now starts and runs](#why-the-start-never-ended).
 
 These are single runs on 32 quiet cores. The two commits also differ by other work on the round.
 
@@ -33,7 +33,56 @@ The profiles are from 512 stagers on four cores that other work shared, so only 
 **Wrong guess.** We blamed the choice of relays for the handshakes in calm, and slowed its trials first. That changed nothing in the profile.
 
 **The profile is now flat:** surveys 15%, assignments 12%, filing entries 15%, decoding 7%, the feeders' keep rate 8%, and the rest in links and swaps. The leader handles about four statuses for each stager and round, and passes over all stagers a dozen times.
-The aim allows 24 µs for each stager and round, all told. So the relays must sum their rows up, receipts included, and tuning will not do. [That was put off before](rows-and-gaps.md), and is not built.
+The aim allows 24 µs for each stager and round, all told. So the relays must sum their rows up, receipts included, and tuning will not do. [That was put off before](rows-and-gaps.md).
+
+## Why the start never ended
+
+We had each standby log its reason for a bid. There were three, and each new term made 10,000 processes call again.
+
+| The leader was replaced because | Change |
+|---|---|
+| It said that it was deaf. Answers are counted at heartbeats, a large grid skips those for up to 4 s, and the limit was 1.5 s. Any stager that asked a standby to join then did the rest. | The limit grows with the heartbeats' spacing. |
+| One turn of its loop outlasted the standbys' 0.22 s, and timers wait for the turn. A new leader's 128 handshakes take 0.4 s. | Overdue heartbeats go out between callbacks. |
+| One callback did: arranging the grid took 0.23 s, and others at a term's start 0.3 s. With the first two changes, a run still had three needless terms. | Standbys wait longer, by 0.2 ms a stager and 0.02 ms a feeder. The next run had none. The price: a dead leader is noticed 0.18 s later at 512 stagers, and 0.57 s at 2,048. |
+
+A new leader also no longer tries further members of a row while its first two calls are under way.
+
+**A throttled leader is replaced at any size again.** Heartbeats carry the keeper's processor time, and only lateness beyond that counts. That has been tested on the machines of the protocol, and not with a throttled process in a large run.
+
+## Relays sum up their rows
+
+Above 64 stagers, a relay sends the `RowSummary` that the leader would have made, with the statuses beside it as bytes (`stager/row_reports.py`). The leader unpacks those about once a heartbeat.
+
+| Design | |
+|---|---|
+| Summaries in place of statuses | Not built. Commits, donors and the close read statuses, and two relays' sums cannot be merged. |
+| Only the parts of a status that changed | Not built. We estimated 40% of the decoding, and nothing of the passes. |
+| **Summaries beside packed statuses** | Chosen. A packed status is as if still on its way, so no guard changes. Where a summary is not of the latest statuses, the leader unpacks that row and sums it itself. |
+
+With it, relays carry event batches in their reports, assignments reuse the sharing of samples and the choice of relays, and a survey waits for the last row.
+
+These are single runs on 32 cores of an EPYC, with 14 processes for each role. The first table's runs were on another day's machine, so **the gain is not measured side by side,** nor is any change's by itself.
+
+| Stagers; feeders | Commit | The start, s | Versions a second | The leader's ms a version | Busiest thread: steady; start; new leader; dead row | Most sockets | All back after the leader's death, s |
+|---|---|---|---|---|---|---|---|
+| 512; 4,096 | Just before e446faaf | 14 | 8.0 | 95 | **0.77; 0.96; 0.81; 0.88** | 117 | 4.5 |
+| 2,048; 8,192 | The same, profiled | 24 | **3.1** | 287 | **0.89; 0.98; 0.90; 0.90** | 179 | 10.4 |
+| | 384fdafb, while the host withheld three cores on average | 36 | **1.9** | 475 | **0.91; 0.98; 0.89; 0.93** | 174 | 13.5 |
+
+**Wrong guess.** We had worked out 70 ms a version at 2,048 stagers, from what each pass costs by itself. Passes over thousands of scattered objects take several times that, and statuses were a smaller part than we had thought.
+
+| Of the leader's time at full size | |
+|---|---|
+| Reading, decrypting and decoding | 13% |
+| Rows' reports, and unpacking | 15% |
+| Assignments, half of it in sending | 12% |
+| Surveys | 9% |
+| Feeders' reports | 9% |
+| Filing segments and versions | 9% |
+| Judging speeds; the metrics; the keep rate | 6%; 6%; 3% |
+
+**The roofline.** The aim is 50 ms a version. Three reports and two assignments for each of 64 rows are 320 messages under TLS, which took about 55 ms in links alone. The ledger's part, with a receipt for each stager, took 26 ms.
+So one Python thread cannot meet it, whatever it leaves unread. It would take a level above the relays, receipts that the leader files unopened, and the feeders' tree in another process. None of those is built.
 
 ## No stand-in is a root
 

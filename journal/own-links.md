@@ -60,3 +60,57 @@ We had guessed that heavy ranks drop more in a flood. It is the other way: of th
 4. Only if that holds: at 512 nodes with a link each, what is the pace, and does bug 747 show at 10 M parameters, now that the leader is no longer overwhelmed? 64 nodes did not show it before either, so they cannot say.
 
 The third needs 64 training machines of 2 cores, three keepers and one simulation machine. The fourth needs 512.
+
+## The second visit's runs
+
+**A trainer does not keep 0.9 of its pace, so 512 nodes were not run.** Each row is one **measured** run, with the same links, faults and workloads, and 90 s at 25 M. The cluster was held for 33 minutes, which is 83 core-hours.
+Training machines had 2 cores, where the first visit's had 3, so the two visits cannot be compared closely. The commit was e3393679, or for ‡ 1233ecd2 merged with f8a56891. Both have the fix for slow links.
+
+| Parameters | Nodes | Goodput a trainer, MB/s | Over 8 calm nodes | Median gap, ms | Longest | The peer's goodput | Checks that failed |
+|---|---|---|---|---|---|---|---|
+| 1 M | 8 ‡ | 0.887 | | 585 | 651 | | |
+| | 64 | 0.724 | **0.82** | 677 | 1,192 | | **P1** |
+| 1 M, faults | 64 ‡ | 0.654 | **0.74** | 699 | 1,061 | 0.144 | |
+| | 64 | 0.615 | **0.69** | 687 | 2,008 | | |
+| 1 M, bad links for 20 s, the leader killed at 32 s | 64 | 0.578 | 0.65 | 670 | 1,772; 1,498 at the kill | | |
+| 25 M | 8 ‡ | 1.066 | | 3,884 | 4,250 | | |
+| | 64 | 0.877 | **0.82** | 4,413 | 6,120 | | |
+| 25 M, faults | 8 ‡ | 0.371 | **0.35** | 6,527 | 13,466 | | |
+| | 64 ‡ | 0.491 | **0.46** | 6,577 | 14,402 | 0.21, from two versions | **The ending** |
+| | 64 | 0.623 | **0.58** | 5,625 | 8,517 | | **The ending** |
+
+The peer had opened its streams this time, and was still tuned for 16 nodes. At 1 M it blocked a rank for 31 s. Headrace dropped no sample at a deadline, and no process had over 70 sockets.
+`benchmarks/results/own-links-2.json` has the runs.
+
+- **P1.** One step took 926 ms, or 550 less its waits for a core. The 64 ranks shared one machine, whose host took its cores away 22 times in that second, for 20 to 60 ms each. That is like [bug 824](bugs/bug-824-blocked-as-the-host-suspends.md), and no more proved.
+- **The ending.** Both times, the trainer behind the slow link was far behind at the close. It did not get the last checkpoint before the keepers exited, and raised the error that says so. The run itself closed whole. This is open.
+- **Why 25 M misses.** The slow link is now left out within 14 s. But the lossy node owned slices for 35 to 44 s, and counted for 50 to 62 s. In the first run the standbys also found the leader slow, for a reason that we did not trace, and its successor had to find both nodes again.
+- **Why 1 M misses.** In the second run, eight nodes besides the two with bad links were relieved, most for falling silent; four of the pauses fell in that window. The first third made about two thirds of the later goodput.
+- **Calm is 0.82, where it was 0.94 to 0.97.** We do not know how much of that is the missing core, and how much the code.
+
+**A mistake.** The first two runs with 8 nodes ran side by side with one secret, and the benchmark wrote no `id` in `run.toml`. Their ranks put into each other's feeders, and the checks failed both. It now writes one, and they were run again.
+
+### The bias by rank is still there
+
+These had 24 nodes, 192 feeders and 10 M parameters, side by side on different machines. Chance gives 0.027.
+
+| | Bias by rank | Of steps 0 to 3, each | Share used, of the heaviest fifth of ranks; of the others | Dropped as `ring_full` |
+|---|---|---|---|---|
+| As it is | **0.083** | 0.10, 0.18, 0.27, 0.28 | 10.3%; 7.7 to 7.8% | 0.09% |
+| A late block faces the overflows that it missed | **0.100** | 0.09, 0.15, 0.22, 0.24 | 10.2%; 6.6 to 7.7% | 0.14% |
+
+In a buffer by itself, blocks that came as a flood ended were kept nine times as often as the rest of their step, and three times with the change. On machines it did not help, so late arrival is at most a part of the cause.
+It is `patches/late-blocks-face-overflows.patch`, for 1233ecd2. The runs at e3393679 had it too.
+
+### `plan` against these runs
+
+| A version, ms | Measured median | Predicted for 800 Mbit/s | For 560 |
+|---|---|---|---|
+| 8 nodes, 1 M | 585 | 553 (-6%) | 561 (-4%) |
+| 8 nodes, 25 M | 3,884 | 3,187 (-18%) | 3,733 (-4%) |
+| 24 nodes, 10 M | 1,789 | 1,379 (-23%) | 1,712 (-4%) |
+| 64 nodes, 1 M | 677 | 570 (-16%) | 583 (-14%) |
+| 64 nodes, 25 M | 4,413 | 3,580 (-19%) | 4,575 (+4%) |
+
+One number explains most of the error: the exchange gets about 0.7 of a link's nominal speed. That was the better of two values tried on these rows. On the first visit's four calm rows, which had no part in the choice, it is off by -6%, -3%, -1% and +12%.
+`plan` itself is unchanged, since it takes a measured speed, and these caps are a tunnel's.

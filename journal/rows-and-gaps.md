@@ -12,7 +12,7 @@ And when training [stood still at full size](bugs/bug-747-standstill-at-full-siz
 
 These are four rounds of made-up statuses on a busy EPYC, with a survey after every report that asks for one, and no decoding or sending. The simulator's fingerprints did not change.
 
-The leader makes the summaries, and not the relays. It needs each node's receipt for the ledger anyway, and a row's two relays may have heard different statuses, which
+The leader makes the summaries, and not the relays ([in a large grid they now do](control.md#relays-sum-up-their-rows)). It needs each node's receipt for the ledger anyway, and a row's two relays may have heard different statuses, which
 the leader can merge by their numbers and could not merge as sums. So it still decodes every status, and still reads them all for each assignment that it sends.
 Of what is left in a survey, a quarter is the check for a majority that is behind.
 
