@@ -3,17 +3,17 @@
 from itertools import pairwise
 from types import SimpleNamespace
 
-from headrace.core.messages import Heartbeat
+from headrace.core.messages import Heartbeat, LeaderReach
 from headrace.core.records import CommitPointer
 from headrace.keeper.peers import PeerLinks
-from headrace.protocol.log.election import KeeperTicked, LeadStore
+from headrace.protocol.log.election import KeeperTicked, LeadStore, StepDown
 from headrace.protocol.log.peers import HEARTBEAT_S, HeartbeatHeard, Peers, PeersTicked
-from headrace.protocol.log.swap import SwapEnded
+from headrace.protocol.log.swap import ReadStore, SwapEnded
 from headrace.transport.loop import Loop
 from tests.protocol.test_election import LAST_HEARD, Standby
 
 
-def hear(peers, seconds, throttled, accused_by_2, busy_share=0.0):
+def hear(peers, seconds, throttled, accused_by_2, busy_share=0.0, leads=None):
     """Keeper 1 hears keepers 0 and 2, of which the throttled send every fourth heartbeat. Yields the time."""
     for beat in range(20, 20 + round(seconds / HEARTBEAT_S)):
         now = beat * HEARTBEAT_S
@@ -21,6 +21,8 @@ def hear(peers, seconds, throttled, accused_by_2, busy_share=0.0):
             if keeper not in throttled or beat % 4 == 0:
                 heartbeat = Heartbeat(keeper, False, LAST_HEARD, 0, sent_at=now, accused=accused)
                 heartbeat.worked_s = busy_share * now
+                if leads and keeper == 0:
+                    heartbeat.leads, (heartbeat.pointer, heartbeat.reach) = True, leads
                 peers.step(HeartbeatHeard(heartbeat, same_link=beat > 20), now)
         peers.step(PeersTicked(), now)
         yield now
@@ -51,6 +53,19 @@ def test_the_leader_asks_for_the_lead_of_etcd_ever_more_rarely_and_only_from_a_s
 
     assert [round(later - earlier) for earlier, later in pairwise(asked_at(0))] == [2, 4, 8, 16]
     assert not asked_at(2)
+
+
+def test_a_leader_that_was_found_slow_leaves_its_successor_alone_for_longer_in_a_large_run():
+    """On a machine that is short of cores every leader is slow, and two took turns every few seconds."""
+    deposed, pointer, reach = Standby(), CommitPointer(12, 5, 0), LeaderReach(busy_s=0.02)
+    deposed.read(LAST_HEARD)
+    deposed.step(SwapEnded(43))
+    deposed.peers.step(HeartbeatHeard(Heartbeat(0, True, pointer, 0, accused=1), same_link=False), 1.0)
+    assert StepDown in deposed.step(KeeperTicked(False, False, True, reach=reach), 1.0)
+    for now in hear(deposed.peers, 30, {0}, 0, leads=(pointer, reach)):
+        if ReadStore in deposed.step(KeeperTicked(False, False, True), now):
+            break
+    assert round(now) == 21
 
 
 def test_heartbeats_go_out_during_a_turn_of_the_loop_in_which_no_timer_fires():

@@ -58,6 +58,7 @@ MOST_KNOCKS = 2  # in a row that only the leader leaves unanswered
 STUCK_S = 1.0  # for a leader that cannot commit to notice if that has passed
 UNFIT_S = 120.0  # after leading without reaching the trainers, before a feeder or a holder is a reason again
 FIRST_RESPITE_S, LONGEST_RESPITE_S = 2.0, 3600.0
+RESPITE_MARGIN = 1000  # times the leader's `busy_s`, since a change costs a large run seconds
 LINGER_S = 1.5  # after the run has closed, to tell everybody
 LONGEST_LINGER_S = 10.0  # for a keeper that is silent, or whose copy gets no further
 TELL_S = 0.2  # for a few heartbeats to say that our copy is whole
@@ -160,9 +161,10 @@ class Respite:
     def __init__(self) -> None:
         self.until, self._seconds = float("-inf"), 0.0
 
-    def begin(self, now: float) -> None:
+    def begin(self, now: float, least_s: float = 0.0) -> None:
         is_soon = now < self.until + max(UNFIT_S, self._seconds)
         self._seconds = min(2 * self._seconds, LONGEST_RESPITE_S) if is_soon else FIRST_RESPITE_S
+        self._seconds = max(self._seconds, least_s)
         self.until = now + self._seconds
 
 
@@ -200,6 +202,7 @@ class Election:
         self._progress, self._progress_at = 0, now  # of all keepers' copies
         self._respite, self._store_respite = Respite(), Respite()
         self._slow_term: int | None = None  # the current one, if we have found its leader slow
+        self._busy_s = 0.0  # as that leader gave it
 
     def step(self, event: ElectionEvent, now: float) -> list[ElectionEffect]:
         match self.phase, event:
@@ -248,6 +251,8 @@ class Election:
             self.phase = ElectionPhase.STANDING_BY
             if tick.deaf or tick.reach.cannot_commit or tick.reach.lacks_after is not None:
                 self._unfit_at = now
+            if peers.is_accused(now):  # or it would take the lead back as soon as the next is found slow
+                self._respite.begin(now, RESPITE_MARGIN * tick.reach.busy_s)
             effects += [Notice(logging.INFO, "No longer in charge"), StepDown()]
         whole = not is_open and tick.caught_up and tick.member_is_sound
         effects.append(self._advertise(tick.deaf, whole, tick.progress, tick.reach))
@@ -269,9 +274,9 @@ class Election:
         pointer, slow = self._peers.pointer, self._peers.slow(now)
         if self._slow_term not in (None, pointer.term):
             self._slow_term = None
-            self._respite.begin(now)
+            self._respite.begin(now, RESPITE_MARGIN * self._busy_s)
         if slow == pointer.keeper and self._slow_term is None:
-            self._slow_term = pointer.term
+            self._slow_term, self._busy_s = pointer.term, self._peers.leaders_reach(now).busy_s
             return [
                 Notice(logging.WARNING, f"Keeper {slow} leads and is slow: check its link, load and disk")
             ]

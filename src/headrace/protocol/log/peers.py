@@ -168,6 +168,9 @@ class Peers:
         others = sum(self._heard[keeper][0].accused == self._accused for keeper in self.fresh(now))
         return self._accused if 1 + others >= self.copies else None
 
+    def is_accused(self, now: float) -> bool:
+        return any(self._heard[keeper][0].accused == self.index for keeper in self.fresh(now))
+
     def closes_to_open(self, now: float) -> list[int | None]:
         """What the other keepers were told to resume."""
         return [self._heard[keeper][0].resume for keeper in self.fresh(now)]
