@@ -49,6 +49,15 @@ A new leader also no longer tries further members of a row while its first two c
 
 **A throttled leader is replaced at any size again.** Heartbeats carry the keeper's processor time, and only lateness beyond that counts. That has been tested on the machines of the protocol, and not with a throttled process in a large run.
 
+On a machine that is short of cores, every leader is then slow. One that had been replaced for that began no respite, and took the lead back at once. Now it does, and a respite is at least 0.2 s a stager and 0.02 s a feeder.
+These are single runs of `topology --trainers 70` on four busy cores. None had drained when the benchmark's 90 s ran out, so each failed its checks of the ending.
+
+| | Terms | Versions a second |
+|---|---|---|
+| 05fb3a0e | 17 | 1.5 |
+| With the changes above | 11 | 1.85 |
+| And the respite | 4 | 1.9 |
+
 ## Relays sum up their rows
 
 Above 64 stagers, a relay sends the `RowSummary` that the leader would have made, with the statuses beside it as bytes (`stager/row_reports.py`). The leader unpacks those about once a heartbeat.
