@@ -10,6 +10,9 @@
 To excuse all but processor time would hide a call that sleeps. So the stopwatch goes by what the call was doing. Where it only computes, time in which it neither ran, waited for a core nor took a major fault is a freeze, less the first 50 ms.
 Code that could sleep says so with `may_sleep`, and is excused only its waits for a core.
 
+**It came back.** An outside check (seed 38) stopped a rank for 7.5 s, 3 ms into a step's first put, and the audit failed the run. There a rank counts its neighbours in `/proc/net/unix`, which had been marked `may_sleep`.
+That is most of a small put's time, and the kernel only computes in it. The mark is gone, in Python and C. The test has inotify send SIGSTOP as the file is opened.
+
 **What is left.** A freeze that lands in such code (opening, connecting to a feeder, converting a foreign argument) is in doubt, and still counts against the rank. A handler of the simulation's that sleeps inside a copy, or a minor fault that the kernel holds up for over 50 ms, passes for a freeze.
 
 **Cost.** A rank that shares its core now copies for 400 ms of its own time, so under overload its raw block is longer. Three counts are read once a millisecond during a call, where one was read at its ends. `excused_ms` in the ring and the ledger now includes freezes.

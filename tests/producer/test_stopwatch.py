@@ -203,11 +203,28 @@ out.close()
 assert not receipt.dropped, receipt
 """
 
+# A watch on /proc/net stops it as it opens a file there, to count its neighbours: in C too.
+FROZEN_AS_IT_COUNTS = """
+import ctypes, fcntl, os, signal, sys, numpy as np
+out, libc, IN_OPEN = Producer(sys.argv[1], node="node"), ctypes.CDLL(None), 0x20
+watch = libc.inotify_init()
+os.open("/proc/self/net", os.O_PATH)
+assert libc.inotify_add_watch(watch, b"/proc/self/net", IN_OPEN) >= 0
+fcntl.fcntl(watch, fcntl.F_SETOWN, os.getpid())
+fcntl.fcntl(watch, fcntl.F_SETSIG, signal.SIGSTOP)
+fcntl.fcntl(watch, fcntl.F_SETFL, os.O_ASYNC)
+receipt = out.put(0, x=np.ones(4))
+os.close(watch)
+out.close()
+assert not receipt.dropped, receipt
+"""
+
 
 @each_client
-def test_a_rank_that_is_frozen_in_a_put_drops_nothing_and_passes_the_audit(world):
+@pytest.mark.parametrize("program", [FROZEN_RANK, FROZEN_AS_IT_COUNTS], ids=["copying", "counting"])
+def test_a_rank_that_is_frozen_in_a_put_drops_nothing_and_passes_the_audit(world, program):
     world.feeder()
-    rank = world.spawn_rank(FROZEN_RANK)
+    rank = world.spawn_rank(program)
     world.until(lambda: Path(f"/proc/{rank.pid}/stat").read_text().split()[2] == "T")
     world.run_for(0.7)
     rank.send_signal(signal.SIGCONT)

@@ -85,11 +85,7 @@ void hr_heed_share(Rank *rank) {
 }
 
 static headrace_status move_to_step(Rank *rank, Put *put) {
-    if (put->is_first) {
-        hr_may_sleep(true);
-        hr_heed_share(rank);
-        hr_may_sleep(false);
-    }
+    if (put->is_first) hr_heed_share(rank);
     if (put->entry.step < rank->step) {
         TRY(hr_new_incarnation(&rank->writer));
         hr_reset_chains(&rank->chains, &rank->writer);

@@ -189,10 +189,9 @@ class Rank:
         # The arguments are good. Nothing above has changed what a later put may do.
         writer = self.writer
         writer.begin()
-        if step != self.step and self._share:
-            self._stopwatch.may_sleep()
-            self.heed_share()
         self._stopwatch.may_sleep(False)
+        if step != self.step:
+            self.heed_share()
         if self.step is not None and step < self.step:
             self.incarnation = new_id(self._random)
             self._chains = self._new_chains()

@@ -39,7 +39,7 @@ class RingShare:
         self._left_bytes = bytes_left_behind(self._run, self._node)
 
     def most_bytes(self, writer: RingWriter) -> int:
-        """For the step that begins. It may read /proc."""
+        """For the step that begins. It may read /proc, but nothing there that waits for a disk or a peer."""
         now, top = time.monotonic(), writer.extents.top
         if self._counts_ranks and (now - self._looked_at > LOOK_EVERY_S or top > self._top + MB):
             self._looked_at, self._top = now, max(top, self._top)
