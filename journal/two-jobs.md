@@ -35,6 +35,9 @@ They were refused at first: whether a member must run again is decided as a laun
 
 A member that is running as the keepers move has lost its earlier samples. To run it again each time would never end if it takes longer than a training job has, so that is done once.
 
+At first the simulation's job also asked after its own requeue. The ledger is read as after a crash, so members that were still staged ran again, and were trained on twice. To read it as live would miss the latest records.
+So `starts.json` names the keepers under which it last asked, and it asks once for each start of the training. A stop counts by its time, as an end does: only if it came after the job was submitted.
+
 ## One job
 
 The batch script's node cannot be spared, as the simulation's `srun` runs there. It now simulates, so the simulation depends on no node but its own.

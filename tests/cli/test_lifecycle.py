@@ -144,6 +144,19 @@ def test_members_with_no_training_give_their_nodes_back_once_none_is_running():
     assert story.look(SimulationExit(0)) == [NoteFinished(0), NotePause()] and not story.life.gave_up
 
 
+def test_a_stop_ends_an_ensembles_own_job_with_its_running_members():
+    story = split_ensemble(room=1)
+    story.tell(TrainingBegan([0, 1]))
+    story.look()
+    assert story.look(is_ready=False, is_stop_asked=True, after_s=100) == []
+    assert story.look(SimulationExit(0)) == [NoteFinished(0)]
+    assert story.life.stage is LaunchStage.OVER and not story.life.closing
+
+    queued = split_ensemble(room=1)
+    queued.look(is_ready=False, is_stop_asked=True)
+    assert queued.life.stage is LaunchStage.OVER and not queued.life.closing
+
+
 def test_members_fill_the_room_and_one_that_ends_after_a_stop_has_not_finished():
     story = Story(to_run=range(5), room=2)
     assert story.look() == [StartSimulation(0, 0), StartSimulation(1, 0)]

@@ -126,3 +126,26 @@ def test_an_ensemble_in_two_jobs_runs_again_the_members_whose_samples_a_requeue_
         assert state == "COMPLETED", said
     ledger = user.bring_home(keepers=1)
     assert [member.used >= SAMPLES for member in ledger.members()] == [True, True] and not ledger.audit()
+
+
+def test_an_ensembles_own_job_repeats_no_staged_member_and_ends_at_a_stop(site, tmp_path):
+    def submit(side):
+        rank = simulation(then="while out.member and not os.path.exists('go-on'): time.sleep(0.05)")
+        step = "import os; trainer.step(loss), time.sleep(2 * (not os.path.exists('hurry')))"
+        return user.submit(1, *programs(rank, training(batch=2, step=step)), "--members=3", f"--only={side}")
+
+    user, here = User(site, tmp_path, nodes=2), site.directory
+    user.edit("run.toml", "# ranks_per_member = 0", "ranks_per_member = 1")
+    user.edit("run.toml", '# stock = "steps"', 'stock = "memory"')
+    simulating, learning = submit("simulation"), submit("training")
+    until(lambda: user.status()["samples"]["offered"] == 2 * SAMPLES)
+    user.warn(simulating)
+    until(lambda: user.output(simulating).count("Starting member") >= 3)
+    (here / "hurry").touch()
+    site.run(*HEADRACE, "stop", user.directory, "--train-on-s=0")
+    (here / "go-on").touch()
+    state, said = user.await_end(simulating)
+    starts = [said.count(f"Starting member {member}") for member in range(3)]
+    assert (state, starts, said.count("Requeueing")) == ("COMPLETED", [1, 2, 0], 1), said
+    state, said = user.await_end(learning)
+    assert state == "COMPLETED", said

@@ -180,8 +180,10 @@ def ask_launchers_to_stop(run: Run) -> None:
             ) from None
 
 
-def is_stop_asked(directory: Path) -> bool:
-    return os.path.exists(directory / STOP_FILE)
+def is_stop_asked(directory: Path, since: float = 0.0) -> bool:
+    with contextlib.suppress(OSError):
+        return (directory / STOP_FILE).stat().st_mtime >= since
+    return False
 
 
 def forget_stop(run: Run) -> None:

@@ -153,7 +153,7 @@ class Lifecycle:
         elif self.stage < LaunchStage.CLOSING:
             yield from self._heed_lost_nodes(now) if self._lacks_nodes else self._heed_dead_end()
         is_late = now >= self._began_at + self._rules.roles_start_s
-        if self.stage is LaunchStage.STARTING and (seen.is_ready or is_late):
+        if self.stage is LaunchStage.STARTING and (seen.is_ready or is_late or self.is_called_off):
             self.stage = LaunchStage.SIMULATING
         if self.stage is LaunchStage.DRAINING:
             yield from self._see_to_the_drain(now)
@@ -217,6 +217,11 @@ class Lifecycle:
         return self.seen.phase in (None, Phase.RUNNING) and self.seen.status.get("phase") in (None, "running")
 
     @property
+    def is_called_off(self) -> bool:
+        """Whether a stop has ended the training for which these members wait."""
+        return self._rules.awaits_training and self.seen.is_stop_asked
+
+    @property
     def _dead_end(self) -> str:
         return self.seen.status.get("error") or dead_end(self.seen.failing, self._rules.counts)
 
@@ -257,7 +262,10 @@ class Lifecycle:
         self._told_of = gist(why)
 
     def _simulate(self, now: float) -> Iterator[LaunchEffect]:
-        if self._rules.awaits_training and not self.seen.is_ready:
+        if self.is_called_off:
+            if not self.running:
+                yield from self._end_stream("The run has been stopped")
+        elif self._rules.awaits_training and not self.seen.is_ready:
             if not self.running and now >= self._ready_at + self._rules.roles_start_s:
                 yield TellUser(WARNING, NO_TRAINING)
                 yield from self._close_early(CloseEarly())

@@ -47,18 +47,25 @@ def _read_as_crashed(source: Source) -> Ledger:
 
 
 class MemberQueue:
-    def __init__(self, run: Run, members: int) -> None:
-        """Make it before the launch's first update. It reads the ledger, if an earlier launch left notes."""
+    def __init__(self, run: Run, members: int, is_same_training: bool = False) -> None:
+        """Make it before the launch's first update. It reads the ledger, if an earlier launch left notes.
+
+        `is_same_training`: the stagers have run since the notes were checked, and still have those samples.
+        """
         self._path, self._members = run.directory / FINISHED_FILE, members
         pointer = latest_pointer(run)
         self._after_segment = pointer.segment.number if pointer and pointer.segment else 0
         noted = self._read_notes()
         self.has_succeeded = bool(noted)
         self.exited_well: set[int] = set()  # in this launch
-        self.left = left = set(range(members)) - self._confirm(run, noted)
+        self.are_notes_true = True  # unless they cannot be checked, or corrected
+        finished = set(noted) if is_same_training else self._confirm(run, noted)
+        self.left = left = set(range(members)) - finished
         # Held-out samples are only in the stagers' memory, so a launch that trains needs those members again.
         # They go first, so that there is something to evaluate on from the start.
         held_out = {member for member in run.config.training.held_out_members if member < members}
+        if is_same_training:
+            held_out -= finished
         self.to_run = sorted(left | held_out, key=lambda m: (m not in held_out, m)) if left else []
         if skipped := members - len(self.to_run):
             log.warning("%d member(s) finished earlier. To run them again, delete %s.", skipped, self._path)
@@ -86,11 +93,14 @@ class MemberQueue:
             finished = complete_members(run.config, ledger.summary, ledger.judged(), noted)
         except HeadraceError as error:
             log.warning("Every member is run again, as the ledger cannot say which have finished. %s", error)
+            self.are_notes_true = False
             return set()
         if again := len(noted) - len(finished):
             log.warning("%d member(s) ran earlier, but were not wholly trained on, and are run again.", again)
-            with contextlib.suppress(OSError):
+            try:
                 draft = self._path.with_name(f"{FINISHED_FILE}.new")
                 draft.write_text("".join(f"{member} {noted[member]}\n" for member in sorted(finished)))
                 draft.replace(self._path)
+            except OSError:
+                self.are_notes_true = False
         return finished

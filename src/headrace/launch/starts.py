@@ -29,6 +29,8 @@ class Starts(msgspec.Struct, frozen=True):
     job: str = ""  # Slurm's id, if the simulation was last run by a job of its own
     failure: str | None = None  # of that job's simulation: empty if it has finished, and None until it ends
     members: int = 0  # of that job's ensemble
+    submitted_at: float = 0.0  # that job, by the time of day. Slurm forgets it at a requeue.
+    checked_under: tuple[str, ...] = ()  # the keepers whose ledger last bore out the finished members
 
 
 def claim_simulation(directory: Path, patience_s: float = 0) -> AbstractContextManager[None]:

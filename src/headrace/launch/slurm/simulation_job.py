@@ -15,6 +15,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
+from headrace.client.exits import is_stop_asked
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run, check_settled, is_held
 from headrace.launch.closing import UNLED_S
@@ -53,17 +54,20 @@ def run_simulation_job(directory: Path, options: Options) -> None:
         if starts.before.job == allocation.id and starts.before.failure == "":
             return log.info("The simulation has finished, so this job has nothing more to do")
         job = SimulationJob(run, options, allocation, supervisor, warnings, starts)
-        starts.note(job=allocation.id, members=options.members)
+        starts.note(job=allocation.id, members=options.members, submitted_at=job.submitted_at)
         job.simulate()
-        failure, is_pause = job.lifecycle.gave_up, job.lifecycle.closing and not job.lifecycle.gave_up
+        failure, is_stopped = job.lifecycle.gave_up, job.lifecycle.is_called_off
+        is_pause = job.lifecycle.closing and not (failure or is_stopped)
         if not is_pause:
             failure = failure or next(iter(job.lifecycle.failures.values()), unheard_ranks(job.nodes.failed))
-            starts.note(failure=gist(failure))
+            starts.note(failure=gist(failure), members=0 if is_stopped else options.members)
         job.hand_over()
         if is_pause:
             return requeue(allocation, options.requeues)
         if failure:
             raise HeadraceError(failure)
+        if is_stopped:
+            return None
         if not job.has_seen_trainers:
             raise HeadraceError(
                 "The simulation has finished with no trainer running, so its samples were lost: "
@@ -92,6 +96,8 @@ class SimulationJob(JobShell):
         self.lifecycle = Lifecycle(rules, [] if options.members else [None], time.monotonic())
         self._queued_under: Sequence[str] = ()  # the keepers, which are new with each start of a training
         self._run, self.has_seen_trainers = run, False
+        has_run = starts.before.job == allocation.id
+        self.submitted_at = starts.before.submitted_at if has_run else allocation.submitted_at()
         is_open = live_status(run).get("phase") == "running"
         self.nodes, self._renew_at = self._start_nodes(is_open), 0.0
 
@@ -108,7 +114,8 @@ class SimulationJob(JobShell):
             is_ready = is_fed and bool(status.get("trainers"))
             if self._options.members and (is_ready := is_ready and status["phase"] == "running"):
                 self._queue_members()
-            self.tell(LaunchSeen(exits, is_ready=is_ready))
+            is_stopped = self._options.members > 0 and is_stop_asked(self._run.directory, self.submitted_at)
+            self.tell(LaunchSeen(exits, is_ready=is_ready, is_stop_asked=is_stopped))
 
     def hand_over(self) -> None:
         """Wait for the feeders to send what the ranks have left behind, and to sign off."""
@@ -132,7 +139,9 @@ class SimulationJob(JobShell):
 
     def _queue_members(self) -> None:
         if self._queued_under != (keepers := self._run.config.run.keepers):
-            self._queued_under, self.queue = keepers, MemberQueue(self._run, self._options.members)
+            is_same = self._starts.before.checked_under == tuple(keepers)
+            self._queued_under, self.queue = keepers, MemberQueue(self._run, self._options.members, is_same)
+            self._starts.note(checked_under=tuple(keepers) if self.queue.are_notes_true else ())
             self.tell(TrainingBegan(self.queue.to_run, self.queue.has_succeeded))
 
     def _look(self) -> dict[str, Any]:
