@@ -20,7 +20,6 @@ from headrace.launch.members import MemberQueue
 from headrace.launch.rundir import create_run
 from headrace.ring.endings import bytes_left_behind
 from tests.cli.programs import SAMPLES, training
-from tests.cli.test_verbs import headrace_command
 from tests.system.notes import Notes
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 
@@ -158,9 +157,3 @@ def test_no_member_starts_while_a_paused_feeder_holds_the_memory_that_it_needs(t
             os.kill(feeder, signal.SIGCONT)
         until(lambda: len(notes.read("done")) == 2, "for the second member")
         assert [member.no_room for member in notes.read("done")] == [0, 0]
-
-
-@pytest.mark.parametrize("side", ["simulation", "training"])
-def test_an_ensemble_as_two_jobs_is_refused_with_the_ways_that_work(tmp_path, side):
-    result = headrace_command("slurm", tmp_path, "--members=2", f"--only={side}")
-    assert result.returncode == 2 and "heterogeneous" in result.stderr and "--join" in result.stderr

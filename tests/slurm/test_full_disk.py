@@ -39,10 +39,11 @@ def test_a_start_that_finds_no_room_for_its_record_is_put_off_and_not_counted(tm
         _warnings=[],
         _lacks_room=False,
         _fewest_nodes=1,
+        queue=None,
     )
     monkeypatch.setattr("os.fsync", no_room)
-    assert not JobShell.launch_simulation(shell, run, 0) and not started
+    assert not JobShell.launch_simulation(shell, run, None, 0) and not started
     monkeypatch.undo()
-    assert JobShell.launch_simulation(shell, run, 0)
+    assert JobShell.launch_simulation(shell, run, None, 0)
     assert [child.env["HEADRACE_RESTARTS"] for child in started] == ["0"]
     assert read_starts(run).restarts == {"simulation": 1}
