@@ -11,6 +11,7 @@ import torch
 
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Standing
+from headrace.core.records import FileRef
 from headrace.follower.mailbox import MAPPED_FROM_BYTES, MOST_SPARES, Delivery, Postbox, collect, contents
 from headrace.storage import snapshot
 from headrace.trainer.state.replica import TorchReplica
@@ -81,7 +82,7 @@ def test_memory_is_used_again_but_never_while_the_program_has_any_of_it(mail):
     (postbox, programs), random, kept, rooms = mail, np.random.default_rng(0), {}, set()
     for version in range(1, 60):
         (data := postbox.allocate(MAPPED_FROM_BYTES + version))[:] = version
-        rooms.add(os.fstat(postbox._rooms[id(data)]._fd).st_ino)
+        rooms.add(os.fstat(postbox._rooms[id(data)].fd).st_ino)
         postbox.post(Delivery(version, len(data)), data)
         if random.random() < 0.7:
             delivery, fd = collect(programs)
@@ -96,3 +97,22 @@ def test_no_version_that_a_restore_may_have_undone_is_called_committed():
     standing = Standing(committed=30, restore=(20, 10))
     assert [v for v in range(40) if standing.covers(v)] == [10, *range(20, 31)]
     assert not Standing().covers(0) and Standing(0).covers(0)
+
+
+def test_a_neighbour_keeps_what_it_borrowed_and_a_late_one_gets_nothing():
+    def postbox():
+        return Postbox(*(end.detach() for end in socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)))
+
+    def loan_of(version):
+        data = owner.allocate(1000)
+        data[:] = version
+        return owner.lend(FileRef("checkpoint", version, 0, 1000), data)
+
+    owner, neighbour, further = postbox(), postbox(), postbox()
+    first = loan_of(1)
+    borrowed = neighbour.borrow(first)
+    borrowed = further.borrow(neighbour.lend(first.file, borrowed))
+    second, third = loan_of(2), loan_of(3)
+    assert first.fd != second.fd == third.fd
+    assert set(borrowed) == {1} and not borrowed.flags.writeable
+    assert neighbour.borrow(second) is None and set(neighbour.borrow(third)) == {3}

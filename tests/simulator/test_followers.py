@@ -9,7 +9,7 @@ import pytest
 from headrace.core.columns import checksum
 from headrace.core.host import AwakeClock, Receiver
 from headrace.core.layout import Member
-from headrace.core.messages import Answer, Hello, Standing, WantDonor
+from headrace.core.messages import Answer, Hello, Loan, Standing, WantDonor
 from headrace.core.records import FileRef
 from headrace.core.weight_tree import BEAT_S, SPARE_PLACES, Branch, WeightsFile
 from headrace.follower.member import PLACES, TreeMember
@@ -30,7 +30,8 @@ FOLLOWERS = 6
 class Watcher(Receiver):
     """A follower's process, but for the checkpoints that it would read. It starts again when it is killed."""
 
-    def __init__(self, network, machine, find, is_reachable=True):
+    def __init__(self, network, machine, find, is_reachable=True, lender=None):
+        self._lender = lender
         self._network, self._machine, self._find, self._is_reachable = network, machine, find, is_reachable
         self.got, self.committed, self._asked = {}, set(), []
         self._start()
@@ -43,7 +44,9 @@ class Watcher(Receiver):
         again = partial(self._network.world.after, 0.3, self._start)
         self.process = process = Process(self._network, self._machine, self._machine, again)
         allocate, look = partial(np.empty, dtype=np.uint8), partial(self._find, self)
-        self.member = TreeMember(process, "model", allocate, self._note, partial(self._later, look))
+        self.member = TreeMember(
+            process, "model", allocate, self._note, partial(self._later, look), self._lender
+        )
         address = self._network.listen(process, f"{self._machine}:0", self.member, MAX_LINKS)
         self.member.address = address if self._is_reachable else f"{self._machine}:1"
         self._later(look, 0)
@@ -209,3 +212,37 @@ def test_a_crowd_forms_a_shallow_tree_that_mends_itself(count, unreachable):
     for each in watchers[unreachable::4]:
         each.process.pause()
     all_get_the_next(15.0, [each for each in watchers if each.process.awake])
+
+
+class MachinesMemory:
+    def __init__(self, machine, is_shut):
+        self.machine, self._is_shut, self._lent = machine, is_shut, []
+
+    def lend(self, file, data):
+        self._lent.append(data)
+        return Loan(file, self.machine, len(self._lent) - 1, 0)
+
+    def borrow(self, loan):
+        assert loan.pid == self.machine
+        return None if self._is_shut else self._lent[loan.fd]
+
+
+def test_each_machine_gets_one_copy_unless_its_followers_cannot_map_each_others_memory():
+    network = Network(world := World(0, trace=False), 1e-3)
+    root, memories = Root(network), [MachinesMemory(1 + n, is_shut=n == 3) for n in range(6)]
+    watchers = [
+        Watcher(network, f"desk-{n}", lambda w, _: w.member.join(root.member), lender=memories[n % 6])
+        for n in range(48)
+    ]
+
+    def copies_of_the_next():
+        for _ in range(12):
+            version = root.publish()
+            world.run(1.5)
+        assert all(each.version == version and each.got.items() <= root.files.items() for each in watchers)
+        return [len({id(each.member.whole.data) for each in watchers[n::6]}) for n in range(6)]
+
+    assert copies_of_the_next() == [1, 1, 1, 8, 1, 1]
+    strike(world, Random(0), watchers, 3.0, 0.2)
+    copies = copies_of_the_next()
+    assert copies.pop(3) == 8 and max(copies) <= 2  # one that avoids a silent parent leaves its neighbours

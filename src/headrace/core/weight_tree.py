@@ -4,6 +4,9 @@ A parent sends each child one version's file at a time, in chunks, as it gets th
 finished is sent the newest, so a slow one skips versions, and holds up only its own children. A parent whose
 places are taken redirects a newcomer to its smallest branch. Either end hangs up on the other's silence.
 
+A parent sends all newcomers from one machine the same way, so they gather below its first follower. Those
+*neighbours* have places of their own, and are lent the whole file's memory in place of its chunks.
+
 A follower that loses its parent drops its children, and all ask the stager again. So only a process with no
 children ever looks for a place, and no circle can form. `Branch` is the parent's side; follower/member.py has
 the child's.
@@ -12,15 +15,26 @@ the child's.
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import Protocol
 
 from headrace.core.chunks import chunk_at, chunk_bytes
 from headrace.core.columns import Bytes, checksum
 from headrace.core.host import Link, Receiver
-from headrace.core.messages import FileChunk, Follow, Following, Message, Redirect, Standing, Unavailable
+from headrace.core.messages import (
+    FileChunk,
+    Follow,
+    Following,
+    Loan,
+    Message,
+    Redirect,
+    Standing,
+    Unavailable,
+)
 from headrace.core.records import FileRef
 
 BEAT_S, SILENT_S = 0.2, 1.0
 SPARE_PLACES = 4  # for followers that cannot reach any child, as when that is behind a firewall
+MOST_WAYS = 4096  # machines whose way down a parent remembers
 WINDOW_CHUNKS = 8
 THREADS_FROM_BYTES = 8 << 20
 
@@ -37,6 +51,15 @@ class WeightsFile:
     @property
     def version(self) -> int:
         return self.file.number
+
+
+class Lender(Protocol):
+    """Memory that followers on one machine share: see follower/mailbox.py."""
+
+    machine: int
+
+    def lend(self, file: FileRef, data: Bytes) -> Loan: ...
+    def borrow(self, loan: Loan) -> Bytes | None: ...
 
 
 class Pulse:
@@ -58,6 +81,7 @@ class _Offshoot:
     address: str
     pulse: Pulse
     has: int  # the latest version that it holds, or is being sent
+    is_neighbour: bool
     followers: int = 1
     sending: WeightsFile | None = None
     sent: int = 0
@@ -66,13 +90,14 @@ class _Offshoot:
 
 
 class Branch(Receiver):
-    def __init__(self, clock: Callable[[], float], places: int) -> None:
+    def __init__(self, clock: Callable[[], float], places: int, lender: Lender | None = None) -> None:
         """It takes children while it has a `standing`."""
-        self._clock, self._places = clock, places
+        self._clock, self._places, self._lender = clock, places, lender
         self.standing: Standing | None = None
         self.newest: WeightsFile | None = None
         self.transfers_s: deque[float] = deque(maxlen=3)  # what the last few took
         self._children: dict[Link, _Offshoot] = {}
+        self._ways: dict[int, str] = {}  # by machine: the child that has its followers, or is the first
         self._beat_at = 0.0
 
     @property
@@ -126,24 +151,40 @@ class Branch(Receiver):
     def _admit(self, link: Link, follow: Follow) -> None:
         for former in [each for each, child in self._children.items() if child.address == follow.address]:
             self.on_down(former)
-        reachable = [child for child in self._children.values() if child.address not in follow.avoid]
-        if self.standing and len(self._children) < self._places + SPARE_PLACES * (not reachable):
-            link.receiver = self
-            self._children[link] = child = _Offshoot(follow.address, Pulse(link, self._clock), follow.has)
+        is_neighbour = self._lender is not None and 0 != follow.machine == self._lender.machine
+        rivals = [child for child in self._children.values() if child.is_neighbour == is_neighbour]
+        reachable = [child for child in rivals if child.address not in follow.avoid]
+        known = [child for child in reachable if child.address == self._ways.get(follow.machine)]
+        if self.standing and not known and len(rivals) < self._places + SPARE_PLACES * (not reachable):
+            link.receiver, pulse = self, Pulse(link, self._clock)
+            self._children[link] = child = _Offshoot(follow.address, pulse, follow.has, is_neighbour)
+            self._note_way(follow.machine, child)
             link.send(self.standing)
             return self._feed(link, child)
-        if smallest := min(reachable, key=lambda each: each.followers, default=None):
+        if smallest := min(known or reachable, key=lambda each: each.followers, default=None):
             smallest.followers += 1
+            self._note_way(follow.machine, smallest)
         link.send(Redirect(smallest.address) if smallest else Unavailable())
         link.finish()
+
+    def _note_way(self, machine: int, child: _Offshoot) -> None:
+        if machine and not child.is_neighbour:
+            self._ways[machine] = child.address
+        if len(self._ways) > MOST_WAYS:
+            del self._ways[next(iter(self._ways))]
 
     def _feed(self, link: Link, child: _Offshoot) -> None:
         newest, restored_at = self.newest, self.standing.restore[0] if self.standing else 0
         # What came before a restore or a retrain may be undone, and even of another model.
         if child.sending is None and newest and newest.version > max(child.has, restored_at - 1):
+            if child.is_neighbour and newest.filled < newest.file.nbytes:
+                return
             child.sending, child.has, child.began_at = newest, newest.version, self._clock()
             child.sent = child.taken = 0
-            if newest.file.nbytes >= THREADS_FROM_BYTES:
+            if child.is_neighbour and self._lender:
+                child.sent = newest.filled
+                link.send(self._lender.lend(newest.file, newest.data))
+            elif newest.file.nbytes >= THREADS_FROM_BYTES:
                 link.use_threads()
         if (sending := child.sending) is None:
             return

@@ -5,6 +5,9 @@ both ends, and takes back what the program has not read. So only the newest wait
 
 New memory costs more than all the rest of a transfer, so it is used again. Each descriptor that is sent holds
 a shared lock on the file, which the kernel lifts once no process has it open or mapped.
+
+Another follower on the machine opens the same memory through /proc, and locks it likewise. It may come after
+the owner has given up on it. So the memory ends in a stamp, which changes, under the lock, with each new use.
 """
 
 import fcntl
@@ -14,16 +17,20 @@ import socket
 import weakref
 from collections import deque
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 import numpy as np
+import xxhash
 
 from headrace.core.columns import Bytes
-from headrace.core.messages import Standing
+from headrace.core.messages import Loan, Standing
+from headrace.core.records import FileRef
 
 MOST_BYTES = 1 << 16  # of a message
 GRAIN_BYTES = 1 << 16  # of a room, since files differ by a few bytes
 MOST_SPARES = 2
+ROOM_NAME, STAMP_BYTES = "headrace-weights", 7
 MAPPED_FROM_BYTES = 4 << 20  # a smaller file is copied, so that keeping thousands takes no descriptors
 
 
@@ -38,25 +45,46 @@ class Delivery(msgspec.Struct):
 
 
 class _Room:
-    def __init__(self, nbytes: int) -> None:
-        self._fd = os.memfd_create("headrace-weights")
-        weakref.finalize(self, os.close, self._fd)
-        os.ftruncate(self._fd, nbytes)
-        self.memory = mmap.mmap(self._fd, nbytes)
+    def __init__(self, fd: int, new_bytes: int = 0) -> None:
+        """It takes the descriptor over. Without `new_bytes` that is another's memory, which it only reads."""
+        self.fd = fd
+        weakref.finalize(self, os.close, fd)
+        if new_bytes:
+            os.ftruncate(fd, new_bytes)
+            self.memory = mmap.mmap(fd, new_bytes)
+            self.renew()
+        else:
+            fcntl.flock(fd, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            self.memory = mmap.mmap(fd, 0, access=mmap.ACCESS_READ)
+
+    @property
+    def stamp(self) -> int:
+        return int.from_bytes(self.memory[-STAMP_BYTES:])
 
     def lend(self) -> int:
-        fd = os.open(f"/proc/self/fd/{self._fd}", os.O_RDONLY)
+        fd = os.open(f"/proc/self/fd/{self.fd}", os.O_RDONLY)
         fcntl.flock(fd, fcntl.LOCK_SH)
         return fd
 
-    @property
-    def is_lent(self) -> bool:
+    def renew(self) -> bool:
+        """For another file, unless somebody still has this one."""
         try:
-            fcntl.flock(self._fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(self.fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            return True
-        fcntl.flock(self._fd, fcntl.LOCK_UN)
-        return False
+            return False
+        self.memory[-STAMP_BYTES:] = os.urandom(STAMP_BYTES)
+        fcntl.flock(self.fd, fcntl.LOCK_UN)
+        return True
+
+
+def _machine() -> int:
+    """As in Follow. A container, and each user, counts as a machine."""
+    try:
+        spaces = [os.readlink(f"/proc/self/ns/{kind}") for kind in ("pid", "user", "net")]
+        boot = Path("/proc/sys/kernel/random/boot_id").read_text()
+    except OSError:
+        return 0
+    return xxhash.xxh3_64_intdigest(f"{boot} {spaces} {os.geteuid()}".encode()) >> 8
 
 
 class Postbox:
@@ -64,18 +92,37 @@ class Postbox:
         self._own, self._programs = socket.socket(fileno=own_fd), socket.socket(fileno=programs_fd)
         self._rooms: dict[int, _Room] = {}  # by the id of each array that is alive
         self._spares: deque[_Room] = deque(maxlen=MOST_SPARES)
+        self.machine = _machine()
 
     def allocate(self, nbytes: int) -> Bytes:
         """Any thread may call it."""
-        room_bytes = nbytes + -nbytes % GRAIN_BYTES
-        room = self._spare(room_bytes) or _Room(room_bytes)
+        room_bytes = -(-(nbytes + STAMP_BYTES) // GRAIN_BYTES) * GRAIN_BYTES
+        room = self._spare(room_bytes) or _Room(os.memfd_create(ROOM_NAME), room_bytes)
         data = np.frombuffer(room.memory, np.uint8, nbytes)
         self._rooms[id(data)] = room
         weakref.finalize(data, lambda key: self._spares.append(self._rooms.pop(key)), id(data))
         return data
 
+    def lend(self, file: FileRef, data: Bytes) -> Loan:
+        """It holds for as long as `data` is alive."""
+        room = self._rooms[id(data)]
+        return Loan(file, os.getpid(), room.fd, room.stamp)
+
+    def borrow(self, loan: Loan) -> Bytes | None:
+        """None if that memory is out of reach, or no longer has the file."""
+        path = f"/proc/{loan.pid}/fd/{loan.fd}"
+        with suppress(OSError, ValueError):
+            if os.readlink(path).startswith(f"/memfd:{ROOM_NAME}"):
+                room = _Room(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+                if room.stamp == loan.stamp:
+                    data = np.frombuffer(room.memory, np.uint8, loan.file.nbytes)
+                    self._rooms[id(data)] = room
+                    weakref.finalize(data, self._rooms.pop, id(data))
+                    return data
+        return None
+
     def post(self, delivery: Delivery, data: Bytes | None) -> None:
-        """`data` is what `allocate` gave, and must not change any more."""
+        """`data` is what `allocate` or `borrow` gave, and must not change any more."""
         fds = [] if data is None else [self._rooms[id(data)].lend()]
         with suppress(BlockingIOError):
             self._programs.recv(MOST_BYTES, socket.MSG_DONTWAIT)  # the kernel closes its descriptor
@@ -87,7 +134,7 @@ class Postbox:
         with suppress(IndexError):  # another thread took the last
             for _ in range(len(self._spares)):
                 room = self._spares.popleft()
-                if len(room.memory) == nbytes and not room.is_lent:
+                if len(room.memory) == nbytes and room.renew():
                     return room
                 self._spares.append(room)
         return None

@@ -9,12 +9,13 @@ from headrace.core.chunks import MAX_FILE_BYTES, chunk_at
 from headrace.core.columns import Bytes
 from headrace.core.host import AwakeClock, Host, Link, Receiver
 from headrace.core.layout import Member
-from headrace.core.messages import FileChunk, Follow, Following, Hello, Message, Redirect, Standing
+from headrace.core.messages import FileChunk, Follow, Following, Hello, Loan, Message, Redirect, Standing
 from headrace.core.messages.following import MOST_AVOIDED
 from headrace.core.messages.trainers import WeightsKind
-from headrace.core.weight_tree import BEAT_S, SILENT_S, THREADS_FROM_BYTES, Branch, Pulse, WeightsFile
+from headrace.core.weight_tree import BEAT_S, SILENT_S, THREADS_FROM_BYTES, Branch, Lender, Pulse, WeightsFile
 
 PLACES = 2
+MOST_FAILED_LOANS = 2  # in a row, before it asks for chunks. One may only have come too late.
 
 
 class TreeMember(Receiver):
@@ -31,12 +32,14 @@ class TreeMember(Receiver):
         allocate: Callable[[int], Bytes],
         on_news: Callable[[], None],
         on_lost: Callable[[int], None],
+        lender: Lender | None = None,
     ) -> None:
         self._host, self._kind, self._allocate = host, kind, allocate
         self._on_news, self._on_lost = on_news, on_lost
         self._clock = AwakeClock(host, 2 * BEAT_S)
         self.address = ""
-        self.branch = Branch(self._clock, PLACES)
+        self._lender, self._failed_loans = lender, 0
+        self.branch = Branch(self._clock, PLACES, lender)
         self.whole: WeightsFile | None = None
         self.standing = Standing()  # as last heard
         self.placed_at = float("-inf")  # when that was
@@ -79,6 +82,8 @@ class TreeMember(Receiver):
             case FileChunk() if self._take(message, payload):
                 if message.file.nbytes >= THREADS_FROM_BYTES:
                     link.use_threads()
+            case Loan() if self._borrow(message):
+                self._on_news()
             case Redirect(address) if address and not self.branch.standing:
                 link.close()
                 self._ask(address)
@@ -94,8 +99,20 @@ class TreeMember(Receiver):
         link = self._host.dial(address, self, bulk=True)
         if address == self._root.address:
             link.send(Hello(0, self._root.id, "follow"))
-        link.send(Follow(self._kind, self.address, self.whole.version if self.whole else -1, [*self._avoid]))
+        has = self.whole.version if self.whole else -1
+        machine = self._lender.machine if self._lender and self._failed_loans < MOST_FAILED_LOANS else 0
+        link.send(Follow(self._kind, self.address, has, [*self._avoid], machine))
         self._parent = link, address, Pulse(link, self._clock)
+
+    def _borrow(self, loan: Loan) -> bool:
+        data = self._lender.borrow(loan) if self._lender and self._arriving is None else None
+        if data is None:
+            self._failed_loans += 1
+            return False
+        self.whole, self._failed_loans = WeightsFile(loan.file, data, len(data)), 0
+        self._answer(self.whole)
+        self.branch.offer(self.whole)
+        return True
 
     def _take(self, chunk: FileChunk, payload: Bytes) -> bool:
         arriving = self._arriving

@@ -29,7 +29,7 @@ from headrace.transport.host import RealHost, own_address
 from headrace.transport.keepers import ask
 from headrace.transport.machine import dump_no_memory
 
-MAX_LINKS = PLACES + SPARE_PLACES + 10  # the rest are newcomers, on their way further down
+MAX_LINKS = 2 * (PLACES + SPARE_PLACES) + 4  # the rest are newcomers, on their way further down
 REPLY_S, LOOK_EVERY_S = 1.5, 0.5
 CHECKPOINT_AFTER_S = 3.0  # with no stager. Sooner, a crowd would compete with the trainers that restore it.
 WARN_AFTER_S = 10.0
@@ -55,7 +55,7 @@ class FollowerService:
         self._delivery = Delivery()
         self._data: Bytes | None = None
         self.host = RealHost(run)
-        self._member = TreeMember(self.host, kind, postbox.allocate, self._on_news, self._on_lost)
+        self._member = TreeMember(self.host, kind, postbox.allocate, self._on_news, self._on_lost, postbox)
         self._began_at = self.host.now()
         self._is_looking = False
         self._look(0)

@@ -8,6 +8,7 @@ from headrace.core.bounds import Int31, Name, Natural
 from headrace.core.measures import Means
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.trainers import BatchRef, WeightsKind
+from headrace.core.records import FileRef
 
 MOST_AVOIDED = 8
 
@@ -26,6 +27,16 @@ class Follow(Message):
     address: Name  # at which the sender takes children of its own
     has: int  # the version that it could pass on, or -1
     avoid: Annotated[list[Name], Meta(max_length=MOST_AVOIDED)]  # followers that it could not reach
+    machine: Natural = 0  # the same for followers that can map each other's memory; 0 if it cannot
+
+
+class Loan(Message):
+    """In place of its chunks, to a child on the same machine: where a whole file lies."""
+
+    file: FileRef
+    pid: Int31
+    fd: Int31
+    stamp: Natural  # which that memory has until it is used again
 
 
 class Following(Message):
