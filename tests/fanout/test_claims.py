@@ -47,18 +47,19 @@ class PlayedRun:
         self.number, self.keep_rate, self.from_step = number, keep_rate, from_step
         self.sends = self.files = True
         self.phase, self.rows, self.counts, self.delivered = Phase.RUNNING, [], Counter(), defaultdict(set)
-        self.dead_feeders = set()
+        self.dead_feeders, self.blocks, self.random = set(), 0, Random(number)
 
     def hear(self, durable):
         news = FeederAssignment(1, [], 0.25, self.phase, self.keep_rate, None, [], 4, [], durable)
         self.feeder._hear(news)
 
-    def work(self):
+    def work(self, blocks=np.inf):
         feeder = self.feeder
         feeder._read()
-        while self.sends and feeder._backlog.load:
-            if block := feeder._backlog.cut(0.5, 4):
+        while self.sends and feeder._backlog.load and (blocks := blocks - 1) >= 0:
+            if block := feeder._backlog.cut(self.random.random(), 4):
                 self.receive(block)
+                self.blocks += 1
                 block.put.answered(block, 99, taken=True)
         if self.files:
             feeder._event_buffer.resend(0)
@@ -139,7 +140,7 @@ class Node:
             self.claims.join(run.number) if run.number else RingReader(self.buffer)
         )
 
-    def advance(self, steps=1):
+    def advance(self, steps=1, blocks=np.inf):
         for _ in range(steps):
             self.receipts += [
                 self.rank.put(self.step, kind, {"x": values(self.step, kind)}) for kind in KINDS
@@ -148,7 +149,7 @@ class Node:
             for _ in range(2):
                 self.now += 0.5
                 for run in self.random.sample(self.runs, len(self.runs)):
-                    run.work()
+                    run.work(blocks)
                 if self.claims:
                     share_out(self.claims, {run.feeder: run.source for run in self.runs}, self.now, False)
 
@@ -218,6 +219,19 @@ def test_after_an_outage_of_the_feeder_the_first_run_to_catch_up_does_not_cut_th
     node.advance(3)
     one, other = node.finish()
     assert one == other and not total(one)["lagged"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_runs_that_a_slow_feeder_holds_up_alike_do_not_lag_but_one_that_stops_sending_does(seed):
+    node = Node(seed, steps_of_room=24, slots=512)
+    runs = [node.attach(), node.attach()]
+    node.advance(100, blocks=1)
+    assert any("ring_full" in receipt.dropped for receipt in node.receipts)
+    assert [run.counts["dropped/lagged"] for run in runs] == [0, 0]
+    runs[1].sends, sent = False, runs[0].blocks
+    node.advance(100, blocks=1)
+    assert runs[0].blocks == sent + 200  # it had one at every turn
+    assert [total(fates)["lagged"] > 0 for fates in node.finish()] == [False, True]
 
 
 def test_an_heir_never_sends_a_put_that_its_run_passed_over():

@@ -62,6 +62,9 @@ class Backlog:
     def bytes_put_before(self, time: float) -> int:
         return sum(put.unsent_bytes for put in self._puts if put.put_at < time)
 
+    def load_in(self, ring: RingReader) -> int:
+        return sum(_load(put) for put in self._puts if put.reader is ring)
+
     def drop(self, reason: Reason, put_before: float = float("inf"), ring: RingReader | None = None) -> None:
         """All the unsent samples, or only those that are so old, or only those in one ring."""
         doomed = dict.fromkeys(p for p in self._puts if p.put_at < put_before and ring in (None, p.reader))

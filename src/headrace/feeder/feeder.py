@@ -90,11 +90,20 @@ class Feeder:
         """Whether its keepers have spoken lately."""
         return bool(self._news) and self._host.now() - self._heard_at < self._config.run.lost_after_s
 
-    def give_way(self, source: RingSource, put_before: float) -> None:
-        """The run lags on a ring that others need, and loses its claim on so old a part of it."""
-        source.stop_awaiting_news()
+    def load_in(self, source: RingSource) -> int:
+        """What it has yet to send of that ring, as in Backlog."""
         self._read()
-        self._backlog.drop(Reason.LAGGED, put_before, source.reader)
+        return self._backlog.load_in(source.reader)
+
+    def give_way(self, source: RingSource, put_before: float, fair_load: int) -> None:
+        """The run lags on a ring that others need, and loses its claim on so old a part of it.
+
+        It keeps its unsent samples if they are within `fair_load`.
+        """
+        source.stop_awaiting_news()
+        if self.load_in(source) > fair_load:
+            source.lagged_to = max(source.lagged_to, put_before)
+            self._backlog.drop(Reason.LAGGED, put_before, source.reader)
         self._sender.cut_off(source.reader, put_before)
         if self._event_buffer.full or self._event_buffer.signed_off:
             source.pass_over()

@@ -34,6 +34,7 @@ log = logging.getLogger(__name__)
 TICK_S = 0.05
 LOOK_S, LOOKS_PER_S = 0.5, 100  # at the shared file system: by one feeder, and by all of a run's together
 SEND_S, FILE_S = 5.0, 2.0  # that an outlet has to send what it holds once the stream ends, and to file that
+LAG_RATIO = 2  # of what a run that lags has left to send of a ring, to the least that any has
 MOST_LEFT_RINGS = 256  # of ranks that have gone, whose records wait for one run's keepers
 
 
@@ -245,10 +246,23 @@ class Outlets:
 
 
 def share_out(claims: RingClaims, sources: dict[Feeder, RingSource], now: float, is_replaced: bool) -> None:
-    """Take their claims from the runs that lag on one ring."""
-    laggards = claims.laggards(now, is_replaced)
+    """Take their claims from the runs that lag on one ring.
+
+    A feeder that is short of time or bandwidth is behind with every run, and each finishes other puts first.
+    That is no lag: a run must also have far more left to send than another that wants samples.
+    """
+    if not (laggards := claims.laggards(now, is_replaced)):
+        return
+    fair_load = LAG_RATIO * _least_load(sources, claims.oldest_put_at)
     for feeder, source in sources.items():
         if (put_before := laggards.get(source.reader)) is not None:
-            feeder.give_way(source, put_before)
+            feeder.give_way(source, put_before, fair_load)
             if claims.free_slots(source.reader, put_before):
                 source.note_unfiled()
+
+
+def _least_load(sources: dict[Feeder, RingSource], oldest_put_at: float) -> int:
+    """Among the runs that want samples. One that has less only because it gave way does not count."""
+    wanting = {f: s for f, s in sources.items() if s.reader.is_heard and not s.reader.stopped}
+    since = max(oldest_put_at, min((source.lagged_to for source in wanting.values()), default=0.0))
+    return min((f.load_in(source) for f, source in wanting.items() if source.lagged_to <= since), default=0)

@@ -73,6 +73,7 @@ class RingSource:
         self.hung_up = False  # set by whoever sees the rank's socket close
         self.has_gone: Callable[[], bool] = lambda: False  # looks at that socket, ahead of its turn
         self.blocked_ms = self._unexcused_ms = 0.0  # the longest steps that are written down
+        self.lagged_to = 0.0  # what was put before this time, and not sent, was dropped for another run
         self.ended = False  # nothing more will be read
         self._windows = Windows(backlog, config, Holdout(config))
         self._stopped = False

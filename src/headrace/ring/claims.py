@@ -70,6 +70,11 @@ class RingClaims:
     def is_shared(self) -> bool:
         return len(self._readers) > 1
 
+    @property
+    def oldest_put_at(self) -> float:
+        """Of the entries whose data some run still needs."""
+        return next((entry.put_at for entry in self._with_data.values()), inf)
+
     def join(self, run_id: int) -> RingReader:
         """A reader for an attached run. It begins with the next step, unless nothing has been read yet."""
         self.catch_up()
