@@ -41,6 +41,14 @@ def test_two_cards_carry_a_large_models_round_as_one_of_twice_the_rate_does_with
     assert predict(two, SMALL, Network(1e8, 0)).round_ms == predict(Config(), SMALL, Network(1e8, 0)).round_ms
 
 
+def test_attached_runs_share_the_feeders_links_and_add_to_their_sockets_and_memory():
+    job, thin = replace(SMALL, feeders=1, step_bytes=1e8, compute_s=0.05, parameters=1000), Network(1e7, 0)
+    one, four = (predict(Config(), replace(job, runs=runs), thin) for runs in (1, 4))
+    assert (one.goodput_mb_s, four.goodput_mb_s, four.limit) == (10, 2.5, "the feeders' links")
+    assert four.memory_mb["simulation"] > one.memory_mb["simulation"]
+    assert four.sockets.pop("feeder") > 2 * one.sockets.pop("feeder") and four.sockets == one.sockets
+
+
 def test_bfloat16_shortens_a_round_and_latency_lengthens_it():
     halved = parse_config(b'training.wire_dtype = "bfloat16"')
     job, slow = replace(SMALL, compute_s=0.05), Network(1e8, 1e-4)

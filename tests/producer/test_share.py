@@ -1,5 +1,6 @@
 """A node's rings together stay within its memory setting, with no help from a feeder (bugs 805 and 820)."""
 
+import mmap
 import socket
 
 import numpy as np
@@ -7,6 +8,7 @@ import pytest
 
 from headrace.ring.endings import forget_bytes, leave_bytes
 from headrace.ring.handover import list_signs, socket_address
+from headrace.ring.layout import RUN_ID, AttachedMarks, Geometry
 from headrace.transport.machine import RANKS_VARIABLES
 from tests.producer.rig import _rings, each_client
 
@@ -55,6 +57,24 @@ def test_a_ring_that_is_filled_in_every_step_still_shrinks_to_its_share(make_wor
         kept.append(receipt.kept)
         world.until(lambda receipt=receipt: receipt.staged)
     assert max(kept[1:]) <= 32
+
+
+@pytest.mark.parametrize(("setting", "less_mb"), [(SETTING, 3), ("[simulation]\nring_mb = 60\n", 0)])
+def test_the_marks_of_attached_runs_come_out_of_the_memory_setting_but_not_of_the_rings(
+    make_world, setting, less_mb
+):
+    def kept_mb(attached):
+        others = _rings()
+        with world.producer(attached) as out:
+            [path] = [path for inode, path in _rings().items() if inode not in others]
+            with path.open("r+b") as file:
+                memory = mmap.mmap(file.fileno(), Geometry().data_at)
+            for number in range(attached):
+                AttachedMarks(memory, Geometry(), 6 - number).header[RUN_ID] = 1 + number
+            return sum(out.put(step, x=np.ones((1, MB), "u1")).kept for step in range(70))
+
+    world = make_world(setting)
+    assert kept_mb(0) - kept_mb(3) == less_mb
 
 
 def test_a_forged_sign_takes_nothing_from_a_rank(make_world):

@@ -68,7 +68,7 @@ static int64_t within_address_space(int64_t bytes, const Settings *settings) {
 }
 
 static int64_t share_of(const Share *share, int64_t ranks) {
-    return MAX(MB, share->for_rings_bytes / ranks - TABLES_BYTES);
+    return MAX(MB, share->for_rings_bytes / ranks - TABLES_BYTES - share->marks_bytes);
 }
 
 void hr_start_share(Share *share, const Settings *settings, const Handover *handover) {
@@ -99,8 +99,15 @@ void hr_read_notes(Share *share, const Settings *settings) {
         share->left_bytes = hr_sum_bytes_left_behind(settings);
 }
 
+static void count_marks(Share *share, const Ring *ring) {
+    share->marks_bytes = 0;
+    for (int n = 0; n < MOST_ATTACHED; n++) share->marks_bytes += load(ring->attached[n]) ? MARKS_BYTES : 0;
+    if (share->marks_bytes && share->for_rings_bytes) share->bytes = MIN(share->bytes, share_of(share, share->ranks));
+}
+
 int64_t hr_most_bytes(Share *share, const Settings *settings, const Writer *writer) {
     int64_t top = writer->extents.top;
+    count_marks(share, writer->ring);
     bool is_stale = !share->looked_at || now_s() - share->looked_at > LOOK_EVERY_S;
     if (share->counts_ranks && (is_stale || top > share->top + MB)) {
         share->looked_at = now_s();

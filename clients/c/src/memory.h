@@ -7,6 +7,7 @@ typedef struct {
     const Handover *handover;
     int64_t bytes;                   /* the most data that this rank's ring may hold, beside its tables */
     int64_t mappable_bytes, for_rings_bytes;
+    int64_t marks_bytes;             /* of attached runs */
     int64_t ranks;                   /* on the node, as far as is known */
     bool counts_ranks;               /* since no launcher has said how many there are */
     double looked_at;

@@ -11,7 +11,7 @@
 #define RING_MAGIC "HEADRNG7" /* a new one for every change of layout */
 #define OTHER_SETTINGS 1      /* in `refused`, where otherwise the feeder's magic would be */
 enum { SLOTS = 8192, NAMES_BYTES = 1084 << 10, NO_SLOT = -1, PAGE_BYTES = 4096, SHOWN_UNOPENED = 119 };
-enum { ATTACHED_BYTES = (64 << 10) + 7 * 16 * 8 * SLOTS };
+enum { MOST_ATTACHED = 7, MARKS_BYTES = 16 * 8 * SLOTS };
 typedef enum { OPEN_ENTRY = 1, PUT_ENTRY, CHUNK_ENTRY, TALLY_ENTRY } EntryType;
 typedef enum { CUT_DEADLINE, CUT_RING_FULL, CUT_RUN_ENDED } CutReason;
 
@@ -47,7 +47,8 @@ typedef struct {
     _Alignas(PAGE_BYTES) Word queue[SLOTS];
     Slot table[SLOTS];
     char names[NAMES_BYTES];
-    char attached[ATTACHED_BYTES]; /* the feeder's marks for attached runs; no memory until there is one */
+    Word attached[128][64];                 /* the feeder's header for each attached run begins with its id */
+    char marks[MOST_ATTACHED][MARKS_BYTES]; /* no memory until there is such a run */
     char data[];
 } Ring;
 

@@ -106,6 +106,9 @@ def plan(
     trainers_per_node: Annotated[int, Option(min=1, help="They share a stager.")] = 1,
     team: Annotated[int, Option(min=1, help="Make each trainer a team of this many processes.")] = 1,
     gpu: Annotated[bool, Option("--gpu", help="Each process has its weights on a GPU of its own.")] = False,
+    attached: Annotated[
+        int, Option(min=0, max=7, help="Further runs like this one, on the same simulation.")
+    ] = 0,
     parameters: Annotated[int, Option(min=1, max=10**10)] = 1_000_000,
     batch: Annotated[int, Option(min=1, help="For each process; a team divides its rows among all.")] = 128,
     compute_ms: Annotated[float, Option(min=0, help="For one batch.")] = 50,
@@ -134,7 +137,9 @@ def plan(
     stream = feeders, ranks, step_mb * 1e6, step_s, sample_kb * 1e3
     job = Job(*stream, trainers, parameters, batch, compute_ms / 1e3, layers, step_ahead, node_gb * 1e9)
     pairing = {"targets": targets, "target_after": target_after} if target_after else {}
-    job = msgspec.structs.replace(job, is_whole=not ready_cut, matches_ids=match_id, **pairing)
+    job = msgspec.structs.replace(
+        job, is_whole=not ready_cut, matches_ids=match_id, runs=1 + attached, **pairing
+    )
     job = msgspec.structs.replace(job, trainers_per_node=trainers_per_node, team=team, on_gpus=gpu)
     network = Network(link_gbit_s * 1e9 / 8, latency_ms / 1e3, slowest_link_gbit_s * 1e9 / 8)
     prediction = predict(Run.open(run_dir).config, job, network)

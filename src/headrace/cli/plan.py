@@ -23,6 +23,7 @@ from headrace.keeper.flow.admission import TARGET_FILL
 from headrace.keeper.relays import RELAYS
 from headrace.producer.rank import MIN_CAPACITY_BYTES, STEPS_OF_ROOM
 from headrace.protocol.log.checkpoint_history import MOST_KEPT
+from headrace.ring.layout import Geometry
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
 from headrace.stager.view import needs_threads
 
@@ -88,21 +89,22 @@ def _predict(config: Config, job: Job, network: Network) -> Prediction:
     held_up = checkpoint.delays_s / every_s
     models = Models(routes.model.nbytes, job.state_bytes, job.on_a_node, job.on_a_node * job.step_ahead)
     budget = divide_trainer_node(config, job.node_bytes, models)
-    ring = ring_bytes(config, job.node_bytes, job.ranks)
+    ring = ring_bytes(config, job.node_bytes, job.ranks, _marks_bytes(job))
 
     # All in bytes a step, over the whole run.
     offered = job.feeders * job.step_bytes * (1 + job.targets)
     trained = job.trainers * job.team * job.batch * (1 - config.training.replay_share) * job.sample_bytes
     intake_bytes_s = min(network.link_bytes_s * (1 - exchange_s / cycle_s), STAGER_BYTES_S)
+    feeders_bytes_s = job.feeders * network.link_bytes_s / job.runs
     rates = {
         "what the simulation offers": offered,
         "what the trainers take": trained / cycle_s * (1 - held_up) * job.step_s,
         "the stagers' links and cores": job.nodes * intake_bytes_s * job.step_s,
-        "the feeders' links": job.feeders * network.link_bytes_s * job.step_s,
+        "the feeders' links": feeders_bytes_s * job.step_s,
     }
     wanted, ranks = min(rates.values()), job.feeders * job.ranks
     # Training goes on while a burst arrives, so only part of it is ever waiting.
-    burst_s = wanted / min(job.nodes * intake_bytes_s, job.feeders * network.link_bytes_s)
+    burst_s = wanted / min(job.nodes * intake_bytes_s, feeders_bytes_s)
     waiting_share = max(1 - burst_s / job.step_s, 0.01)
     buffered = job.nodes * budget.unseen_bytes * TARGET_FILL / waiting_share
     # A rank copies whole arrays however few samples are kept, and holds them until their last target.
@@ -169,12 +171,17 @@ def describe(prediction: Prediction, job: Job) -> str:
         "saving": f"{p.checkpoint_s:,.1f} s a checkpoint, {p.checkpoint_mb_s:,.0f} MB/s to the keepers; "
         f"it holds versions up for {p.checkpoint_share:.1%} of the time",
         "round": f"{p.round_ms:,.0f} ms after the backward pass, so a version every {p.cycle_ms:,.0f} ms",
-        "goodput": f"{p.goodput_mb_s:,.0f} MB/s, set by {p.limit}",
+        "goodput": f"{p.goodput_mb_s:,.0f} MB/s, set by {p.limit}"
+        + f", for each of {job.runs} runs" * (job.runs > 1),
         "dropped": f"{p.drop_rate:.1%}",
     }
     return "\n".join(
         ["Predicted, not measured:", *(f"  {k:11}{v}" for k, v in rows.items()), *p.warnings, *p.advice]
     )
+
+
+def _marks_bytes(job: Job) -> int:
+    return (job.runs - 1) * Geometry().marks_bytes
 
 
 def _cards_used(config: Config, routes: Routes) -> int:
@@ -202,7 +209,7 @@ def _enough(config: Config, job: Job, models: Models, section: str, times: float
         changed = replace(config, **{section: replace(settings, memory_mb=memory_mb)})
         if section == "staging":
             return divide_trainer_node(changed, job.node_bytes, models).unseen_bytes
-        return ring_bytes(changed, job.node_bytes, job.ranks)
+        return ring_bytes(changed, job.node_bytes, job.ranks, _marks_bytes(job))
 
     values = range(LEAST_MEMORY_MB, 10**9)
     least = values.start + bisect_left(values, times * size_with(settings.memory_mb), key=size_with)
@@ -220,7 +227,12 @@ def _sockets(config: Config, job: Job, routes: Routes, stages: tuple[Stage, Stag
     lanes = min(config.staging.feeder_links, fair, job.nodes)
     children = min(FEEDER_FANOUT, math.ceil(max(0, job.feeders - KEEPER_FANOUT) / KEEPER_FANOUT))
     links = {
-        "feeder": {"stagers": lanes, "tree": children + 1, "ranks": job.ranks, "listeners": 2},
+        "feeder": {
+            "stagers": job.runs * lanes,
+            "tree": job.runs * (children + 1),
+            "ranks": job.ranks,
+            "listeners": 1 + job.runs,
+        },
         "stager": {
             "gradients": _cards_used(config, routes) * max(map(len, peers.values()), default=0),
             "shuffle": 2 * (width - 1),
@@ -271,7 +283,7 @@ def _memory_mb(config: Config, job: Job, models: Models, budget: Budget, ring: f
     buffers += budget.held_out_bytes * config.training.holds_out
     log = budget.log_updates * models.vector_bytes
     nodes = {
-        "simulation": PYTHON_BYTES + job.ranks * ring,
+        "simulation": PYTHON_BYTES + job.ranks * (ring + _marks_bytes(job)),
         "trainer": PYTHON_BYTES + loop + buffers + log + _calm_bytes(job, models),
         "keeper": PYTHON_BYTES + ETCD_BYTES + min(models.state_bytes, CHUNKS_BYTES) + COMPACTOR_BYTES,
     }

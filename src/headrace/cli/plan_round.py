@@ -74,6 +74,7 @@ class Job(Struct, frozen=True):
     trainers_per_node: int = 1
     team: int = 1  # processes in a trainer, each with an equal shard
     on_gpus: bool = False
+    runs: int = 1  # on the stream, each like this one
 
     @property
     def nodes(self) -> int:

@@ -3,7 +3,7 @@
 A node has one memory setting, and no process that is sure to be awake to divide it. So each rank looks for
 the others by itself. Those that run show by their signs (ring/handover.py), which matters if no launcher has
 said how many there are. An ensemble's members that have gone show by their notes (ring/endings.py), for as
-long as their rings wait for a paused feeder.
+long as their rings wait for a paused feeder. The marks of attached runs come out of the share too.
 
 clients/c/src/memory.c does the same.
 """
@@ -31,6 +31,7 @@ class RingShare:
         self._counts_ranks = not knows_local_ranks() and bool(settings.memory_mb or not settings.ring_mb)
         self._others: dict[str, int] = {}  # the bytes that each running rank's ring takes, by its sign
         self._looked_at, self._top = -math.inf, 0
+        self._marks_bytes = 0  # of attached runs, as far as `_tables_bytes` has them
         self._left_bytes = 0  # by earlier members
         self._share_bytes = self._share_of(self._told_ranks)
 
@@ -41,13 +42,19 @@ class RingShare:
     def most_bytes(self, writer: RingWriter) -> int:
         """For the step that begins. It may read /proc."""
         now, top = time.monotonic(), writer.extents.top
+        if more := writer.marks_bytes - self._marks_bytes:
+            self._marks_bytes, self._tables_bytes = self._marks_bytes + more, self._tables_bytes + more
+            self._share_bytes = min(self._share_bytes, self._share_of(self._ranks))
         if self._counts_ranks and (now - self._looked_at > LOOK_EVERY_S or top > self._top + MB):
             self._looked_at, self._top = now, max(top, self._top)
             self._look()
         if self._doorbell.is_connected and not writer.is_taken:
-            ranks = max(self._told_ranks, 1 + len(self._others))
-            return max(0, self._share_bytes - self._left_bytes // ranks)
+            return max(0, self._share_bytes - self._left_bytes // self._ranks)
         return self._share_bytes
+
+    @property
+    def _ranks(self) -> int:
+        return max(self._told_ranks, 1 + len(self._others))
 
     def _look(self) -> None:
         signs, are_all = list_signs(self._run, self._node, LOOK_S)

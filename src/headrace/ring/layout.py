@@ -137,8 +137,13 @@ class Geometry(NamedTuple):
         return _whole_pages(self.names_at + self.names_bytes)
 
     @property
+    def marks_bytes(self) -> int:
+        """Of each attached run."""
+        return 8 * MARK_WORDS * self.slots
+
+    @property
     def data_at(self) -> int:
-        tables_bytes = _whole_pages(MOST_ATTACHED * 8 * MARK_WORDS * self.slots)
+        tables_bytes = _whole_pages(MOST_ATTACHED * self.marks_bytes)
         return self.attached_at + ATTACHED_HEADERS_BYTES + tables_bytes
 
 
@@ -151,7 +156,7 @@ class AttachedMarks:
 
     def __init__(self, buffer: Any, geometry: Geometry, number: int) -> None:
         region = memoryview(buffer)[geometry.attached_at : geometry.data_at]
-        header_bytes, table_bytes = 8 * ATTACHED_HEADER_WORDS, 8 * MARK_WORDS * geometry.slots
+        header_bytes, table_bytes = 8 * ATTACHED_HEADER_WORDS, geometry.marks_bytes
         self.header = atomics.integers(region[number * header_bytes :][:header_bytes])
         self._table = atomics.integers(region[ATTACHED_HEADERS_BYTES + number * table_bytes :][:table_bytes])
 

@@ -56,6 +56,8 @@ class RingWriter:
         self._ring.header_floats[ring.KEEP_RATE] = 1.0
         self.data = self._ring.data
         self.most_bytes = len(self.data)  # less, if its node turns out to have other rings
+        self._attached = [ring.AttachedMarks(buffer, geometry, n) for n in range(ring.MOST_ATTACHED)]
+        self._marks_bytes = geometry.marks_bytes
         self.extents = Extents(0)
         self._free_slots: list[int] = []
         self._slots_used = self._names_used = self._serial = self._releases = 0
@@ -209,6 +211,11 @@ class RingWriter:
                 self._ring.set(slot, mark, 0)
         extents = {slot: Loan(*chunk[2:]) for slot, chunk in zip(slots, chunks, strict=True)}
         return self._publish(put._replace(first_chunk=links[0]), extents)
+
+    @property
+    def marks_bytes(self) -> int:
+        """The most that the feeder's marks take, for the runs that have been attached."""
+        return self._marks_bytes * sum(marks.header[ring.RUN_ID] != 0 for marks in self._attached)
 
     @property
     def warmed_bytes(self) -> int:
