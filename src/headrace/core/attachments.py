@@ -4,6 +4,7 @@
     FIRST/attached/ID.LAUNCH    one that wants samples now. Feeders open it once: each launch has its own.
     FIRST/attached/ID.starting  holds its place until its keepers answer
     OTHER/attached-to           the way back
+    OTHER/ended-before          the incarnations that had ended when it was first attached
 
 Whoever can write these can read the secrets beside them, so no message and no run's secret attaches anything.
 """
@@ -13,11 +14,16 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
+
 from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
 
 ATTACHED_DIRECTORY, FIRST_LINK = "attached", "attached-to"
+ENDED_FILE = "ended-before"
+
+Endings = dict[tuple[int, int], str]  # as `Ledger.endings` gives them
 
 # What the ranks draw by, and what makes held-out losses comparable.
 SHARED_SETTINGS = {
@@ -76,6 +82,18 @@ def on_one_stream(directory: Path) -> list[Path]:
     with suppress(OSError):
         others = sorted({p.readlink() for p in (first / ATTACHED_DIRECTORY).iterdir() if "." not in p.name})
     return [first, *others] if others else []
+
+
+def note_ended_before(directory: Path, endings: Endings) -> None:
+    (directory / ENDED_FILE).write_bytes(msgspec.msgpack.encode(endings))
+
+
+def ended_before(directory: Path) -> Endings:
+    """The file is not synced or copied. Without it, the ledger calls their samples open."""
+    try:
+        return msgspec.msgpack.decode((directory / ENDED_FILE).read_bytes(), type=Endings)
+    except (OSError, msgspec.DecodeError):
+        return {}
 
 
 def withdraw(first: Path, run: Run) -> None:

@@ -5,6 +5,7 @@ The two launchers share nothing but the first run's directory.
 """
 
 import os
+import threading
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -15,7 +16,7 @@ from headrace.client.client import REPLY_S, stop
 from headrace.client.close_detector import phase_on_disk
 from headrace.client.exits import handed_on, is_being_reopened, is_stop_asked, last_launch
 from headrace.core import attachments
-from headrace.core.attachments import ATTACHED_DIRECTORY, FIRST_LINK
+from headrace.core.attachments import ATTACHED_DIRECTORY, ENDED_FILE, FIRST_LINK
 from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
@@ -23,10 +24,12 @@ from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.launch.lifecycle_events import SimulationExit
 from headrace.launch.rundir import Settings
+from headrace.ledger.ledger import Ledger
 from headrace.ring.layout import MOST_ATTACHED
 from headrace.transport.keepers import ask
 
 OWN_SETTINGS = ("id", "keepers", "carry_over_dir")
+READING_S = 3.0  # for the first run's ledger, whose keepers may be paused
 
 
 def open_first(directory: str | os.PathLike[str], is_requeued: bool = False) -> Run:
@@ -88,6 +91,8 @@ class Attachment:
         """Call it while the run is open. It acts again whenever the keepers have moved."""
         if (prefix := attachments.name_prefix(run)) != self._offered:
             with suppress(OSError):  # the file system may be away for a while
+                if not (run.directory / ENDED_FILE).exists():  # later, it may have had some of them
+                    attachments.note_ended_before(run.directory, _endings_of(self._first))
                 attachments.withdraw(self._first.directory, run)
                 _link(self._links / (prefix + os.urandom(4).hex()), run.directory)
                 self._offered = prefix
@@ -122,6 +127,20 @@ def forget_attachment(run: Run) -> None:
     if earlier := attachments.first_of(run.directory):
         attachments.withdraw(earlier, run)
         (run.directory / FIRST_LINK).unlink()
+
+
+def _endings_of(first: Run) -> attachments.Endings:
+    """Empty if its ledger cannot be read soon."""
+
+    def read() -> None:
+        with suppress(HeadraceError, OSError):
+            found.append(Ledger.open(first.directory, at_hand=True).endings())
+
+    found: list[attachments.Endings] = [{}]
+    reader = threading.Thread(target=read, name="headrace-endings", daemon=True)
+    reader.start()
+    reader.join(READING_S)
+    return found[-1]
 
 
 def _forget_deleted_runs(links: Path) -> None:

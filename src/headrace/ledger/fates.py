@@ -13,6 +13,7 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
+from headrace.core.attachments import Endings
 from headrace.core.records import Phase, Reason
 from headrace.core.samples import PutId
 from headrace.ledger import claims as says
@@ -110,6 +111,7 @@ class OpenRange(NamedTuple):
 
 
 HELD_OUT, OPEN, UNACCOUNTED = Fate("held_out"), Fate("open"), Fate("unaccounted")
+NOT_OFFERED = Fate("not_offered")
 DROPPED = {reason: Fate("dropped", reason.value) for reason in Reason}
 
 
@@ -163,6 +165,14 @@ class Fates:
         self.surviving = Survivors(
             self._summary, self._summary.committed if crashed else self._summary.latest
         )
+        self._ended_before: Endings = {}
+        self.gone_ranks: set[int] = set()  # an ensemble's that had finished by then, and so never ran again
+
+    def leave_out(self, ended_before: Endings, is_ensemble: bool) -> None:
+        """The incarnations that had ended when the run was attached."""
+        self._ended_before = ended_before
+        if is_ensemble:
+            self.gone_ranks = {rank for (rank, _), how in ended_before.items() if how == "finished"}
 
     def judge(self, claims: Claims) -> JudgedSpans:
         """Give it all the claims on its puts. Several threads may call it at once."""
@@ -225,12 +235,12 @@ class Fates:
     def of_unknown_put(self, rank: int, incarnation: int, step: int) -> Fate:
         life = self._summary.incarnations.get((rank, incarnation))
         if life is None:
-            return OPEN
+            return NOT_OFFERED if (rank, incarnation) in self._ended_before else OPEN
         if any(puts.first_step <= step <= puts.last_step for puts in life.unrecorded.values()):
             return DROPPED[Reason.RING_FULL]
         offered_from = min(life.tapped_at or 0, math.inf if life.missed_from is None else life.missed_from)
         if step < offered_from:
-            return Fate("not_offered")
+            return NOT_OFFERED
         if not life.closed and (life.last_step is None or step >= life.last_step):
             return OPEN
         return OPEN if self._open_from.get((rank, incarnation), math.inf) <= step else UNACCOUNTED
@@ -243,7 +253,7 @@ class Fates:
         """Which ranks may have had an incarnation that no record names. docs/ledger.md gives the reasons."""
         summary = self._summary
         named = {rank for rank, _ in summary.incarnations}
-        unnamed = (start for start in summary.started if start not in summary.incarnations)
+        unnamed = summary.started - summary.incarnations.keys() - self._ended_before.keys()
         doubted = {rank for rank, _ in unnamed if rank is not None}
         # A rank whose last records are missing may have gone back to an earlier step since.
         doubted |= {rank for rank, _ in self._open_from}
@@ -253,7 +263,7 @@ class Fates:
         any_cut_off = (summary.feeders.keys() & summary.gone_at.keys()) - summary.signed_off
         if summary.phase is Phase.CLOSED or self._crashed or any_cut_off or summary.met_unnamed_starts:
             # A node that never reached a keeper left no sign, so any rank that no feeder named may have run.
-            doubted |= possible - named
+            doubted |= possible - named - self.gone_ranks
         return doubted
 
     @cached_property

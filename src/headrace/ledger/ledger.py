@@ -148,6 +148,7 @@ class Ledger:
         )
         asker = weakref.proxy(ledger)  # a cycle would keep its database and scratch files after their use
         ledger.caveats, ledger._overruns = source.caveats(), source.overruns()
+        ledger._fates.leave_out(source.ended_before(), ledger.is_ensemble)
         return ledger
 
     def lots(self, at: tuple[int, int] | None = None, *, member: int | None = None) -> list[KnownLot]:
@@ -280,7 +281,7 @@ class Ledger:
         """Each `(member, state, offered, used, held_out, dropped)`. Empty unless the run is an ensemble."""
         if not self.is_ensemble:
             return []
-        return ensemble_members(self._config, self.summary, self.judged())
+        return ensemble_members(self._config, self.summary, self.judged(), self._fates.gone_ranks)
 
     def named_ranks(self) -> set[int]:
         """Those that any record names."""

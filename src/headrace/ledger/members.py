@@ -21,7 +21,7 @@ MISHAPS = (Reason.RUN_ENDED, Reason.LINK_LOST, Reason.LOST, Reason.ROLLED_BACK)
 
 class EnsembleMember(NamedTuple):
     member: int
-    state: str  # waiting, running, finished or failed
+    state: str  # waiting, running, finished or failed; or not_offered, to a run attached since
     offered: int  # samples, as are the rest
     used: int
     held_out: int
@@ -35,7 +35,7 @@ def rank_states(summary: Summary) -> RankStates:
 
 
 def ensemble_members(
-    config: Config, summary: Summary, batches: Iterable[JudgedSpans]
+    config: Config, summary: Summary, batches: Iterable[JudgedSpans], gone_ranks: set[int]
 ) -> list[EnsembleMember]:
     """Every member that was declared or heard of, in order."""
     settings = config.simulation
@@ -53,6 +53,8 @@ def ensemble_members(
     states = {member: state for state, members in by_state_of_member.items() for member in members}
     # Samples can reach the ledger though no record of their rank does.
     states |= {member: "running" for member in counts if states.get(member, "waiting") == "waiting"}
+    gone = map(settings.member_of, gone_ranks)
+    states |= {member: "not_offered" for member in gone if states.get(member) == "waiting"}
     return [
         EnsembleMember(member, state, *(counts[member][key] for key in ("offered", *FINAL_STATES)))
         for member, state in sorted(states.items())

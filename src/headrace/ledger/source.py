@@ -15,6 +15,7 @@ import msgspec
 
 from headrace.core import migrations
 from headrace.core.archive import Archive, Manifest
+from headrace.core.attachments import Endings, ended_before
 from headrace.core.columns import checksum
 from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
@@ -264,6 +265,9 @@ class Source:
 
     def notes(self) -> list[Started]:
         return all_notes(self._run.directory)
+
+    def ended_before(self) -> Endings:
+        return ended_before(self._run.directory)
 
     def is_untrained(self, commit: Commit) -> bool:
         """Whether it is of a model's first weights. In an older run, only its segment may tell."""
