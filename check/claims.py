@@ -113,6 +113,8 @@ def read_ledger(run: Path, scratch: Path, tables: Path) -> Event:
         "differs": single_fates(run, ledger, fates),
         "audit": command("audit", run),
     }
+    if (asked := run.parent / "asked.json").exists():
+        said["asked"] = [[key, ledger.fate(tuple(key)).state] for key in json.loads(asked.read_text())]
     if ledger.closed:
         close = said["close"] = headrace.status(run)["close"]
         said["tables_exported"] = command("ledger", "export", run, "-o", tables)

@@ -7,6 +7,7 @@ from check.records import Mix
 
 STYLES = ["plain", "plain", "slow", "accumulate", "edit", "ahead", "ahead", "fetch", "loader"]
 FIRST_RATE = 0.01  # of learning. With `retune`, trainers bring a lower one after each outage.
+PLACES = "abcdefg"  # of attached runs
 FRAMEWORKS = ("lightning", "accelerate")
 # All ranks put so many rows together, about three times what is trained on until the next step.
 BURSTS = {"burst": 2000, "step_s": 8, "compute_s": 0.1, "light": False, "members": 0, "held_out": False}
@@ -17,6 +18,7 @@ PLAIN: Mix = dict.fromkeys((
     "ghosts", "progress",
 ), False) | {
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
+    "attached": 0,
     "followers": 0, "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
 }  # fmt: skip
 RARE_SETTINGS = [
@@ -110,9 +112,31 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
     mix["int8"] &= not mix["bf16"]
     mix["bad_disk"] %= mix["keepers"]
     mix["interrupts"] &= not mix["framework"]  # which would end its loop
+    if mix["attached"]:  # they share a file system, and a ring that a paused run soon fills
+        mix |= {"apart": False, "pad_kb": 16, "settings": mix["settings"] | {"simulation.ring_mb": 8}}
     if mix["members"]:
         mix["c_ranks"] = []
     return mix | {"settings": _settings(seed, mix, r), "seed": seed}
+
+
+def attached_nodes(mix: Mix) -> list[str]:
+    return [f"{kind}{place}{i}" for place in PLACES[: mix["attached"]] for kind in "kt" for i in range(3)]
+
+
+def attached_mix(first: Mix, number: int, place: str) -> Mix:
+    """A smaller run with the first one's settings, which takes samples at another pace."""
+    r = random.Random(f"attached {number} {first['seed']}")
+    stagers, size = r.choice([1, 2]), r.choice([8, 16, 48])
+    return first | {
+        "place": place,
+        "settings": first["settings"] | {"run": first["settings"]["run"] | {"id": 1 + number}},
+        "keepers": min(first["keepers"], r.choice([1, 1, 3])),
+        "stagers": stagers,
+        "trainers": [[n % stagers, "plain", size] for n in range(2)],
+        "followers": 0,
+        "bad_disk": 0,
+        "busy_end": False,
+    }
 
 
 def _ways_in(seed: int, mix: Mix) -> Mix:
@@ -128,6 +152,8 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
             for node, style, batch in mix["trainers"]
         ],
         "followers": 4 * (seed % 10 in (1, 2, 6, 7, 8)),
+        "attached": 2 * (seed % 20 in (13, 17)),  # the most runs that are attached at a time
+        "place": "",  # an attached run's letter, in its nodes' names
         "burst": 0,
         "columns": 1 << 15,  # of the model, which is the most gradients that the run can have
         "env": {},  # for every process

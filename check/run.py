@@ -42,16 +42,21 @@ def _inside(story: Callable[[Cluster], None], root: Path) -> None:
         c.record("stuck")
     c.stop()
     c.expect("Q2", until(lambda: not left_behind(), 2, 0.1), f"left behind: {left_behind()}")
+    for run in (*c.attached, c):
+        _read_remains(run)
+    c.site.close()
+    shutil.rmtree(root / "old-disk", ignore_errors=True)
+
+
+def _read_remains(c: Cluster) -> None:
     if not (c.records / "final.json").exists():
         c.read_claims("final")
     if c.ending:
         c.accept_saves()
     c.search_disks("at the end")
     for role in c.services:
-        _, word, rest = (root / "logs" / role.name).read_text(errors="replace").partition("Traceback")
+        _, word, rest = (c.root / "logs" / role.name).read_text(errors="replace").partition("Traceback")
         c.expect("R4", not word, f"{role.name} logged {word}{rest[:1500]}")
-    c.site.close()
-    shutil.rmtree(root / "old-disk", ignore_errors=True)
 
 
 def _fail(failure: threading.ExceptHookArgs) -> None:

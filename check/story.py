@@ -8,10 +8,12 @@ import subprocess
 import time
 from collections.abc import Sequence
 
+from check.cluster.attached import AttachedCluster
 from check.cluster.cluster import HEADRACE, Cluster
 from check.cluster.roles import Role
 from check.faults import deck, disks, grey, processes, saves, scripts
 from check.judge.ledger import LOSSES
+from check.mix import PLACES
 from check.records import Event, now, until
 
 # A drain may outlast its 100 s only while it trains on so many fresh samples in 5 s, and by so long after.
@@ -23,6 +25,10 @@ def recover(c: Cluster, after: str, seconds: float = 60) -> None:
     c.demand("R1", c.advances(seconds, by=3), f"no new versions for {seconds} s after {after}")
 
 
+def _shows(c: Cluster, field: str, seconds: float) -> bool:
+    return until(lambda: (c.seen.status.get(field) or 0) > 0, seconds)
+
+
 def begin(c: Cluster) -> None:
     with c.down(c.ranks if c.mix["calm"] else []):
         with c.down(c.roles):
@@ -30,7 +36,47 @@ def begin(c: Cluster) -> None:
         if c.mix["calm"]:
             until(lambda: (c.seen.status.get("trainers") or 0) >= len(c.trainers), 60)
     recover(c, "the start", 90)
-    until(lambda: (c.seen.status.get("committed") or 0) > 0, 20)
+    _shows(c, "committed", 20)
+
+
+def attach(c: Cluster) -> None:
+    """Starts a new run in each free place. No fault strikes until they train."""
+    free = sorted(set(PLACES[: c.mix["attached"]]) - {run.mix["place"] for run in c.runs})
+    new = [AttachedCluster(c, place) for place in free]
+    for run in new:
+        run.start()
+    for run in new:
+        run.demand("R1", _shows(run, "live", 90), "no keeper leads after 90 s")
+        run.ask_for_samples()
+    for run in new:
+        recover(run, "it was attached", 90)
+        _shows(run, "committed", 20)
+        run.record("attached")
+
+
+def _end_attached(run: Cluster, detach: bool) -> None:
+    """Without `detach`, it closes by itself, since its ranks have finished."""
+    if detach:
+        done = run.command("detach", run.run)
+        run.expect("M4", not done.returncode, f"detach exited with {done.returncode}: {done.stdout[-300:]}")
+    _await_close(run, None)
+    run.record("closed")
+    run.expect("R6", run.await_exits(run.roles, 40), "some of its processes still ran 40 s after the close")
+    run.stop()
+    run.accept_saves()
+
+
+def _begin_ending(run: Cluster, stop: bool) -> None:
+    run.ending = True
+    run.record("ending", stop=stop)
+
+
+def detach_and_attach(c: Cluster) -> None:
+    for run in c.runs:
+        recover(run, "the fault before")
+    _begin_ending(leaving := c.random.choice(c.runs[1:]), stop=True)
+    _end_attached(leaving, detach=True)
+    attach(c)
 
 
 def settle(c: Cluster) -> None:
@@ -50,8 +96,9 @@ def close(
     """Ends the run, perhaps with a fault in its closing, and waits for all but the `absent` to exit."""
     until(lambda: all(rank.life in c.seen.latest for rank in c.ranks), 10)
     c.search_disks("before the close")
-    c.ending, stop = True, stop or c.mix["members"] > 6
-    c.record("ending", stop=stop)
+    _begin_ending(c, stop := stop or c.mix["members"] > 6)
+    for run in c.runs[1:]:
+        _begin_ending(run, stop or fault)
     began, lives = now(), [trainer.life for trainer in c.trainers]
     if busy := c.mix["busy_end"] and not absent and c.in_step():
         scripts.busy_at_the_end(c)
@@ -65,6 +112,8 @@ def close(
         c.record("sheltered", promise="V11", began=began, lives=lives, why="busy at the end")
     c.closes += 1
     c.record("closed")
+    for run in c.runs[1:]:
+        _end_attached(run, detach=stop or fault)
     if end_ranks:
         c.send(c.ranks, signal.SIGTERM)
     roles = [role for role in c.roles if role not in absent and (end_ranks or role.kind != "rank")]
@@ -126,6 +175,7 @@ def resume(c: Cluster, quickly: bool = False) -> None:
             _reopen(c, quickly, c.on(node))
             c.advances(c.random.choice([0, 8]))
     recover(c, "a resume")
+    attach(c)
 
 
 def _reopen(c: Cluster, quickly: bool, absent: list[Role]) -> None:
@@ -171,7 +221,9 @@ def close_and_resume(c: Cluster) -> None:
 def odds(chosen: list[str]) -> dict[deck.Fault, float]:
     """Of the faults and decks with these names, or else of all."""
     whole = {fault: n for each in deck.DECKS.values() for fault, n in each.items()} | {close_and_resume: 1}
+    whole[detach_and_attach] = 15
     named = {fault.__name__: {fault: 1.0} for fault in whole} | deck.DECKS
+    named["runs"] = named["runs"] | {detach_and_attach: whole[detach_and_attach]}
     if unknown := set(chosen) - set(named):
         raise ValueError(f"No fault is called {', '.join(unknown)}. There are: {', '.join(sorted(named))}.")
     return {fault: n for name in chosen for fault, n in named[name].items()} or whole
@@ -183,7 +235,8 @@ def strike(c: Cluster, fault: deck.Fault) -> None:
     if "disk" in fault.__name__ or fault in deck.DECKS["disks"]:
         c.sync_disks()
     if c.random.random() < 0.75 or "disk" in fault.__name__:
-        recover(c, fault.__name__)
+        for run in c.runs:
+            recover(run, fault.__name__)
         time.sleep(c.random.uniform(0, 2))
 
 
@@ -203,7 +256,8 @@ def _faults(c: Cluster) -> None:
         if not resumed and now() > end - mix["seconds"] / 2:
             resumed = True
             resume(c)
-    recover(c, "the last fault")
+    for run in c.runs:
+        recover(run, "the last fault")
 
 
 def _stranger(c: Cluster) -> None:
@@ -238,6 +292,10 @@ def _await_losses(c: Cluster) -> None:
 def play(c: Cluster) -> None:
     mix = c.mix
     begin(c)
+    if mix["attached"] and not mix["members"]:  # so that some incarnation has ended before they come
+        c.send([rank for rank in c.ranks if rank.life in c.seen.latest][:1], signal.SIGUSR1)
+        time.sleep(6)
+    attach(c)
     if mix["calm"]:
         end = now() + (60 if mix["members"] else mix["seconds"] / 2)
         _stranger(c)
@@ -246,9 +304,10 @@ def play(c: Cluster) -> None:
             until(lambda: c.seen.fresh_between(0, now()) >= BIAS_SAMPLES, 300, 1)
     else:
         _faults(c)
-    settle(c)
-    _await_losses(c)
-    c.record("settled")
+    for run in c.runs:
+        settle(run)
+        _await_losses(run)
+        run.record("settled")
     time.sleep(8 if mix["light"] else 4 + mix["step_s"])
     close(c, mix["stop"], mix["closing_fault"])
     c.read_claims("final")

@@ -26,7 +26,7 @@ from check.cluster.followers import Followers
 from check.cluster.progress import Progress
 from check.cluster.roles import Adopted, Role
 from check.cluster.site import Site, sh
-from check.mix import FIRST_RATE
+from check.mix import FIRST_RATE, attached_nodes
 from check.records import Mix, Recorder, now, until
 
 HEADRACE = [sys.executable, "-m", "headrace"]
@@ -47,14 +47,15 @@ class Cluster:
         self.lock = threading.RLock()
         self.record, self.seen = Recorder(self.records / "cluster"), Progress(self.records)
         self.bell = Bell(self.orders)
-        self.keepers = [Role(f"keeper-{i}", f"k{i}") for i in range(mix["keepers"])]
+        self.attached: list[Cluster] = []  # every run that has been attached to this one
+        self.keepers = [Role(f"keeper-{i}", f"k{mix['place']}{i}") for i in range(mix["keepers"])]
         self.feeders = [Role(f"feeder-{i}", f"s{i}") for i in range(mix["feeders"])]
-        self.stagers = [Role(f"stager-{i}", f"t{i}") for i in range(mix["stagers"])]
+        self.stagers = [Role(f"stager-{i}", f"t{mix['place']}{i}") for i in range(mix["stagers"])]
         self.ranks = [
             Role(f"rank-{i}", f"s{i % mix['feeders']}", slot=i, turn=0) for i in range(mix["ranks"])
         ]
         self.trainers = [
-            Role(f"trainer-{i}", f"t{node}", style=style, batch=batch, called=f"twin-{i // 2}")
+            Role(f"trainer-{i}", f"t{mix['place']}{node}", style=style, batch=batch, called=f"twin-{i // 2}")
             for i, (node, style, batch) in enumerate(mix["trainers"])
         ]
         self.guests: list[Role] = []  # trainers that a fault has added
@@ -72,8 +73,13 @@ class Cluster:
         self.hits = 0  # signals that were delivered, packets that were stopped, and the like
         self.saved: dict[Path, bytes] = {}  # the files of samples, as they were at the last resume
         self._noticed: set[Path] = set()
+        self._build_site()
+        self._configure()
+
+    def _build_site(self) -> None:
+        mix, nodes = self.mix, self.nodes + attached_nodes(self.mix)
         sh("mount", "-t", "tmpfs", "tmpfs", "/dev/shm")
-        self.site = Site(root, self.nodes, [keeper.node for keeper in self.keepers if mix["apart"]])
+        self.site = Site(self.root, nodes, [keeper.node for keeper in self.keepers if mix["apart"]])
         self._library = str(native.build(self.site.scratch / "c")) if mix["c_ranks"] else ""
         self._forker = subprocess.Popen(
             [*self.site.preload, sys.executable, "-m", "check.clients.forker"],
@@ -82,7 +88,11 @@ class Cluster:
             text=True,
             env=os.environ | mix["env"],
         )
-        self._configure()
+
+    @property
+    def runs(self) -> list["Cluster"]:
+        """This one, and those that are attached to it now."""
+        return [self, *(run for run in self.attached if run.running)]
 
     @property
     def roles(self) -> list[Role]:
@@ -132,22 +142,33 @@ class Cluster:
         for disk in self.site.disks.values():
             sh("sync", "--file-system", disk.directory)
 
-    def start(self) -> None:
+    def _watch(self) -> None:
         with (self.root / "logs" / "watch").open("a") as log:
             self._watcher = subprocess.Popen([*CLAIMS, self.run, self.records / "watch", "watch"], stderr=log)
+
+    def start(self) -> None:
+        self._watch()
         assert self._forker.stdout and self._forker.stdout.readline()
         environment, logs = {"HEADRACE_RUN": str(self.run)}, self.root / "logs"
         self.followers.start(lambda role: self._fork(role, environment, str(logs / role.name)))
+        self._keep_up()
+
+    def _keep_up(self) -> None:
         for work in (self._supervise, self._gauge):
             threading.Thread(target=work, daemon=True).start()
 
     def stop(self) -> None:
         """Kills what is left. Their children must follow by themselves."""
+        for run in self.runs[1:]:
+            run.stop()
+        self._stop_roles()
+        self._forker.kill()
+
+    def _stop_roles(self) -> None:
         with self.down(self.roles):
             self.kill(self.roles, children=False)
             self.followers.stop()
             self._watcher.kill()
-            self._forker.kill()
             self.await_exits(self.roles)
             self.running = False
 
@@ -248,9 +269,8 @@ class Cluster:
             self.expect("Q10", not path.stat().st_mode & 0o077, f"others may read {path}")
 
     def search_disks(self, when: str) -> None:
-        found = [
-            path for path in gauges.samples_on_disk(self.root) if path.read_bytes() != self.saved.get(path)
-        ]
+        saved = {path: content for run in (self, *self.attached) for path, content in run.saved.items()}
+        found = [path for path in gauges.samples_on_disk(self.root) if path.read_bytes() != saved.get(path)]
         self.expect("Q1", not found, f"{when}, {found} had a sample's bytes")
 
     def read_claims(self, name: str) -> None:

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from check.cluster.cluster import Cluster
-from check.faults import cards, disks, grey, network, processes, retrains, scripts
+from check.faults import cards, disks, grey, network, processes, retrains, runs, scripts
 from check.records import now
 
 Fault = Callable[[Cluster], None]
@@ -99,6 +99,14 @@ DECKS: dict[str, dict[Fault, float]] = {
     "grey": dict.fromkeys(grey.GREY, 0.7)
     | {grey.grey_and_blow: 3, grey.rack_switched_off: 1, grey.half_preempted: 1, grey.new_leader_at_peak: 1},
     "retrains": {retrains.retrain: 2},
+    "runs": {
+        runs.run_paused: 15,
+        runs.run_killed: 15,
+        runs.run_slow: 15,
+        runs.run_cut_off: 10,
+        runs.feeder_dies_while_a_run_lags: 20,
+        runs.inside_an_attached_run: 30,
+    },
     "aimed": {cards.aimed: 20},
     "storm": {storm: 3},
 }
@@ -108,4 +116,6 @@ def fits(c: Cluster, fault: Fault) -> bool:
     """A lone keeper's disk is the only copy, and a framework's loop takes few orders."""
     if c.mix["framework"] and fault in scripts.OWN_LOOP_ONLY:
         return False
+    if fault in DECKS["runs"] or fault.__name__ == "detach_and_attach":
+        return bool(c.mix["attached"])
     return len(c.keepers) > 1 or "disk" not in fault.__name__

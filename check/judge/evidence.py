@@ -25,6 +25,7 @@ class Record(NamedTuple):
     mix: Mix
     lives: dict[str, list[Event]]  # each further `Trainer` of one process is a life too, with one more "+"
     claims: dict[str, Event]  # each reading of the ledger, such as "crashed-TIME", and at last "final"
+    attached: tuple["Record", ...] = ()  # each with the ranks' lives, and what befell them and the feeders
 
 
 class Fate(NamedTuple):
@@ -49,7 +50,19 @@ def load(root: Path) -> Record:
         for event in records.read(path):
             starts += event["e"] == "start"
             lives[path.name + "+" * (starts - 1)].append(event)
-    return Record(claims.pop("mix"), dict(lives), claims)
+    others = tuple(_with_simulation(load(each), lives) for each in sorted(root.glob("attached-*")))
+    return Record(claims.pop("mix"), dict(lives), claims, others)
+
+
+def _with_simulation(record: Record, first: dict[str, list[Event]]) -> Record:
+    def is_shared(e: Event) -> bool:
+        lives = e.get("lives", [e.get("life", "")])
+        return any(life.startswith(("rank", "feeder")) for life in lives) or (
+            "sides" not in e and any(node.startswith("s") for node in e.get("nodes", []))
+        )
+
+    ranks = {life: events for life, events in first.items() if life.startswith("rank")}
+    return record._replace(lives=record.lives | ranks | {"site": [*filter(is_shared, first["cluster"])]})
 
 
 def process_of(life: str) -> str:
@@ -66,7 +79,7 @@ def fresh_of(gradient: Event) -> list[Sample]:
 
 class Evidence:
     def __init__(self, record: Record) -> None:
-        self.mix, self.lives, self.claims = record
+        self.mix, self.lives, self.claims, _ = record
         self.found: dict[str, list[str]] = defaultdict(list)  # violations, by promise
         self.checked: Counter[str] = Counter()  # how often each promise was put to the test
         self.figures: dict[str, Any] = {}
@@ -212,6 +225,17 @@ class Evidence:
     def fates(self) -> dict[Sample, Fate]:
         """The final ones; or none, unless the run closed with a model that can be read."""
         return self.readings["final"] if self.final.get("closed") and self.tally else {}
+
+    @cached_property
+    def first_steps(self) -> dict[Sample, int]:
+        """The earliest in the final ledger, by rank and incarnation."""
+        return {key[:2]: key[2] for key in sorted({key[:3] for key in self.readings["final"]}, reverse=True)}
+
+    def is_owed(self, put: Event) -> bool:
+        """Whether this run must account for it. An attached run does so from where it joined."""
+        joined_at = next((e["t"] for e in self.of("cluster", "attached")), NEVER) if self.mix["place"] else 0
+        first_step = self.first_steps.get((put["rank"], put["inc"]), NEVER)
+        return bool(put["t"] > joined_at or put["step"] >= first_step)
 
     @cached_property
     def held_out_steps(self) -> set[tuple[int, int]]:

@@ -65,6 +65,8 @@ def _complete(ev: Evidence, name: str, claim: Event) -> None:
     for key, put in ev.puts.items():
         rank, inc, step = key[:3]
         unheard = (rank, inc) not in incarnations
+        if not ev.is_owed(put):
+            continue
         if put["t"] > read_at or (
             put["t"] > max(closes, default=read_at) - 1 and unheard and name != "final"
         ):
@@ -83,7 +85,7 @@ def _complete(ev: Evidence, name: str, claim: Event) -> None:
             key,
         )
         ev.check("F4", all(own) or not any(own), "{}: the ledger has only a part of the put {}", name, key)
-        if key in staged:
+        if key in staged and not ev.mix["attached"]:  # or else any one run may have it: see several.py
             ev.check(
                 "F1",
                 all(known[i] for i in put["kept"]),

@@ -1,5 +1,6 @@
 """Each sample's final fate is what happened to it. buffers.py judges the reason `buffer_full`."""
 
+from bisect import bisect
 from collections import Counter
 from functools import cached_property
 
@@ -9,6 +10,8 @@ from check.judge.samples import CRAMPED, perhaps_put
 from check.records import Event
 
 FATAL_DEATHS = 3
+UNWANTED = ("keep_rate", "run_ended")  # by this run, whatever the rank did for another
+STALE_S, LONGEST_FAULT_S = 10, 80
 OF_TARGETS = ("no_target", "target_dropped", "held_out_overlap")
 
 
@@ -34,6 +37,11 @@ def judge(ev: Evidence) -> None:
         ev.check("R8", len(ranks) == ev.mix["ranks"], f"after the faults only ranks {ranks} were trained on")
 
 
+def _is_near(times: list[float], put: Event) -> bool:
+    """Whether one came just before the put, or while a fault may have kept that in its ring."""
+    return bisect(times, put["t"] - STALE_S) < bisect(times, put["t"] + LONGEST_FAULT_S)
+
+
 class Causes:
     """What the records say could have cost a sample its use."""
 
@@ -44,6 +52,10 @@ class Causes:
         self.last_blow = {
             node: e["t"] for e in sorted(ev.blows, key=lambda e: e["t"]) for node in (*e["nodes"], "unknown")
         }
+        self.struck_at = sorted(
+            e["t"] for e in ev.blows + ev.events["order"] + ev.events["attached"] + ev.events["spawn"]
+        )
+        self.shedding_at = [e["t"] for e in ev.events["status"] if e["live"] and e["keep_rate"] < 1]
         self.undone = {
             key
             for c, g in ev.gradients.items()
@@ -84,9 +96,10 @@ class Causes:
         ev, put = self.ev, self.ev.put_of.get(key)
         ev.check("D3", put or perhaps_put(ev, key), "nobody put {}", key)
         if (told := ev.dropped_by_rank.get(key)) and fate.state != "open":
-            ev.check(
-                "D4", fate.reason == told, "{} is {} in its receipt, and {} in the ledger", key, told, fate
+            true = fate.reason == told or (
+                ev.mix["attached"] and fate.reason in UNWANTED and self._happened(key, put, fate.reason)
             )
+            ev.check("D4", true, "{} is {} in its receipt, and {} in the ledger", key, told, fate)
         elif fate.state == "used":
             if ev.check(
                 "F2",
@@ -136,6 +149,10 @@ class Causes:
                 return not put or put["t"] < self.cut_short_until
             case "too_old":
                 return "max_age_s" in self.ev.mix["settings"].get("drops", {})
+            case "keep_rate" if put and self.ev.mix["attached"]:
+                return _is_near(self.shedding_at, put) or _is_near(self.struck_at, put)
+            case "lagged" if put and self.ev.mix["attached"]:
+                return _is_near(self.struck_at, put)
             case "fatal":
                 return self.deaths[key] >= FATAL_DEATHS
         return reason == "buffer_full" or (reason is not None and not put)  # with no receipt, a rank's own

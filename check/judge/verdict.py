@@ -16,6 +16,7 @@ from check.judge import (
     reasons,
     remembering,
     samples,
+    several,
     tables,
     versions,
 )  # fmt: skip
@@ -41,6 +42,20 @@ SHOWN = 3  # of each promise's violations
 
 
 def examine(record: Record) -> Evidence:
+    """The first run's evidence, with what was found in the attached runs added to it."""
+    first, *others = runs = [*map(_examine_one, (record, *record.attached))]
+    if others:
+        several.judge(runs)
+    for number, ev in enumerate(others):
+        name, shown = f"attached-{number}", ("fates", "not_judged")
+        first.checked += ev.checked
+        first.figures[name] = {"versions": len(ev.held)} | {k: v for k, v in ev.figures.items() if k in shown}
+        for promise, found in ev.found.items():
+            first.found[promise] += [f"{name}: {text}" for text in found]
+    return first
+
+
+def _examine_one(record: Record) -> Evidence:
     ev, failures = Evidence(record), []
     for part in PARTS:
         try:
