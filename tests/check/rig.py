@@ -57,6 +57,13 @@ def a_followed_restore(c):
     story.close(c)
 
 
+def an_attached_run(c):
+    story.begin(c)
+    story.attach(c)
+    c.attached[0].advances(60, by=c.mix["versions"])
+    story.close(c, stop=True)
+
+
 def wrong_steps(c):
     story.begin(c)
     for others in ("busy", "paused", "dead"):
