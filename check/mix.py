@@ -18,8 +18,8 @@ PLAIN: Mix = dict.fromkeys((
     "ghosts", "progress",
 ), False) | {
     "members": 0, "train_on": 0, "pad_kb": 0, "burst": 0, "keepers": 3, "feeders": 2, "commit_s": 2,
-    "attached": 0,
     "followers": 0, "replay_share": 0.5, "c_ranks": [], "framework": "", "fused": True, "settings": {},
+    "team": 0, "attached": 0,
 }  # fmt: skip
 RARE_SETTINGS = [
     ("simulation.ring_mb", 0.1),
@@ -111,6 +111,11 @@ def draw_mix(seed: int, changes: Mix) -> Mix:
     mix["train_on"] *= mix["settings"].get("training.replay_share") != 0
     mix["int8"] &= not mix["bf16"]
     mix["bad_disk"] %= mix["keepers"]
+    if mix["team"]:  # which has a loop of its own
+        plain = [
+            [node, "slow" if style == "slow" else "plain", size] for node, style, size in mix["trainers"]
+        ]
+        mix |= {"trainers": plain[:3], "framework": "", "interrupts": False}
     mix["interrupts"] &= not mix["framework"]  # which would end its loop
     if mix["attached"]:  # they share a file system, and a ring that a paused run soon fills
         mix |= {"apart": False, "pad_kb": 16, "settings": mix["settings"] | {"simulation.ring_mb": 8}}
@@ -154,6 +159,8 @@ def _ways_in(seed: int, mix: Mix) -> Mix:
         "followers": 4 * (seed % 10 in (1, 2, 6, 7, 8)),
         "attached": 2 * (seed % 20 in (13, 17)),  # the most runs that are attached at a time
         "place": "",  # an attached run's letter, in its nodes' names
+        "team": {9: 2, 14: 3, 18: 2}.get(seed % 20, 0),  # the processes of every trainer
+        "sharded": seed % 3 != 2,  # under FSDP2; or else each teammate has the whole model
         "burst": 0,
         "columns": 1 << 15,  # of the model, which is the most gradients that the run can have
         "env": {},  # for every process

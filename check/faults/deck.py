@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from check.cluster.cluster import Cluster
-from check.faults import cards, disks, grey, network, processes, retrains, runs, scripts
+from check.faults import cards, disks, grey, network, processes, retrains, runs, scripts, teams
 from check.records import now
 
 Fault = Callable[[Cluster], None]
@@ -107,15 +107,23 @@ DECKS: dict[str, dict[Fault, float]] = {
         runs.feeder_dies_while_a_run_lags: 20,
         runs.inside_an_attached_run: 30,
     },
+    "teams": {
+        teams.kill_teammate: 15,
+        teams.pause_teammate: 10,
+        teams.teammate_in_join: 6,
+        teams.teammate_in_retrain: 6,
+    },
     "aimed": {cards.aimed: 20},
     "storm": {storm: 3},
 }
 
 
 def fits(c: Cluster, fault: Fault) -> bool:
-    """A lone keeper's disk is the only copy, and a framework's loop takes few orders."""
-    if c.mix["framework"] and fault in scripts.OWN_LOOP_ONLY:
+    """A lone keeper's disk is the only copy, and a framework's or a team's loop takes few orders."""
+    if (c.mix["framework"] or c.mix["team"]) and fault in scripts.OWN_LOOP_ONLY:
         return False
     if fault in DECKS["runs"] or fault.__name__ == "detach_and_attach":
         return bool(c.mix["attached"])
+    if fault in DECKS["teams"]:
+        return bool(c.mix["team"])
     return len(c.keepers) > 1 or "disk" not in fault.__name__

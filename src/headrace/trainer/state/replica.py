@@ -7,7 +7,7 @@ the optimizer themselves, so the constructor first puts it to a trial (`optimize
 import ctypes
 import logging
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from typing import Any, NoReturn
@@ -53,6 +53,7 @@ log = logging.getLogger(__name__)
 
 SEED_ELEMENTS = 256
 SPARE_SHARE = 1 / 64  # of the machine's memory: what a replica may take for stepping early, unasked
+LEAST_EARLY_BYTES = 16 << 20  # of the state, unasked: with 1 M parameters, stepping early lost
 CHANGED = (
     "The weights, a buffer or the optimizer's state changed outside trainer.step, which cannot take effect. "
     "If the script did that, make the change before the loop (under Lightning, in `setup`) or in "
@@ -113,7 +114,8 @@ class TorchReplica:
             )
             self.ahead.close()
             self.ahead = None
-        if may_step_early and (step_ahead or self.state_bytes <= SPARE_SHARE * machine_bytes()):
+        size_suits = LEAST_EARLY_BYTES <= self.state_bytes <= SPARE_SHARE * machine_bytes()
+        if may_step_early and (step_ahead or size_suits):
             self.early = EarlySweep(optimizer, gradients, is_asked_for=bool(step_ahead))
         self.steps_ahead = self.ahead is not None
         self.hears_means = self.steps_ahead or self.early is not None
@@ -353,7 +355,7 @@ class TorchReplica:
         self.discard()
         self._settings.start()
 
-    def save(self) -> bytes:
+    def save(self) -> Bytes | bytes:
         self.state.form.check_entries()
         return snapshot.dumps(self.state.tree())
 
@@ -378,6 +380,15 @@ class TorchReplica:
             finally:
                 self.state.load(data, self._read, self._before_change)
         _return_freed_memory()
+
+    def load_tree(self, tree: dict[str, Any]) -> None:
+        """One from `state.tree`, with parts of a saved state in place of its own."""
+        self.load(snapshot.dumps(tree))
+
+    def read_once(self, nbytes: int, read_into: Callable[[Bytes], None]) -> Bytes:
+        """A file to load. A team has one copy of it, which its captain reads."""
+        read_into(room := np.empty(nbytes, np.uint8))
+        return room
 
     def _find_device(self) -> Device:
         refuse_sharded(self._model)
