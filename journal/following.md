@@ -61,8 +61,9 @@ so they move 6.4 GB through its memory for each version that they get. No delive
 | New memory for each version | 1 | 0.924 | 5.5 s | 3.1 | 1.8 | 19% |
 | Memory used again | 3 | 0.915, 0.917, 0.939 | 3.0, 4.0, 3.5 | 2.0 to 2.1 | 1.4 to 1.5 | 28 to 35% |
 | With the three changes below | 2 | 0.978, 0.898 | 2.7, 3.6 | 1.9 | 2.3 to 2.4 | 37 to 44% |
+| [One copy for a machine](#one-copy-for-a-machine) | 3 | 0.989, 0.989, 1.009 | 1.73, 1.41, 1.39 | 1.3 to 1.4 | 0.8 to 1.1 | 46 to 50% |
 
-Both targets are missed. The lag counts the versions that are skipped, so the pace is most of it, and the pace follows from how long the stager's child takes on a busy machine.
+Until the last row, both targets were missed. The lag counts the versions that are skipped, so the pace is most of it, and the pace follows from how long the stager's child takes on a busy machine.
 A trainer's 50 ms for every third version is at most 2.5% of its time, so most of the lost goodput is probably the followers' own load.
 
 Three changes followed. They were timed only together, and not alternately with the code before. A third run was cut off at a limit of 100 s, where the others took 90.
@@ -70,6 +71,17 @@ The goodput varies by more than they could have gained. More versions are delive
 - The trainer said that its copy was ready only after its next gradient, 0.5 s later, and so the transfers met the end of the round. Now a hook of the backward pass says it, except in a team.
 - Each follower hashed the file up to four times, at 14 ms each. Now the stager's checks of the chunks are passed on, and only its child hashes the whole.
 - The follower's process runs at a niceness of 10.
+
+## One copy for a machine
+
+A Python simulation has a follower in every rank, so many on one machine is the usual case. The least that the machine must take in is one copy, 100 MB a version, where it moved 6.4 GB.
+Now a parent sends a child on its own machine a `Loan`, and the child maps the parent's memory through `/proc`. A paused child may read a loan after the memory has been used again, so it checks a stamp once it holds the lock.
+After two loans in a row have failed, it asks for chunks. Parents remember which way they sent each machine, so that its followers gather in one branch. One that avoids a silent parent may start a second.
+
+A Unix socket to pass the descriptor was rejected on paper: it needs a second kind of link, an election on each machine and a guard against strangers.
+
+This was the only change to followers between the table's last two rows, but they were not timed alternately, and the round changed too. What is left of the lag is the pace:
+100 MB a second allows every second version, so a skipped one waits 0.65 s more than the 0.7 s of one that is delivered. The worst lags, 2.0 to 4.3 s, are probably those below a paused parent.
 
 ## Scores
 
@@ -102,7 +114,6 @@ The first version forgot that verdict after 2 s. Each new try gave the followers
 ## What is left
 
 - A slow follower slows those below it, and if it is the stager's child, the pace of all. Only silence costs it its place.
-- Followers on one machine could share one copy, by passing the descriptor on.
 - Followers of checkpoints do not pass them on, and read the moments too.
 - The run's last checkpoint cannot be scored by a follower, as the close does not wait for one.
 - There is one secret, so a follower could stop the run.

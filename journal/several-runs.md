@@ -38,7 +38,17 @@ Only the last was built. The others were rejected on paper, so they have no figu
 One more run, with steps of 4 MB on four cores of a loaded machine, gave 0.90 and a `block_ratio` of 1.05. There one batch is 0.05.
 
 `block_ratio` misses its target of 1.15 narrowly: a put took 1.97 to 2.16 ms alone, and 2.27 to 2.53 with four runs. With the first form of the benchmark it was 0.85, 0.90 and 0.96, since a put alone took 2.3 to 2.4 ms then.
-The rank runs the same code and copies the same bytes either way. So I suspect the memory and caches that it shares with the trainers here, but did not profile it. Ranks with a machine to themselves would tell.
+The rank runs the same code and copies the same bytes either way. So I suspect the memory and caches that it shares with the trainers here, and those three runs were side by side on one machine.
+
+A later probe had a machine of 32 cores to itself, and timed the copy inside each put: three runs, with windows of only 3 s.
+
+| | Put, four runs over one | Its copy |
+|---|---|---|
+| On all cores | 0.99, 1.05, 0.99 | 0.97, 1.09, 1.10 |
+| On ten | 1.00, 1.09, 1.11 | 0.98, 1.07, 1.05 |
+| The ranks on cores of their own | 0.94, 1.13, 0.91 | 1.02, 1.11, 1.08 |
+
+The copy is 1.2 ms of a put's 2.3, at 14 GB/s, and grows by at most 0.13 ms. Cores of their own do not spare the ranks that, which points to memory. No other design was tried.
 
 ## Wrong guesses
 
@@ -66,7 +76,28 @@ After, it was 31,637, 1,012 and 4,105, of a stream 3% longer. So some of the los
 
 Fortran ranks, the ADIOS2 plugin and the bridge each gave both runs the same samples, in one run each with no faults.
 
+## What was mended after that
+
+| Fault | Options | Choice |
+|---|---|---|
+| Behind a slow feeder, healthy runs lost samples as `lagged` to each other. Each mixes its backlog, and so finishes other puts first. | Counting the grace only while the feeder is idle would cut a paused run too late. Comparing the bytes held fails with windows, which every run holds. Both on paper. | A run must also have over twice as much unsent as the one with least. In three played runs of 100 steps, `lagged` fell from 1,224 and 1,272 to 0, and `ring_full` rose from 0 to between 771 and 1,001. About 3,200 were sent either way: the gain is a true reason, not goodput. |
+| What had ended before the attaching read `open`. | A feeder could tell, but forgets when it restarts. Reading the first run's ledger at each question ties the two for good. | The launcher reads the first run's endings once, for at most 3 s, and leaves them in a file. Without it, or for an end of the last seconds, the answer is still `open`. |
+| The marks lay outside `memory_mb`. | Always reserving 7 MB a ring would leave 128 ranks in 1 GB the least ring, with no run attached. | A rank counts the attached headers at each step. Pages that it had already touched go back only as idle ones do. |
+
+My first rule for the first row made a healthy run the laggard: the stuck one had least to send, because it had just given way. Such a run is now no measure for the others.
+
+## The outside check
+
+Each attached run has its own nodes and records, and goes through the whole judge with the ranks' records (`check/cluster/attached.py`). `check/judge/several.py` has what holds between runs. Four runs were judged, with reduced mixes, on four crowded cores:
+
+| Seed | Faults | Found |
+|---|---|---|
+| 13 | A paused run; kills and pauses inside attached runs | Nothing |
+| 17 | A detach and a new run; a killed keeper | `lagged` with no fault, before the run's first stager was up. The reason was true, and the new rule wrong: a start now counts as a cause. |
+| 33 | Six times one run killed, slow or cut off | Nothing. No ring filled far enough for any run to lag. |
+| 37 | An ensemble; feeders killed while a run lags; cuts | **D5, F7 and L11:** 76 samples `lagged` and 31 `link_lost` with no fault. The first run lagged in the same 8 s, while another check and a test suite shared the cores. So its stager was probably silent for the 0.3 s after which a link is cut. That is not proved, and the judge was not eased. |
+
 ## Not done
 
-The simulator and the outside check run only one run. `tests/fanout/test_claims.py` plays several from a seed on real ranks and feeders, without their networks.
-The feeder is one thread, so its runs share what it can send. `headrace plan` does not know of attached runs.
+The simulator runs only one run. `tests/fanout/test_claims.py` plays several from a seed on real ranks and feeders, without their networks. The check never attaches a run a second time.
+The feeder is one thread, so its runs share what it can send. `plan` takes all runs to be alike, and does not count that thread. `status` shows members that ended before the attaching as `waiting`.
