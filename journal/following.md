@@ -75,7 +75,7 @@ The goodput varies by more than they could have gained. More versions are delive
 ## One copy for a machine
 
 A Python simulation has a follower in every rank, so many on one machine is the usual case. The least that the machine must take in is one copy, 100 MB a version, where it moved 6.4 GB.
-Now a parent sends a child on its own machine a `Loan`, and the child maps the parent's memory through `/proc`. A paused child may read a loan after the memory has been used again, so it checks a stamp once it holds the lock.
+Now a parent sends a child on its own machine a `LentFile`, and the child maps the parent's memory through `/proc`. A paused child may read a loan after the memory has been used again, so it checks a stamp once it holds the lock.
 After two loans in a row have failed, it asks for chunks. Parents remember which way they sent each machine, so that its followers gather in one branch. One that avoids a silent parent may start a second.
 
 A Unix socket to pass the descriptor was rejected on paper: it needs a second kind of link, an election on each machine and a guard against strangers.

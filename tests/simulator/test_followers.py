@@ -9,7 +9,7 @@ import pytest
 from headrace.core.columns import checksum
 from headrace.core.host import AwakeClock, Receiver
 from headrace.core.layout import Member
-from headrace.core.messages import Answer, Hello, Loan, Standing, WantDonor
+from headrace.core.messages import Answer, Hello, LentFile, Standing, WantDonor
 from headrace.core.records import FileRef
 from headrace.core.weight_tree import BEAT_S, SPARE_PLACES, Branch, WeightsFile
 from headrace.follower.member import PLACES, TreeMember
@@ -220,7 +220,7 @@ class MachinesMemory:
 
     def lend(self, file, data):
         self._lent.append(data)
-        return Loan(file, self.machine, len(self._lent) - 1, 0)
+        return LentFile(file, self.machine, len(self._lent) - 1, 0)
 
     def borrow(self, loan):
         assert loan.pid == self.machine

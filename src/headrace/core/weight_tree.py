@@ -24,7 +24,7 @@ from headrace.core.messages import (
     FileChunk,
     Follow,
     Following,
-    Loan,
+    LentFile,
     Message,
     Redirect,
     Standing,
@@ -58,8 +58,8 @@ class Lender(Protocol):
 
     machine: int
 
-    def lend(self, file: FileRef, data: Bytes) -> Loan: ...
-    def borrow(self, loan: Loan) -> Bytes | None: ...
+    def lend(self, file: FileRef, data: Bytes) -> LentFile: ...
+    def borrow(self, loan: LentFile) -> Bytes | None: ...
 
 
 class Pulse:

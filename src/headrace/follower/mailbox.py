@@ -24,7 +24,7 @@ import numpy as np
 import xxhash
 
 from headrace.core.columns import Bytes
-from headrace.core.messages import Loan, Standing
+from headrace.core.messages import LentFile, Standing
 from headrace.core.records import FileRef
 
 MOST_BYTES = 1 << 16  # of a message
@@ -103,12 +103,12 @@ class Postbox:
         weakref.finalize(data, lambda key: self._spares.append(self._rooms.pop(key)), id(data))
         return data
 
-    def lend(self, file: FileRef, data: Bytes) -> Loan:
+    def lend(self, file: FileRef, data: Bytes) -> LentFile:
         """It holds for as long as `data` is alive."""
         room = self._rooms[id(data)]
-        return Loan(file, os.getpid(), room.fd, room.stamp)
+        return LentFile(file, os.getpid(), room.fd, room.stamp)
 
-    def borrow(self, loan: Loan) -> Bytes | None:
+    def borrow(self, loan: LentFile) -> Bytes | None:
         """None if that memory is out of reach, or no longer has the file."""
         path = f"/proc/{loan.pid}/fd/{loan.fd}"
         with suppress(OSError, ValueError):

@@ -9,7 +9,7 @@ from headrace.core.chunks import MAX_FILE_BYTES, chunk_at
 from headrace.core.columns import Bytes
 from headrace.core.host import AwakeClock, Host, Link, Receiver
 from headrace.core.layout import Member
-from headrace.core.messages import FileChunk, Follow, Following, Hello, Loan, Message, Redirect, Standing
+from headrace.core.messages import FileChunk, Follow, Following, Hello, LentFile, Message, Redirect, Standing
 from headrace.core.messages.following import MOST_AVOIDED
 from headrace.core.messages.trainers import WeightsKind
 from headrace.core.weight_tree import BEAT_S, SILENT_S, THREADS_FROM_BYTES, Branch, Lender, Pulse, WeightsFile
@@ -82,7 +82,7 @@ class TreeMember(Receiver):
             case FileChunk() if self._take(message, payload):
                 if message.file.nbytes >= THREADS_FROM_BYTES:
                     link.use_threads()
-            case Loan() if self._borrow(message):
+            case LentFile() if self._borrow(message):
                 self._on_news()
             case Redirect(address) if address and not self.branch.standing:
                 link.close()
@@ -104,7 +104,7 @@ class TreeMember(Receiver):
         link.send(Follow(self._kind, self.address, has, [*self._avoid], machine))
         self._parent = link, address, Pulse(link, self._clock)
 
-    def _borrow(self, loan: Loan) -> bool:
+    def _borrow(self, loan: LentFile) -> bool:
         data = self._lender.borrow(loan) if self._lender and self._arriving is None else None
         if data is None:
             self._failed_loans += 1

@@ -30,7 +30,7 @@ class Follow(Message):
     machine: Natural = 0  # the same for followers that can map each other's memory; 0 if it cannot
 
 
-class Loan(Message):
+class LentFile(Message):
     """In place of its chunks, to a child on the same machine: where a whole file lies."""
 
     file: FileRef
