@@ -5,6 +5,7 @@ import subprocess
 import sys
 import time
 from collections import Counter, defaultdict
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -195,7 +196,12 @@ class World:
 
 def _rings():
     paths = [path for path in Path("/proc/self/fd").glob("*") if path.exists()]
-    return {path.stat().st_ino: path for path in paths if "headrace-ring" in os.readlink(path)}
+    rings = {}
+    for path in paths:
+        with suppress(FileNotFoundError):  # a thread or the garbage collector has closed it since
+            if "headrace-ring" in os.readlink(path):
+                rings[path.stat().st_ino] = path
+    return rings
 
 
 def _same(put, receipt):
