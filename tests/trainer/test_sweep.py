@@ -234,3 +234,23 @@ def test_random_settings_and_awkward_values_give_plain_pytorchs_bits(seed, monke
         replica.apply(np.concatenate([*gradients, np.ones(len(firsts), "f4")]), 1.0)
         assert device.digest([*own, ours.state_dict()]) == device.digest([*plain, theirs.state_dict()])
         assert replica.digest() == device.digest(replica.state.digested())
+
+
+@pytest.mark.parametrize("ahead", [False, True])
+@pytest.mark.parametrize("name", ["Adam", "unfused", "foreach", "momentum"])
+def test_autograd_learns_of_a_step_as_in_plain_pytorch(name, ahead):
+    """Or a graph from before the step would give a wrong gradient, where plain PyTorch raises."""
+
+    def refuses(loss):
+        try:
+            loss.backward()
+        except RuntimeError as error:
+            return "modified by an inplace operation" in str(error)
+        return False
+
+    pair = Pair(ahead=ahead, **OPTIMIZERS[name])
+    pair.step(0)
+    ours, plain = ([weight.square().sum() for weight in side[0]] for side in (pair.own, pair.plain))
+    pair.step(1, (4,), partial(arrive, pair.replica, 1))
+    assert [*map(refuses, ours)] == [*map(refuses, plain)]
+    pair.replica.close()

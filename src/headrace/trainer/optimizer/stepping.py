@@ -82,6 +82,8 @@ class Stepping:
         """The optimizer itself steps the parameters that are not planned."""
         gradients, done = self.gradients, {each.swept.number for each in stepped}
         passes = stepped + sweep.step_in_place((each for each in planned if each.number not in done), mean)
+        # So that a graph from before the step raises. PyTorch's fused steps do not count their writes.
+        torch.autograd.graph.increment_version([t for s in planned if not s.is_fused for t in s.written])
         if counts := [each.steps for each in planned if each.steps is not None]:
             torch._foreach_add_(counts, 1)
         used = gradients.flags_in(vector).nonzero()[0].tolist()

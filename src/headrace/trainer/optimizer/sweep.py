@@ -34,6 +34,7 @@ class Swept(NamedTuple):
     rule: rules.Rule
     written: list[Tensor]  # the parameter, and then its moments
     steps: Tensor | None  # its count of steps
+    is_fused: bool
 
 
 def plan(optimizer: Optimizer, trained: list[Tensor]) -> list[Swept]:
@@ -42,7 +43,7 @@ def plan(optimizer: Optimizer, trained: list[Tensor]) -> list[Swept]:
         return []
     numbers, swept = {id(each): number for number, each in enumerate(trained)}, []
     for group in optimizer.param_groups:
-        names, known = rules.moments_of(group), {}
+        names, is_fused, known = rules.moments_of(group), bool(group.get("fused")), {}
         for parameter in group["params"]:
             state = optimizer.state.get(parameter, {})
             written, steps = [parameter, *map(state.get, names)], state.get("step")
@@ -51,7 +52,7 @@ def plan(optimizer: Optimizer, trained: list[Tensor]) -> list[Swept]:
                 if kind not in known:
                     known[kind] = rules.rule_for(type(optimizer), group, *kind)
                 if rule := known[kind]:
-                    swept.append(Swept(numbers[id(parameter)], rule, written, steps))
+                    swept.append(Swept(numbers[id(parameter)], rule, written, steps, is_fused))
     own = [t for each in swept for t in (*each.written[1:], each.steps) if t is not None]
     is_each_once = len({each.number for each in swept}) == len(swept)
     return swept if swept and is_each_once and _lie_apart([*trained, *own]) else []
