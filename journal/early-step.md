@@ -69,6 +69,8 @@ With clipping nothing can be stepped early. A first trace of that showed the cop
 - **That normal random values were trial enough.** Zeros of both signs showed two more kinds that differ: a fused SGD, and a `foreach` AdamW on complex weights. Both are left to PyTorch. After that, 600 random cases agreed.
 - **That MKL would not share out 256 square roots.** On a new thread it does, and an update took 2.3 s. The kernel now holds it to one thread.
 - **That memory would limit the kernel.** On the Intel machine it took 52 ms with everything in the cache, and 75 without. AVX-512 took the second to 61. Longer runs and further prefetching gained nothing.
+- **That equal bits were all that a script could see of a step.** The kernel's writes were not counted by PyTorch, so a graph from before a step gave a wrong gradient where plain PyTorch raises. They are now counted, unless the step is fused.
+- **That a moment whose copy was put off always moves.** One of which the script holds a view is overwritten instead, and its copy was then taken too late, so the step could be neither repeated nor undone. Random mixes of views, early steps and repeats found it.
 
 ## Not built
 

@@ -204,3 +204,10 @@ def test_threads_copy_every_byte(threads, monkeypatch):
         tensor.zero_()
     copies.put_back(tensors)
     assert device.hash_tensors(tensors) == before
+
+
+def test_an_owed_tensor_that_is_listed_twice_has_both_its_copies():
+    tensor, kept = torch.zeros(9), agreed_copy.TensorCopies()
+    kept.keep([tensor, tensor], False)
+    kept.keep([tensor.add_(1), tensor], False, later=[tensor])
+    assert all(torch.equal(copy, tensor) for copy in kept.put_back([]))

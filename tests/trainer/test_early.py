@@ -101,6 +101,15 @@ def test_a_view_of_a_moment_follows_it(pair):
         assert (view == moment_of(pair.plain).numpy()).all() and not pair.late
 
 
+@pytest.mark.parametrize("pin", [torch.Tensor.detach, torch.Tensor.numpy, torch.Tensor.share_memory_])
+def test_a_moment_that_cannot_move_is_copied_before_it_is_stepped(pair, pin):
+    pinned, held = pin(moment_of(pair.own)), pair.replica.digest()
+    before = moment_of(pair.plain).clone()
+    step(pair, 1, pair.replica.keep_copy)
+    pair.replica.put_back()
+    assert not pair.late and pair.replica.digest() == held and torch.equal(torch.as_tensor(pinned), before)
+
+
 def test_an_unseen_write_to_a_moment_before_the_early_step_acts_as_in_plain_pytorch(pair):
     for side in pair.own, pair.plain:
         moment_of(side).data[5] = 1

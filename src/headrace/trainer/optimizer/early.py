@@ -128,6 +128,8 @@ class EarlySweep:
             for place, old_hash in enumerate(each.hashes(of_result=False)[1:], 1):
                 moment, new = live[place], spares[place]
                 if not _can_move(moment):
+                    if kept:
+                        kept.copy_now(moment)
                     replaced.append((moment.clone(), old_hash))
                     copies.append((moment, new))
                 elif kept and kept.room_of(moment) is not None:

@@ -53,7 +53,7 @@ class TensorCopies:
     def keep(self, tensors: list[Tensor], knows_peak: bool, later: Iterable[Tensor] = ()) -> None:
         """`knows_peak` says that a gradient has been computed, so PyTorch has reserved what a pass needs.
 
-        Those in `later` must not be written to until `move` or `complete` has taken them.
+        Those in `later` must not be written to until `move`, `copy_now` or `complete` has taken them.
         """
         self._owed, put_off = {}, {*map(id, later)}
         tensors = [*map(local, tensors)]
@@ -70,7 +70,7 @@ class TensorCopies:
             self._is_moving = False
             note_allocated(each for each in self._copies if type(each) is Tensor)
         self._owed = {id(each): (place, each) for place, each in enumerate(tensors) if id(each) in put_off}
-        now = [place for place, each in enumerate(tensors) if id(each) not in put_off]
+        now = sorted({*range(len(tensors))} - {place for place, _ in self._owed.values()})
         _copy([self._copies[place] for place in now], [tensors[place] for place in now])
 
     def room_of(self, tensor: Tensor) -> Tensor | None:
@@ -84,6 +84,12 @@ class TensorCopies:
         del self._owed[id(tensor)]
         tensor.data, self._is_moving = new, False
         return room
+
+    def copy_now(self, tensor: Tensor) -> None:
+        """If its copy is still owed."""
+        if (room := self.room_of(tensor)) is not None:
+            _copy([room], [tensor])
+            del self._owed[id(tensor)]
 
     def complete(self) -> None:
         owed = self._owed.values()
