@@ -172,7 +172,7 @@ class Broadcaster(Receiver):
         donors = Donors(answering, commit_log.pointer)
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
-        terms, pulse_s = rounds.vote.terms, membership.pulse_s(rounds.cycle_s)
+        terms, pulse_s = rounds.vote.terms, membership.pulse_s(rounds.times.cycle_s)
         packs_rows = membership.is_large and commit_log.log_state.phase is Phase.RUNNING
         has_replica = not rounds.vote.is_stuck and self._has_replica(silent)
         if not commit_log.is_starting_afresh:  # I13: no stager acts on first weights that may never land
@@ -221,8 +221,8 @@ class Broadcaster(Receiver):
                     plan=rounds.plan_for(g),
                     cutoff=rounds.cutoff,
                     closes_in_s=rounds.round.closes_in_s(now),
-                    batch_s=rounds.batch_s,
-                    like_s=rounds.like_s,
+                    batch_s=rounds.times.batch_s,
+                    like_s=rounds.times.like_s,
                     used=[
                         partial
                         for member in members

@@ -558,15 +558,11 @@ class Leader:
         status |= {
             "etcd_leader": self._store.leader,
             "error": error or None,
-            "close": published.pointer.close,
             "long_gaps": self._gaps.describe(),
         }
-        status["stop_pending"] = self.commit_log.is_stop_pending
         status["waiting_for"] = self._checkpoints.waiting_for or None
         if self._checkpoints.restores.phase is RestorePhase.READING and self._blobs.disk_hangs:
             status["waiting_for"] = HUNG_DISK.format(self._peers.index)
-        trains_on = bool(self.commit_log.log_state.training_on_from)
-        status["training_on"] = status["phase"] == "draining" and trains_on
         # The leader knows only of the feeders that have reported to it, but the metrics history knows of all.
         status["max_block_ms"] = max(status["max_block_ms"], self._metrics.worst_block_ms)
         is_landing = self.commit_log.is_starting_afresh

@@ -350,7 +350,10 @@ def describe(
         }
 
     return {
-        "phase": commit_log.published.pointer.phase.value,
+        "phase": (phase := commit_log.published.pointer.phase.value),
+        "training_on": phase == "draining" and bool(commit_log.log_state.training_on_from),
+        "stop_pending": commit_log.is_stop_pending,
+        "close": commit_log.published.pointer.close,
         "version": rounds.version,
         "committed": commit.file.number if commit else -1,
         "checkpoints": describe_checkpoints(commit_log.published.pointer),

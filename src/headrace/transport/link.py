@@ -72,6 +72,29 @@ class LinkContext:
         self.rate_caps = RateCaps(self.loop)
         self.striping = StripingContext(self.loop, self.cards, self.rate_caps)
 
+    def join(self, connection: "SocketLink", asked: AddStripe) -> None:
+        if connection.proved and (joined := self.striping.named.get(asked.link)):
+            joined.admit(connection, asked)
+        else:
+            connection.go_down("it would join a link that is gone")
+
+
+class Ticker:
+    """Counts a wait in ticks, and not in seconds, so that a pause of our own process uses none of it up."""
+
+    def __init__(self, loop: Loop) -> None:
+        self._loop, self.ticks, self._is_due = loop, 0, False
+
+    def go_on(self, on_tick: Callable[[], None]) -> None:
+        """Books the next tick, unless one is due."""
+        if not self._is_due:
+            self._is_due = True
+            self._loop.after(TICK_S, partial(self._tick, on_tick))
+
+    def _tick(self, on_tick: Callable[[], None]) -> None:
+        self._is_due, self.ticks = False, self.ticks + 1
+        on_tick()
+
 
 class SocketLink:
     """Implements core.host.Link. Start it with `connect` or `accept`."""
@@ -94,16 +117,16 @@ class SocketLink:
         self._known = True  # to the receiver, which is then owed an on_down
         self._sending = True
         self._lent_memory = self._needs_secrecy = False
-        self._finishing = self._awaits_room = self._will_read_on = self._ticking = self._held = False
+        self._finishing = self._awaits_room = self._will_read_on = self._held = False
         self._parked = False  # held, and not watched
         self._wants_threads = False
         self._connecting: Connecting | None = None
         self.paths: list[NetworkPath] = []  # by which it was dialled
         self._path: NetworkPath | None = None  # the one that answered
         self.striping: Striping | None = None  # once its threads have the socket, `_sock` is None
-        self._ticks = 0
+        self._ticker = Ticker(self._loop)
         network.links.add(self)
-        self._keep_ticking()
+        self._ticker.go_on(self._on_tick)
 
     def __repr__(self) -> str:
         return f"<link with {self.peer}>"
@@ -173,8 +196,7 @@ class SocketLink:
         if self._connecting:
             self._connecting.abandon()
         if self._sock is not None:
-            self._loop.unwatch(self._sock.fileno())
-            self._loop.unwatch_writable(self._sock.fileno())
+            _unwatch(self._loop, self._sock)
             sockets.close(self._sock)
         self._sock = self._inbox = self._handshake = self._steps = self.striping = self._connecting = None
         self._network.links.discard(self)
@@ -188,8 +210,8 @@ class SocketLink:
         if not self._outbox.nbytes and not self.proved:
             self.close()
         elif self.proved:
-            self._ticks = 0
-            self._keep_ticking()
+            self._ticker.ticks = 0
+            self._ticker.go_on(self._on_tick)
             if self.striping:
                 self.striping.threads.finish()
             elif not self._outbox.nbytes:
@@ -219,13 +241,7 @@ class SocketLink:
     def make_way(self) -> None:
         """Close this unauthenticated link if it has had long enough, since others want its place."""
         self._shake_hands()
-        if self._sock is None or self._handshake is None:
-            return
-        if self._handshake.greeted or self._sock.family == socket.AF_UNIX:
-            overdue = self._ticks >= CROWDED_TICKS
-        else:
-            overdue = sockets.unanswered_s(self._sock) >= TICK_S
-        if overdue:
+        if self._sock and self._handshake and _is_overdue(self._sock, self._handshake, self._ticker.ticks):
             self._refuse("it stayed silent while others were waiting")
 
     def _connect_by(self, paths: list[NetworkPath]) -> None:
@@ -300,18 +316,11 @@ class SocketLink:
             self._write()
         self._read_on_soon()
 
-    def _keep_ticking(self) -> None:
-        if not self._ticking:
-            self._ticking = True
-            self._loop.after(TICK_S, self._tick)
-
-    def _tick(self) -> None:
-        self._ticking = False
+    def _on_tick(self) -> None:
         if self.closed or (self.proved and not self._finishing):
             return
-        self._ticks += 1
-        if self._ticks < (FINISH_TICKS if self.proved else OPEN_TICKS):
-            self._keep_ticking()
+        if self._ticker.ticks < (FINISH_TICKS if self.proved else OPEN_TICKS):
+            self._ticker.go_on(self._on_tick)
         elif self._tell_listener and not self.proved:
             self._refuse("it did not finish the handshake in time")
         else:
@@ -337,7 +346,7 @@ class SocketLink:
             else:
                 self._loop.unwatch_writable(sock.fileno())
         if self._finishing:
-            self._ticks = 0
+            self._ticker.ticks = 0
             if not self._outbox.nbytes:
                 # Closing with input unread would reset the connection and lose the tail of our output.
                 self._shut(socket.SHUT_WR)
@@ -394,7 +403,7 @@ class SocketLink:
             if arrived is None or not self._inbox:  # `place` may have closed the link
                 return
             if not self._known and isinstance(arrived[0], AddStripe):
-                return self._join(arrived[0])
+                return self._network.join(self, arrived[0])
             if isinstance(arrived[0], FrameNumber):
                 self._next_number = arrived[0].number + 1
             elif not isinstance(arrived[0], WantStripes):  # without threads a link stays one connection
@@ -429,8 +438,7 @@ class SocketLink:
 
     def _give_up_socket(self) -> TcpStripe:
         assert self._sock and self._inbox
-        self._loop.unwatch(self._sock.fileno())
-        self._loop.unwatch_writable(self._sock.fileno())
+        _unwatch(self._loop, self._sock)
         stripe = TcpStripe(self._sock, self._inbox, self._outbox, self.card)
         self._outbox, self._sock, self._inbox = Outbox(), None, None
         return stripe
@@ -439,12 +447,6 @@ class SocketLink:
         link = SocketLink(self._network, self.peer, receiver, tls=self._dials_with_tls)
         link._connect_by([path])
         return link
-
-    def _join(self, asked: AddStripe) -> None:
-        if self.proved and (joined := self._network.striping.named.get(asked.link)):
-            joined.admit(self, asked)
-        else:
-            self.go_down("it would join a link that is gone")
 
     def _place_for_thread(self, message: Message, nbytes: int) -> Bytes:
         if self.closed or self._finishing:
@@ -492,3 +494,14 @@ class SocketLink:
             self.close()
             if self._known:
                 self.receiver.on_down(self)
+
+
+def _is_overdue(sock: Stream, handshake: Handshake, ticks: int) -> bool:
+    if handshake.greeted or sock.family == socket.AF_UNIX:
+        return ticks >= CROWDED_TICKS
+    return sockets.unanswered_s(sock) >= TICK_S
+
+
+def _unwatch(loop: Loop, sock: Stream) -> None:
+    loop.unwatch(sock.fileno())
+    loop.unwatch_writable(sock.fileno())

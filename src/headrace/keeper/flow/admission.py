@@ -284,7 +284,7 @@ class Admission:
                         latest_demand=(1 - held_out) * sum(r.latest_demand for r in reports),
                         step_s=step_s,
                         batch_s=self.stocks.batch_s,
-                        cycle_s=self._rounds.cycle_s,
+                        cycle_s=self._rounds.times.cycle_s,
                         trainers=sum(status.node.active for status in fed),
                         staffed=len(fed) / len(statuses),
                         is_full=self.throttle.rate < 1,

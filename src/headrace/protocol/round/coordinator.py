@@ -11,13 +11,11 @@ that only one version is ever being decided.
 """
 
 import logging
-from collections import deque
 from collections.abc import Container
 from dataclasses import dataclass
 from enum import Enum, auto
 from itertools import count
 from random import Random
-from statistics import median_low
 
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Routes
@@ -28,8 +26,6 @@ from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, 
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import RecordDigest
 from headrace.protocol.round.annotation import annotate
-from headrace.protocol.round.heavy import choose_like_s
-from headrace.protocol.round.pacing import choose_batch_s
 from headrace.protocol.round.round import (
     Event,
     GradientVoided,
@@ -42,11 +38,11 @@ from headrace.protocol.round.rows import Rows
 from headrace.protocol.round.slow_nodes import SlowNodes
 from headrace.protocol.round.stalls import earliest_stage, gaps_in, slow_ends
 from headrace.protocol.round.survey import Planned, Surveyed
+from headrace.protocol.round.times import RoundTimes
 from headrace.protocol.round.vote import Turnout, Vote, Voters
 from headrace.protocol.round.waiting import Waiting
 from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine, StatusesHeard
 
-LONGEST_BATCH_S = 1e6
 GATHERING_S_A_STAGER = 2e-5
 
 
@@ -172,10 +168,8 @@ class Coordinator:
         self._rows = Rows(self.layout, self._status_of)
         self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
-        self.decided_at = self._paced_at = self._judge_at = now
-        self.batch_s = self.like_s = 0.0  # see Assignment
-        self._cycles_s: deque[float] = deque(maxlen=9)
-        self._overheads_s: deque[float] = deque(maxlen=9)  # what recent rounds took beyond that
+        self.decided_at = self._judge_at = now
+        self.times = RoundTimes(now)
         self._quarantine = Quarantine(random)
         self._attempts, self._waiting = count(1), Waiting(config.training.grace_ms / 1000)
         self._wake_at = float("inf")
@@ -194,11 +188,6 @@ class Coordinator:
     def is_restoring(self) -> bool:
         return self.phase is CoordinatorPhase.RESTORING
 
-    @property
-    def cycle_s(self) -> float:
-        """The least time lately from one version to the next, so with no wait for samples; or 0."""
-        return min(self._cycles_s, default=0.0)
-
     def last_statuses(self) -> list[Status]:
         """Of each member that has answered this leader, however old."""
         seen, members = self._membership.seen, self._membership.members
@@ -210,7 +199,7 @@ class Coordinator:
 
     def is_pacing_due(self, now: float) -> bool:
         """Whether batches and speeds are judged anew at this version. That reads every status."""
-        return now >= self._paced_at + self._membership.reading_gap_s
+        return now >= self.times.paced_at + self._membership.reading_gap_s
 
     def unconfirmed_s(self, now: float) -> float:
         """For how long something has been waiting for a second computation of the current version."""
@@ -306,7 +295,7 @@ class Coordinator:
         """`why` is for the trace, if the plan is dropped."""
         phase, planned = self.round.phase, self.round.planned
         asked = self.round.step(event, now)
-        effects = self._trace(phase, planned, why)
+        effects = _trace(self.round, phase, planned, why)
         for effect in asked:
             match effect:
                 case Broadcast():
@@ -345,20 +334,6 @@ class Coordinator:
         ensemble_ranks = settings.ranks if settings.ranks_per_member else 0
         model, log_state = self.layout.model, self._commit_log.log_state
         return annotate(decision, partials, previous, model, log_state, statuses, ensemble_ranks)
-
-    def _trace(self, phase: RoundPhase, before: Planned | None, why: str) -> list[CoordinatorEffect]:
-        planned, effects = self.round.planned, list[CoordinatorEffect]()
-        if before and not planned:
-            effects.append(TraceMark("plan dropped", why))
-        elif planned and planned is not before:
-            if before is None:
-                why = "first"
-            else:
-                why = "some left out" if before.partials.keys() - planned.partials.keys() else "newcomers"
-            effects.append(TraceMark("plan", f"{why}: {len(planned.partials)} partial sums"))
-        if self.round.phase is not phase:
-            effects.append(TracePhase(self.round.phase.name))
-        return effects
 
     def _survey(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
         commit_log, membership = self._commit_log, self._membership
@@ -483,7 +458,7 @@ class Coordinator:
         effects: list[CoordinatorEffect] = []
         if is_stuck:
             effects += self._judge_speeds(now, proven=slow_ends(planned.attempt, statuses))
-        elif now >= self._judge_at and self.slow_nodes.is_due(self._round_s(), now):
+        elif now >= self._judge_at and self.slow_nodes.is_due(self.times.round_s(self.statuses()), now):
             self._judge_at = now + membership.reading_gap_s
             # Slices that trickle in could take many rounds' time.
             effects += self._judge_speeds(now, is_held_up=True)
@@ -551,9 +526,9 @@ class Coordinator:
 
     def _on_decided(self, now: float) -> list[CoordinatorEffect]:
         restored = [Restored()] if self.is_restoring else []
-        self._cycles_s.append(now - self.decided_at)
+        self.times.note_cycle(now - self.decided_at)
         if is_due := self.is_pacing_due(now):
-            self._pace_batches(now)
+            self.times.pace_batches(self.statuses(), now)
         self.decided_at = now
         self._open()
         effects: list[CoordinatorEffect] = [TraceMark("swapped", base=self.version - 1)]
@@ -564,34 +539,39 @@ class Coordinator:
             effects += self._reroute(now)
         return [*effects, *restored, Broadcast()]
 
-    def _pace_batches(self, now: float) -> None:
-        gradients, self._paced_at = [status.gradients for status in self.statuses()], now
-        full_s = [each.batch_s for each in gradients if each.batch_s > 0]
-        self._overheads_s.append(max(0.0, now - self.decided_at - (self.batch_s or max(full_s, default=0.0))))
-        self.batch_s = min(choose_batch_s(full_s, median_low(self._overheads_s)), LONGEST_BATCH_S)
-        self.like_s = choose_like_s(gradients)
-
-    def _round_s(self) -> float:
-        """What a round should take. A node that has been slow all along has held up every recent one."""
-        compute_s = median_low(
-            [s.gradients.compute_s for s in self.statuses() if s.gradients.compute_s] or [0.0]
-        )
-        return min(filter(None, (self.cycle_s, 2 * compute_s)), default=0.0)
-
     def _judge_speeds(
         self, now: float, is_held_up: bool = False, proven: set[int] | None = None
     ) -> list[Notice]:
         slow, seen = self.slow_nodes, self._membership.seen
         relieved, sidelined = slow.relieved, slow.sidelined
         if proven is None:
-            slow.judge(self.statuses(), seen, self._round_s(), now, is_held_up)
+            slow.judge(self.statuses(), seen, self.times.round_s(self.statuses()), now, is_held_up)
         elif proven:
-            slow.sideline(proven, len(seen), self._round_s(), now)
-        news = dict.fromkeys(slow.relieved - relieved, "owns no slices")
-        news |= dict.fromkeys(slow.sidelined - sidelined, "is left out of rounds")
-        return [
-            Notice(
-                logging.WARNING, f"Stager {seen[stager].member.name} {what} for now, as {slow.why(stager)}"
-            )
-            for stager, what in news.items()
-        ]
+            slow.sideline(proven, len(seen), self.times.round_s(self.statuses()), now)
+        return _tell_of_slow(slow.relieved - relieved, slow.sidelined - sidelined, slow, self._membership)
+
+
+def _tell_of_slow(
+    relieved: set[int], sidelined: set[int], slow: SlowNodes, membership: Membership
+) -> list[Notice]:
+    news = dict.fromkeys(relieved, "owns no slices") | dict.fromkeys(sidelined, "is left out of rounds")
+    seen = membership.seen
+    return [
+        Notice(logging.WARNING, f"Stager {seen[stager].member.name} {what} for now, as {slow.why(stager)}")
+        for stager, what in news.items()
+    ]
+
+
+def _trace(current: Round, phase: RoundPhase, before: Planned | None, why: str) -> list[CoordinatorEffect]:
+    planned, effects = current.planned, list[CoordinatorEffect]()
+    if before and not planned:
+        effects.append(TraceMark("plan dropped", why))
+    elif planned and planned is not before:
+        if before is None:
+            why = "first"
+        else:
+            why = "some left out" if before.partials.keys() - planned.partials.keys() else "newcomers"
+        effects.append(TraceMark("plan", f"{why}: {len(planned.partials)} partial sums"))
+    if current.phase is not phase:
+        effects.append(TracePhase(current.phase.name))
+    return effects
