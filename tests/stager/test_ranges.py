@@ -36,3 +36,10 @@ def test_every_field_has_its_turn_and_an_empty_one_has_no_range(fields):
     arrays = [np.full((2, 1), float(n)) for n in range(fields)]
     found = told(FieldRanges(), draw_of(*arrays, np.zeros((2, 0))))
     assert sorted(low for low, _ in found.values()) == list(range(fields))
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("odd", [np.uint32([0x7F800001]).view("f4"), np.array([np.finfo("g").max])])
+def test_a_signalling_nan_or_a_huge_value_is_left_out_with_no_warning(odd):
+    values = np.concatenate([odd, np.array([-1, 0, 2], odd.dtype)]).reshape(2, 2)
+    assert list(told(FieldRanges(), draw_of(values)).values()) == [(-1, 2)]

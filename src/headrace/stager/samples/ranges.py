@@ -4,6 +4,8 @@ from collections.abc import Iterator
 from itertools import islice
 from zlib import crc32
 
+import numpy as np
+
 from headrace.core.columns import parse_schema
 from headrace.core.measures import LARGEST_METRIC, MOST_FIELDS, MOST_RANGES, Measures
 from headrace.stager.samples.blocks import Draw
@@ -43,6 +45,7 @@ class FieldRanges:
                 if (dtype := fields[at].dtype).kind in "fc":
                     values = columns[at].view(dtype).real
                     stride = (len(values) // MOST_VALUES) | 1  # odd, so as not to follow one line of a tile
-                    some = values[turn % stride :: stride].astype(float).tolist()
+                    with np.errstate(all="ignore"):  # a signalling NaN, or too large: both are left out below
+                        some = values[turn % stride :: stride].astype(float).tolist()
                     name = crc32(f"{kind}/{fields[at].name}".encode())
                     yield name, [value for value in some if abs(value) <= LARGEST_METRIC]
