@@ -1,5 +1,6 @@
 """The C library reads run.toml by itself, and must understand it just as the Python processes do."""
 
+from contextlib import closing
 from random import Random
 
 import numpy as np
@@ -8,9 +9,11 @@ import pytest
 from headrace import HeadraceError
 from headrace.core.config import MB, parse_config
 from headrace.core.memory_budget import ring_bytes
+from headrace.core.run import Run
 from headrace.core.samples import Permutation, PutId
 from headrace.launch.rundir import render
 from headrace.ring.reader import RingReader
+from headrace.transport import sockets
 from headrace.transport.machine import local_ranks, node_bytes
 from tests.clients.native import NativeProducer
 
@@ -74,6 +77,18 @@ def test_every_spelling_means_what_it_does_in_python(world, text):
         assert receipt.indices().tolist() == sorted(permutation.indices(0, permutation.kept(share)))
 
 
+KEEPERS = ["'a:1'", r'"\u0061:1"', '"""\r\na\\\r\n  :1"""', "'" * 4 + "a:1" + "'" * 3]
+
+
+@pytest.mark.parametrize("text", [*SPELLINGS, *(f"run.keepers = [{each}]" for each in KEEPERS)], ids=len)
+def test_a_rank_of_a_run_with_no_id_calls_where_its_feeder_listens(world, text):
+    (world.directory / "run.toml").write_bytes(text.encode())
+    with closing(sockets.listen(Run.open(world.directory).local_address("feeder", "node"))) as feeder:
+        _out = world.producer()
+        feeder.settimeout(60)
+        feeder.accept()[0].close()
+
+
 @pytest.mark.parametrize(
     ("variable", "value"), [("MPI_LOCALNRANKS", "8"), ("SLURM_STEP_TASKS_PER_NODE", "8(x3),4")]
 )
@@ -85,17 +100,20 @@ def test_the_ranks_of_a_node_divide_its_memory(world, monkeypatch, variable, val
     assert len(memory) - (geometry.data_at - geometry.attached_at) == (1024 - 128) * MB // 8
 
 
-def test_a_damaged_file_is_opened_or_refused_but_never_when_python_would_read_it(world):
+def test_a_damaged_file_is_opened_or_refused_but_never_when_python_would_read_it(make_world):
+    world = make_world("id = 5")  # so that damage to the keepers does not move the feeder
+    start, rest = SPELLINGS[-1].split("# seed = 1")
     world.spawn()  # or each producer would spend its deadline looking for a feeder as it closes
     world.until(lambda: world.keeper.reports)
     refused = 0
     for seed in range(1500):
-        random, text = Random(seed), list(SPELLINGS[-1])
+        random, text = Random(seed), list(rest)
         for _ in range(random.randint(1, 3)):
             text[random.randrange(len(text))] = random.choice(
                 [*"[]{}\"'\\#=.,\n 1", "", "[" * 99, "a" * 2000]
             )
-        data = "".join(text[: random.choice([None, random.randrange(len(text))])]).encode()
+        text = text[: random.choice([None, random.randrange(len(text))])]
+        data = "".join([start, "\nid = 5\n", *text]).encode()
         (world.directory / "run.toml").write_bytes(data)
         try:
             world.producer()

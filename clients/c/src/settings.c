@@ -16,6 +16,7 @@
 #include "toml.h"
 
 #define WHITE_SPACE " \t\n\r\v\f"
+#define DEFAULT_KEEPER "127.0.0.1:7400" /* as in core/config.py */
 enum { MIN_SECRET_BYTES = 16 };
 
 static const char *given(const char *text) { return text && *text ? text : NULL; }
@@ -87,11 +88,12 @@ static bool is(const TomlPath *path, int depth, const char *section, const char 
     return path->depth == depth && !strcmp(path->keys[0], section) && !strcmp(path->keys[1], key);
 }
 
-static bool note_setting(void *context, const TomlPath *path, const char *value) {
+static bool note_setting(void *context, const TomlPath *path, const char *value, const char *text) {
     Settings *settings = context;
     double number;
     if (is(path, 2, "run", "seed")) return read_integer(value, (int64_t *)&settings->seed);
     if (is(path, 2, "run", "id")) return read_integer(value, &settings->run_id);
+    if (is(path, 2, "run", "keepers")) return settings->first_keeper || (settings->first_keeper = strdup(text));
     if (is(path, 2, "run", "format")) return read_integer(value, &settings->format);
     if (is(path, 2, "training", "held_out_share")) return read_amount(value, 0.5, &settings->held_out_share);
     if (is(path, 2, "training", "held_out_steps")) return read_integer(value, &settings->held_out_steps);
@@ -115,7 +117,8 @@ static bool note_setting(void *context, const TomlPath *path, const char *value)
     return true;
 }
 
-static bool note_ranks(void *context, const TomlPath *path, const char *value) {
+static bool note_ranks(void *context, const TomlPath *path, const char *value, const char *text) {
+    (void)text;
     Settings *settings = context;
     if (is(path, 2, "simulation", "ranks")) return read_integer(value, &settings->ranks);
     return !is(path, 2, "simulation", "ranks_per_member") || read_integer(value, &settings->ranks_per_member);
@@ -186,7 +189,9 @@ static headrace_status derive_keys(Settings *settings, const char *secret, const
     char host[HOST_NAME_MAX + 1] = "", *purpose;
     gethostname(host, HOST_NAME_MAX);
     node = or_variable(node, "HEADRACE_NODE");
-    if (asprintf(&purpose, "%saddress/feeder/%s", run, node ? node : host) < 0) return hr_no_memory();
+    const char *keeper = settings->run_id ? "" : settings->first_keeper ? settings->first_keeper : DEFAULT_KEEPER;
+    if (asprintf(&purpose, "%saddress/feeder/%s%s%s", run, node ? node : host, *keeper ? "/" : "", keeper) < 0)
+        return hr_no_memory();
     headrace_status status = hr_sign(&settings->address_key, secret, length, purpose, strlen(purpose));
     free(purpose);
     return status;
@@ -260,6 +265,7 @@ headrace_status hr_read_settings(Settings *settings, const char *run, int64_t me
 
 void hr_free_settings(Settings *settings) {
     free(settings->directory);
+    free(settings->first_keeper);
     for (KindWeight *next; settings->kind_weights; settings->kind_weights = next) {
         next = settings->kind_weights->next;
         free(settings->kind_weights);

@@ -25,6 +25,7 @@ typedef struct {
     bool has_ring_mb;
     uint64_t seed;
     int64_t run_id, format; /* 0 if run.toml has none */
+    char *first_keeper;     /* NULL if it has none */
     double deadline_s, held_out_share;
     int64_t held_out_steps;
     KindWeight *kind_weights;

@@ -4,6 +4,7 @@
 #include <string.h>
 
 #define BYTE_ORDER_MARK "\xEF\xBB\xBF"
+#define BLANKS " \t\r\n"
 #define BARE_KEY "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789_-"
 
 typedef struct {
@@ -14,7 +15,7 @@ typedef struct {
 } Walk;
 
 static void skip_blanks(Walk *walk) {
-    while (*(walk->at += strspn(walk->at, " \t\r\n")) == '#') walk->at += strcspn(walk->at, "\n");
+    while (*(walk->at += strspn(walk->at, BLANKS)) == '#') walk->at += strcspn(walk->at, "\n");
 }
 
 static bool eat(Walk *walk, char mark) {
@@ -76,14 +77,23 @@ static bool extend_path(Walk *walk) {
     return true;
 }
 
-static bool skip_string(Walk *walk) {
+static bool read_string(Walk *walk, char *text) {
     const char quote[] = {*walk->at, 0};
     size_t fence = strspn(walk->at, quote) >= 3 ? 3 : 1;
-    for (walk->at += fence; strspn(walk->at, quote) < fence; walk->at++) {
-        if (*walk->at == '\\' && *quote == '"') walk->at++;
+    char *to = text, *full = text + TOML_TEXT_BYTES - 8;
+    walk->at += fence;
+    walk->at += *walk->at == '\r'; /* a long string's first line break is no part of it */
+    walk->at += *walk->at == '\n';
+    while (strspn(walk->at, quote) != fence) { /* a long string may end in quotes of its own */
         if (!*walk->at) return false;
+        char letter = *walk->at++;
+        if (letter != '\\' || *quote == '\'') *to = letter, to += letter != '\r';
+        else if (strspn(walk->at, BLANKS)) walk->at += strspn(walk->at, BLANKS);
+        else if (!(to = unescape(walk, to))) return false;
+        if (to > full) to = full;
     }
-    walk->at += strspn(walk->at, quote); /* a long string may end in quotes of its own */
+    *to = 0;
+    walk->at += fence;
     return true;
 }
 
@@ -100,8 +110,9 @@ static bool read_value(Walk *walk, int nesting) {
         return true;
     }
     char value[TOML_TEXT_BYTES] = "";
-    bool read = at_quote(walk) ? skip_string(walk) : take_text(walk, strspn(walk->at, BARE_KEY "+.:"), value);
-    return read && walk->visit(walk->context, &walk->path, value);
+    bool is_string = at_quote(walk);
+    bool read = is_string ? read_string(walk, value) : take_text(walk, strspn(walk->at, BARE_KEY "+.:"), value);
+    return read && walk->visit(walk->context, &walk->path, is_string ? "" : value, is_string ? value : "");
 }
 
 static bool read_pair(Walk *walk, int nesting) {

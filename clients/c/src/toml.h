@@ -13,8 +13,9 @@ typedef struct {
     char keys[TOML_DEPTH][TOML_TEXT_BYTES];
 } TomlPath;
 
-/* `value` is a number or a boolean as it was written, and empty for a string. Returns whether it will do. */
-typedef bool TomlVisitor(void *context, const TomlPath *path, const char *value);
+/* `value` is a number or a boolean as it was written, and empty for a string. `text` is a string's content, or
+ * as much of it as fits. Returns whether it will do. */
+typedef bool TomlVisitor(void *context, const TomlPath *path, const char *value, const char *text);
 
 /* Returns 0, or the line at which it stopped. */
 int hr_walk_toml(const char *text, TomlVisitor *visit, void *context);

@@ -89,12 +89,16 @@ class Run:
 
     def local_address(self, role: str, node: str | None = None) -> str:
         """Where a node's feeder or stager listens: an abstract Unix socket, which dies with its process."""
-        return "@headrace-" + self.key(f"address/{role}/{node_name(node)}").hex()[:32]
+        return "@headrace-" + self._address_key(role, node).hex()[:32]
 
     def spare_address(self, role: str, node: str | None, second: int) -> str:
         """Where it listens in that second of the clock, if a stranger has its name: see role_names.py."""
-        key = self.key(f"address/{role}/{node_name(node)}")
-        return "@headrace-" + hmac.digest(key, b"%d" % second, "sha256").hex()[:32]
+        return "@headrace-" + hmac.digest(self._address_key(role, node), b"%d" % second, "sha256").hex()[:32]
+
+    def _address_key(self, role: str, node: str | None) -> bytes:
+        """A run with no id goes by its first keeper's address, at which no other run can listen."""
+        keeper = "" if self.config.run.id else f"/{self.config.run.keepers[0]}"
+        return self.key(f"address/{role}/{node_name(node)}{keeper}")
 
     def keeper_directory(self, index: int) -> Path:
         return self.directory / f"keeper-{index}"
@@ -180,6 +184,11 @@ class FixedSettings(msgspec.Struct, forbid_unknown_fields=True):
 
 def check_settled(run: Run) -> None:
     """Against every keeper's note that is in sight."""
+    if run.config.staging.carry_over_dir and not run.config.run.id:
+        raise HeadraceError(
+            "Runs with no id would share their samples in staging.carry_over_dir: "
+            f"set run.id to a large random number in every copy of {run.directory / 'run.toml'}."
+        )
     for first in _notes(run):
         if first.ensemble != _ensemble(run.config):
             raise HeadraceError(
