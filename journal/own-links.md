@@ -83,12 +83,14 @@ The peer had opened its streams this time, and was still tuned for 16 nodes. At 
 `benchmarks/results/own-links-2.json` has the runs.
 
 - **P1.** One step took 926 ms, or 550 less its waits for a core. The 64 ranks shared one machine, whose host took its cores away 22 times in that second, for 20 to 60 ms each. That is like [bug 824](bugs/bug-824-blocked-as-the-host-suspends.md), and no more proved.
-- **The ending.** Both times, the trainer behind the slow link was far behind at the close. It did not get the last checkpoint before the keepers exited, and raised the error that says so. The run itself closed whole. This is open.
+- **The ending.** Both times, the trainer behind the slow link was far behind at the close. It did not get the last checkpoint before the keepers exited, and raised the error that says so. The run itself closed whole. This is [bug 790](bugs/bug-790-late-trainer-finds-no-keeper.md).
 - **Why 25 M misses.** The slow link is now left out within 14 s. But the lossy node owned slices for 35 to 44 s, and counted for 50 to 62 s. In the first run the standbys also found the leader slow, for a reason that we did not trace, and its successor had to find both nodes again.
 - **Why 1 M misses.** In the second run, eight nodes besides the two with bad links were relieved, most for falling silent; four of the pauses fell in that window. The first third made about two thirds of the later goodput.
 - **Calm is 0.82, where it was 0.94 to 0.97.** We do not know how much of that is the missing core, and how much the code.
 
-**A mistake.** The first two runs with 8 nodes ran side by side with one secret, and the benchmark wrote no `id` in `run.toml`. Their ranks put into each other's feeders, and the checks failed both. It now writes one, and they were run again.
+**A mistake.** The first two runs with 8 nodes ran side by side with one secret, and the benchmark wrote no `id` in `run.toml`. Their ranks put into each other's feeders, and the checks failed both. It now writes one, and they were run again. The product's part in it is [bug 470](bugs/bug-470-runs-with-no-id-mix.md).
+
+**A warning.** Stagers printed NumPy's "invalid value in cast" as they noted the fields' ranges. The benchmark's samples are random bits, so some are signalling NaNs, which warn as they are widened. NaNs were already left out of the ranges, so no figure was wrong. The cast is now silent.
 
 ### The bias by rank is still there
 

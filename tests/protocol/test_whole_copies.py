@@ -3,6 +3,9 @@
 from functools import partial
 from unittest.mock import patch
 
+import numpy as np
+import pytest
+
 from headrace.core.host import Receiver
 from headrace.core.messages import FileChunk, WantFile
 from headrace.core.records import Phase
@@ -81,6 +84,40 @@ def test_a_keeper_stays_for_as_long_as_its_files_are_being_read():
             link.send(WantFile(run.pointer.commit.file, for_reader=True))
             run.next(FileChunk, lambda chunk: chunk.file.kind == "checkpoint", sender="keeper-1")
             run.wait(5.0)
+        await_exits(run)
+
+
+@pytest.mark.parametrize("reader", ["slow", "stalled", "too slow"])
+def test_a_keeper_stays_for_a_slow_reader_while_it_makes_progress_within_a_bound(reader, monkeypatch):
+    with story() as run:
+        close(run)
+        file, process, parts = run.pointer.commit.file, run.site.client._process, []
+        monkeypatch.setattr("tests.simulator.network.KERNEL_BYTES", 0)
+        if reader == "too slow":
+            monkeypatch.setattr("headrace.storage.blobs.SLOW_READER_S", 5.0)
+        run.site.network.bytes_per_s[process.machine] = file.nbytes / 40
+        link = process.dial("keeper-1:7400", Receiver())
+        link.receiver.on_message = lambda link, message, payload: parts.append(len(payload))
+        link.receiver.place = lambda link, message, nbytes: np.empty(nbytes, np.uint8)
+        with patch("headrace.core.files.CHUNK_BYTES", file.nbytes // 40):
+            link.send(WantFile(file, for_reader=True))
+            run.wait(15.0)
+        link.hold(reader == "stalled")
+        run.wait(15.0)
+        assert run.site.posts["keeper-1"].retired == (reader != "slow")
+        await_exits(run)
+        assert reader != "slow" or sum(parts) == file.nbytes
+
+
+def test_a_keeper_stays_while_its_disk_reads_a_readers_checkpoint():
+    with story() as run:
+        disk = close(run)[1]._blobs._disk
+        read, file = disk.read, run.pointer.commit.file
+        run.until("it has the checkpoint", lambda: file in disk.checkpoints())
+        disk.read = lambda f, done: disk._host.after(6.0 * (f == file), partial(read, f, done))
+        run.site.client._process.dial("keeper-1:7400", Receiver()).send(WantFile(file, for_reader=True))
+        run.wait(5.0)
+        run.next(FileChunk, lambda chunk: chunk.file == file, sender="keeper-1")
         await_exits(run)
 
 

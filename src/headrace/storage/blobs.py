@@ -12,7 +12,7 @@ from functools import partial
 from headrace.core.chunks import MAX_FILE_BYTES, MOST_CHUNK_BYTES, chunk_at
 from headrace.core.columns import Bytes, checksum
 from headrace.core.fetch import WINDOW, Fetch, Outcome
-from headrace.core.files import Assembly, Download, Transfer, send_file, transfer_time_s
+from headrace.core.files import Assembly, Download, Standstill, Transfer, send_file, transfer_time_s
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import (
     Collect,
@@ -29,6 +29,7 @@ from headrace.storage.hung_disk import NoWriter, WatchedDisk
 from headrace.storage.interfaces import ChunkWriter, Disk, PeerView
 
 RETRY_S = 0.1
+SLOW_READER_S = 600.0  # how much longer than usual a file may take, if its reader keeps taking bytes
 MOST_WAITING = 4  # segments that peers have handed in, and that our disk has yet to write
 
 # The bytes; whether every keeper has said that it has none; and whether they are on our disk.
@@ -43,6 +44,7 @@ class BlobStore:
         self._writing: set[FileServer] = set()
         self._idle = IdleLinks()
         self.read_until = float("-inf")  # by when the last file that a reader asked for should have arrived
+        self._readers: dict[Link, tuple[Standstill, float]] = {}  # each with when it is given up
 
     @property
     def disk_hangs(self) -> bool:
@@ -56,6 +58,7 @@ class BlobStore:
         """Call it often, with a time that leaves out this process's pauses."""
         self._disk.tick(now)
         self.checkpoints.disk.tick(now)
+        self._watch_readers()
 
     def put(
         self, file: FileRef, data: Bytes, done: Callable[[], None], abandoned: Callable[[], bool]
@@ -114,8 +117,17 @@ class BlobStore:
         link.receiver = FileServer(self._host, self._disk, self._writing, self._note_reader)
         link.receiver.on_message(link, message, payload)
 
-    def _note_reader(self, file: FileRef) -> None:
-        self.read_until = max(self.read_until, self._host.now() + transfer_time_s(file.nbytes))
+    def _note_reader(self, link: Link, file: FileRef) -> None:
+        now, usual_s = self._host.now(), transfer_time_s(file.nbytes)
+        self.read_until = max(self.read_until, now + usual_s)
+        self._readers[link] = Standstill(link, self._host.now, usual_s), now + usual_s + SLOW_READER_S
+
+    def _watch_readers(self) -> None:
+        for link, (standstill, give_up_at) in list(self._readers.items()):
+            if standstill.too_long() or self._host.now() > give_up_at:
+                del self._readers[link]
+            elif link.backlog:
+                self.read_until = max(self.read_until, self._host.now())
 
 
 @dataclass
@@ -168,7 +180,11 @@ class FileServer(Receiver):
     """Serves one link on which files are asked for or handed in."""
 
     def __init__(
-        self, host: Host, disk: WatchedDisk, writing: "set[FileServer]", on_reader: Callable[[FileRef], None]
+        self,
+        host: Host,
+        disk: WatchedDisk,
+        writing: "set[FileServer]",
+        on_reader: Callable[[Link, FileRef], None],
     ) -> None:
         """`writing` is shared by all the servers of one disk."""
         self._host, self._disk, self._writing = host, disk, writing
@@ -183,6 +199,8 @@ class FileServer(Receiver):
             if self._disk.is_clogged(message.file):
                 return link.close()
             self._reading = True
+            if message.for_reader and message.file in self._disk.checkpoints():  # it takes long to read
+                self._on_reader(link, message.file)
             return self._disk.read(message.file, partial(self._hand_out, link, message))
         if not isinstance(message, FileChunk) or not 0 < message.file.nbytes <= MAX_FILE_BYTES:
             return link.close()
@@ -209,7 +227,7 @@ class FileServer(Receiver):
             link.send(Unavailable())
         else:
             if wanted.for_reader:
-                self._on_reader(file)
+                self._on_reader(link, file)
             send_file(self._host, link, file, data)
 
 
