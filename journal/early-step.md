@@ -58,9 +58,21 @@ It also takes one more copy of the state, so unasked it is only for a state unde
 Where PyTorch's own step is cheap, Headrace still loses. In a later run of the plain loop, SGD took **209** ms against 158 for the FNO, and **238** against 196 for the transformer. A fused AdamW took **240** against 189.
 
 The early step by itself, in `step` with two trainers on those cores: 652 and 585 ms at 25 M, against 647 and 600 without. In the second pair's traces the next forward pass began 76 ms after the last `step`, in place of 93:
-the checks took 33, the decision 10, the copy of the weights 13, and the optimizer 14 in place of 38. At 1 M it lost, with 91 against 81, so unasked it needs a state of 16 MB. **Nothing here has been timed on idle cores.**
+the checks took 33, the decision 10, the copy of the weights 13, and the optimizer 14 in place of 38. At 1 M it lost, with 91 against 81, so unasked it needs a state of 16 MB.
 
 With clipping nothing can be stepped early. A first trace of that showed the copy of the state taking 32 of the 140 ms between two passes, which led to the third change. That was not timed by itself.
+
+### It is not the default
+
+The rules above, of size and of waits for a core, were for a default that we then timed on 32 idle cores of an AMD EPYC: `general_25m` at 563d7217, in turn, three runs of 12 versions each.
+
+| | Median version, ms | Mean | Worst | Copies of the model, in one run |
+|---|---|---|---|---|
+| Stepping early | 604, 616, 601 | 605, 653, 627 | 619, 985, 839 | 10.2 |
+| In place | 621, 612, 614 | 628, 617, 615 | 664, 674, 628 | 6.7 |
+
+It gained 1.5% in the median and nothing in the mean, for 19% more of a trainer's processor time. In two of its runs a trainer missed a round.
+So those rules are deleted, and it is made only with `step_ahead=True`. The kernel in place had taken most of what there was to gain.
 
 ## Wrong guesses
 

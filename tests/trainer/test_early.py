@@ -2,14 +2,12 @@
 
 from collections import deque
 from functools import partial
-from itertools import count, islice
-from types import SimpleNamespace
+from itertools import islice
 
 import pytest
 import torch
 
-from headrace.trainer.optimizer import early, optimizing, rules, sweep
-from headrace.trainer.state import replica as replicas
+from headrace.trainer.optimizer import optimizing, rules, sweep
 from tests.needs import needs_pytorch
 from tests.trainer.test_sweep import Pair, arrive
 
@@ -28,7 +26,7 @@ def pair(monkeypatch):
         return passes
 
     with optimizing.on_one_thread():
-        pair = Pair(ahead=None, fused=True)
+        pair = Pair(ahead=True, fused=True)
         monkeypatch.setattr(sweep, "step_in_place", step_in_place)
         pair.step(0)
         yield pair
@@ -161,16 +159,5 @@ def test_a_load_voids_what_was_stepped(pair):
     assert not pair.late
 
 
-def test_it_pauses_while_the_loop_waits_for_a_core(pair, monkeypatch):
-    monkeypatch.setattr(early, "time", SimpleNamespace(monotonic=count().__next__))
-    for number, waits_s, late in (1, count().__next__, LARGE), (2, partial(float, 500), set()):
-        monkeypatch.setattr(early, "core_waits_s", waits_s)
-        for _ in range(500):
-            pair.replica.early.loop_computes()
-        step(pair, number)
-        assert pair.late == late
-
-
-def test_it_takes_no_large_share_of_the_memory_unasked(monkeypatch):
-    monkeypatch.setattr(replicas, "machine_bytes", lambda: 1 << 30)
-    assert [Pair(ahead=ahead).replica.hears_means for ahead in (None, False, True)] == [False, False, True]
+def test_it_takes_no_memory_unasked():
+    assert [Pair(ahead=ahead).replica.hears_means for ahead in (False, True)] == [False, True]

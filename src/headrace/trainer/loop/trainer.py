@@ -73,8 +73,7 @@ class Trainer:
             and must change nothing else, since an update may be computed twice.
         scaler: A `torch.amp.GradScaler`, which `step` then owns too. A gradient that overflows is missed.
         step_ahead: Step the optimizer during the backward pass, into a hidden copy. It is faster for a large
-            model on a CPU, and takes more memory. By default Adam, AdamW and SGD do so where memory and cores
-            are spare. With true, any of PyTorch's own optimizers always does; with false, none.
+            model on a CPU, and takes more memory. Only PyTorch's own optimizers gain from it.
         restart_schedule: On a resume, begin this script's schedule as it is built, with the run's weights and
             moments. That happens once, however often the script is run. Another number does it again.
         replace_weights: Make this script's weights, optimizer and scheduler the run's next version, in place
@@ -110,10 +109,10 @@ class Trainer:
         before_step: StepHook | None = None,
         after_step: StepHook | None = None,
         scaler: Any = None,
-        # True gains about the optimizer's time. It is not the default because it takes a copy of the state,
-        # however large, and adds work where no core is spare. Turn it on for a large model on a CPU that has
-        # both to spare. See journal/early-step.md, and stepping-ahead.md for the other optimizers.
-        step_ahead: bool | None = None,
+        # With 25 M parameters the median version took 604 ms in place of 614. It is off because it lost with
+        # 1 M (91 against 81), and takes three more copies of the model. Turn it on for a large model on a CPU
+        # with cores and memory to spare. See journal/early-step.md and journal/stepping-ahead.md.
+        step_ahead: bool = False,
         restart_schedule: bool | int = False,
         replace_weights: bool | int = False,
         fetch_to_device: bool = True,

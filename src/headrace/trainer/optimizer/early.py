@@ -13,7 +13,6 @@ As in ahead.py, the caller takes only plain locks, and only by `with`.
 """
 
 import threading
-import time
 from collections import deque
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -37,28 +36,8 @@ from headrace.trainer.optimizer.shadow import has_no_other_view, note_allocated
 from headrace.trainer.optimizer.sweep import Pass, PassPiece, Swept
 from headrace.trainer.state.agreed_copy import TensorCopies
 from headrace.trainer.threads import copy_on_threads
-from headrace.transport.machine import core_waits_s
 
 LEAST_TENSOR_BYTES = 64 << 10  # a smaller one is stepped in less time than its result takes to put in place
-CROWDED_SHARE, REMEMBERED = 0.08, 0.75  # of the loop's time; and of the past, at each look
-
-
-class Crowding:
-    """Whether the loop waits for a core. An early step then only adds work: see journal/early-step.md."""
-
-    def __init__(self) -> None:
-        self._last: tuple[int, float, float] | None = None  # a thread, the time, and its waits until then
-        self._elapsed_s = self._waited_s = 0.0
-
-    def look(self) -> None:
-        last, self._last = self._last, (threading.get_ident(), time.monotonic(), core_waits_s())
-        if last and last[0] == self._last[0]:
-            self._elapsed_s = REMEMBERED * self._elapsed_s + self._last[1] - last[1]
-            self._waited_s = REMEMBERED * self._waited_s + self._last[2] - last[2]
-
-    @property
-    def is_crowded(self) -> bool:
-        return self._waited_s > CROWDED_SHARE * self._elapsed_s
 
 
 @dataclass
@@ -74,8 +53,7 @@ class _Guess:
 
 
 class EarlySweep:
-    def __init__(self, optimizer: Optimizer, gradients: Gradients, is_asked_for: bool) -> None:
-        self._crowding = None if is_asked_for else Crowding()
+    def __init__(self, optimizer: Optimizer, gradients: Gradients) -> None:
         self._optimizer, self._gradients = optimizer, gradients
         self._spares: dict[int, list[Tensor]] = {}  # by the parameter's number
         self._guess: _Guess | None = None
@@ -148,8 +126,6 @@ class EarlySweep:
 
     def loop_computes(self) -> None:
         """Call it on the loop's thread as a pass begins, when nobody waits for the memory."""
-        if self._crowding:
-            self._crowding.look()
         if self._replaced:
             self._submit(self._reread)
 
@@ -174,8 +150,7 @@ class EarlySweep:
 
     def _plan(self) -> list[Swept]:
         """Without moments, a step in place costs little more than the copy of its result."""
-        is_crowded = self._crowding and self._crowding.is_crowded
-        if is_crowded or not optimizing.only_reads_gradients(self._optimizer):
+        if not optimizing.only_reads_gradients(self._optimizer):
             return []
         planned = sweep.plan(self._optimizer, self._gradients.parameters)
         return [each for each in planned if each.written[1:] and each.written[0].nbytes >= LEAST_TENSOR_BYTES]

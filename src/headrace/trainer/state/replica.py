@@ -47,13 +47,10 @@ from headrace.trainer.state.other_digests import digests_of
 from headrace.trainer.state.saving import ShareCopy
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks, why_not_reproducible
 from headrace.trainer.state.whole_state import MOST_READS, WholeState
-from headrace.transport.machine import machine_bytes
 
 log = logging.getLogger(__name__)
 
 SEED_ELEMENTS = 256
-SPARE_SHARE = 1 / 64  # of the machine's memory: what a replica may take for stepping early, unasked
-LEAST_EARLY_BYTES = 16 << 20  # of the state, unasked: with 1 M parameters, stepping early lost
 CHANGED = (
     "The weights, a buffer or the optimizer's state changed outside trainer.step, which cannot take effect. "
     "If the script did that, make the change before the loop (under Lightning, in `setup`) or in "
@@ -70,7 +67,7 @@ class TorchReplica:
         scheduler: Any = None,
         clip_norm: float | None = None,
         wire_dtype: str = "float32",
-        step_ahead: bool | None = None,
+        step_ahead: bool = False,
         ema_decay: float | None = None,
         restart_schedule: int = 0,
         averaged_buffers: Iterable[str] = (),
@@ -104,7 +101,7 @@ class TorchReplica:
         self.early: EarlySweep | None = None
         may_sweep = self._moments is not None and self._stepping.may_sweep and not hooks
         self._sweeps_moments = may_sweep and sweep.takes_most_moments(optimizer, trained)
-        may_step_early = self._sweeps_moments and step_ahead is not False and clip_norm is None
+        may_step_early = self._sweeps_moments and step_ahead and clip_norm is None
         self.ahead = AheadStepper(optimizer, gradients) if step_ahead and not may_step_early else None
         self._settings = ScriptSettings(self, self._stepping)
         self._settings.take()
@@ -114,9 +111,8 @@ class TorchReplica:
             )
             self.ahead.close()
             self.ahead = None
-        size_suits = LEAST_EARLY_BYTES <= self.state_bytes <= SPARE_SHARE * machine_bytes()
-        if may_step_early and (step_ahead or size_suits):
-            self.early = EarlySweep(optimizer, gradients, is_asked_for=bool(step_ahead))
+        if may_step_early:
+            self.early = EarlySweep(optimizer, gradients)
         self.steps_ahead = self.ahead is not None
         self.hears_means = self.steps_ahead or self.early is not None
         self.spec = ModelSpec(
