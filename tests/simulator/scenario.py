@@ -24,12 +24,14 @@ from headrace.core.config import (
     TrainingSettings,
 )
 from headrace.feeder import backlog, held_put, sender, uplink
+from headrace.keeper import leader
 from headrace.keeper.flow import admission
 from headrace.producer import copier
 from headrace.protocol.log import commit_log
 from headrace.protocol.recovery import commits, donor
+from headrace.protocol.round import coordinator
 from headrace.protocol.run import membership
-from headrace.stager import view
+from headrace.stager import control, view
 from headrace.stager.samples import shuffle
 from headrace.stager.training import reducer
 
@@ -41,6 +43,8 @@ RETRAINED = range(
 BUSY = range(700_000, 800_000)  # in these seeds, trainers are busy for up to minutes: see busy.py
 GREY = range(3_500_000, 3_600_000), range(600_000, 700_000)  # half of their faults are grey: see grey.py
 INT8 = range(3_550_000, 3_650_000), range(550_000, 600_000)  # gradients travel in blocks: see model.py
+# The control plane works as in a large grid. The first is also grey, and the second has misses.
+PACKED = range(690_000, 700_000), range(3_700_000, 3_800_000), range(800_000, 900_000)
 HOLDING_OUT_FROM = 1_000_000  # seeds from here on hold samples out, and evaluate
 CARRYING = range(1_500_000, 1_600_000)  # all resumed, with faults in the save and load: see saved.py
 CUTTING_FROM = 2_000_000  # and from here on, ranks put whole arrays
@@ -81,6 +85,7 @@ class Scenario:
     late_share: float = 0.0  # of the gradients: these take about three times as long. See uneven_training.py
     fetch_ahead_share: float = 0.0  # of the trainers
     racks: int = 0  # node-N is in rack N modulo this; with 0, none is known
+    stands_for: int = 0  # if set, the grid counts as large, and is paced as if each stager were so many
 
     @property
     def witnesses(self) -> int:
@@ -88,6 +93,7 @@ class Scenario:
 
     def scaled_down(self, model_bytes: int) -> ExitStack:
         stack, slice_bytes = ExitStack(), model_bytes // self.slices
+        times = self.stands_for or 1
         for module, name, value in (
             (layout, "MIN_SLICE_BYTES", slice_bytes),
             (layout, "MAX_SLICE_BYTES", 2 * slice_bytes),
@@ -113,7 +119,12 @@ class Scenario:
             (copier, "CHUNK_BYTES", 512),
             (admission, "FANOUT", self.fanout),
             (uplink, "FANOUT", self.fanout),
-            (membership, "LARGE_GRID", 4),
+            (membership, "LARGE_GRID", 0 if self.stands_for else 4),
+            (membership, "STATUSES_PER_S", membership.STATUSES_PER_S / times),
+            (membership, "READ_STATUSES_PER_S", membership.READ_STATUSES_PER_S / times),
+            (coordinator, "GATHERING_S_A_STAGER", coordinator.GATHERING_S_A_STAGER * times),
+            (leader, "REVIEW_GAP_S", leader.REVIEW_GAP_S * times),
+            (control, "MANY_ROWS", 1 if times > 1 else control.MANY_ROWS),
             (commit_log, "MAX_INLINE_RECEIPT_BYTES", 400),
         ):
             stack.enter_context(patch.object(module, name, value))
@@ -202,6 +213,9 @@ def draw(seed: int) -> Scenario:
         threads=streaming((False, True)),
         dtype="int8" if any(seed in seeds for seeds in INT8) else scenario.dtype,
     )
+    if any(seed in seeds for seeds in PACKED):
+        grid = Random(f"packed {seed}").choice((1, 128, 512, 2048))
+        scenario = dataclasses.replace(scenario, stands_for=max(1, grid // stagers))
     if seed in CARRYING:
         staging = replace(config.staging, carry_over_mb=pick((4, 16, 1024)) * 1024 / MB, carry_over_s=3.0)
         ending = "stop" if ending == "amid_faults" else ending
