@@ -83,3 +83,12 @@ def test_one_that_is_slow_only_as_an_owner_is_tried_ever_more_rarely():
     relieved = [1 in slow.relieved for slow in rounds(8, transit_s, 3100)]
     terms = [len(list(stretch)) for is_relieved, stretch in groupby(relieved) if is_relieved]
     assert terms[:4] == pytest.approx([200, 400, 800, 1600], abs=2)
+
+
+def test_a_standstill_does_not_sideline_one_that_has_left_since_it_was_slow():
+    """The leader crashed as it looked up that one's name."""
+    slow = SlowNodes(0.0)
+    slow.sideline({1, 2}, {1, 2, 3, 4}, ROUND_S, 0.0)
+    (spared,) = {1, 2} - slow.sidelined
+    slow.sideline({3}, set(range(1, 10)) - {spared}, ROUND_S, 0.1)
+    assert slow.relieved == {1, 2, 3} - {spared}

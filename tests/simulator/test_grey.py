@@ -157,3 +157,13 @@ def test_the_leader_says_why_a_long_gap_came(fault, why, nodes):
         gap = max(gaps, key=lambda each: each["seconds"])
         assert (gap["why"], gap["seconds"]) == (why, pytest.approx(longest_s, abs=0.05))
         assert nodes in (None, gap["nodes"])
+
+
+def test_a_cut_to_a_sidelined_node_is_found_at_once_if_only_it_could_hold_the_second_copy():
+    with grid(3, slices=1, trainers=1) as site:
+        leader = site.posts[f"keeper-{site.truth.pointer.keeper}"].program.leader
+        assert leader._rounds._judge_speeds(leader._clock(), proven={site.posts["stager-1"].program.view.me})
+        site.world.run(1)
+        first, rest = frozenset(["node-0"]), frozenset(["node-1", "node-2"])
+        site.network.cuts += [(first, rest), (rest, first)]
+        assert watch(site, 6)[0] < 2  # a stall for each of the two

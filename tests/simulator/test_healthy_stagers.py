@@ -64,3 +64,14 @@ def test_a_split_across_the_rows_is_settled_in_a_few_stalls(
             site.network.cuts.append((cut_off, frozenset(names) - cut_off))
         assert watch(site, 7)[0] < LONGEST_GAP_S
         assert lost(site) == []
+
+
+def test_a_large_grids_leader_that_hears_nobody_is_replaced_before_it_declares_all_lost():
+    """At the second cut, the one keeper that reaches them has just failed to, and so does not hurry."""
+    with grid(4, stands_for=512) as site:
+        first = frozenset([f"keeper-{site.truth.pointer.keeper}"])
+        keepers, nodes = (frozenset(post.machine for post in site.of(role)) for role in ("keeper", "stager"))
+        for cut_off in (first, keepers - first):
+            site.network.cuts[:] = [(cut_off, nodes), (nodes, cut_off)]
+            assert watch(site, 12)[1] > 10
+        assert lost(site) == []

@@ -308,6 +308,8 @@ class Leader:
     def _on_statuses(self, report: GroupReport) -> None:
         if report.row:  # first, so that statuses which it has too do not outdate its summary
             self._step_rounds(report.row)
+        if report.accused:  # or what they said before they fell silent would later be taken for an answer
+            self._step_rounds(Unpack(report.accused))
         if report.statuses or report.accused:
             self._step_membership(StatusesHeard(report.statuses, report.accused))
         if report.accused:

@@ -71,6 +71,8 @@ class SurveyDue:
 class Unpack:
     """Somebody is about to read statuses, so the membership is to hear those that came in a `PackedRow`."""
 
+    of: tuple[int, ...] = ()  # if any, only these stagers' rows
+
 
 @dataclass(slots=True)
 class OrphanReported:
@@ -259,8 +261,8 @@ class Coordinator:
                 return self._step_round(event, now)
             case PackedRow():
                 return self._hear_packed(event, now)
-            case Unpack():
-                return [StatusesHeard(statuses)] if (statuses := self._rows.take_packed()) else []
+            case Unpack(of):
+                return [StatusesHeard(statuses)] if (statuses := self._rows.take_packed(of)) else []
             case Review(frozen):
                 return [] if self.deciding else self._review(frozen, now)
             case SurveyDue(frozen):
@@ -477,6 +479,8 @@ class Coordinator:
             return []
         bystanders = self.relieved - planned.needs  # what these still lack holds nobody up
         statuses = [status for status in self.statuses() if status.stager not in bystanders]
+        if not gaps_in(planned.attempt, statuses):  # unless only they can make the second copy
+            statuses = self.statuses()
         is_stuck = self._waiting.is_stuck(
             planned, statuses, membership.patience_s + membership.heartbeat_s, now
         )
@@ -586,7 +590,7 @@ class Coordinator:
         if proven is None:
             slow.judge(self.statuses(), seen, self._round_s(), now, is_held_up)
         elif proven:
-            slow.sideline(proven, len(seen), self._round_s(), now)
+            slow.sideline(proven, seen, self._round_s(), now)
         news = dict.fromkeys(slow.relieved - relieved, "owns no slices")
         news |= dict.fromkeys(slow.sidelined - sidelined, "is left out of rounds")
         return [

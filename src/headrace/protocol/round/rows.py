@@ -50,10 +50,10 @@ class Rows:
         known |= {stager: max(number, packed.numbers.get(stager, 0)) for stager, number in known.items()}
         return True
 
-    def take_packed(self) -> list[Status]:
-        """The caller has the membership hear them."""
-        packed, self._packed = self._packed, {}
-        return [status for of_row in packed.values() for each in of_row for status in each.unpack()]
+    def take_packed(self, of: tuple[int, ...] = ()) -> list[Status]:
+        """From these stagers' rows, or else from all. The caller has the membership hear them."""
+        rows = [self._row_of.get(stager, -1) for stager in of] or list(self._packed)
+        return [status for row in rows for each in self._packed.pop(row, ()) for status in each.unpack()]
 
     def without(self, left_out: set[int]) -> list[RowSummary]:
         for stager in left_out ^ self._left_out:

@@ -109,11 +109,12 @@ class SlowNodes:
         others_at = max((at for s, at in sealed_at.items() if s not in self.relieved), default=now)
         self._waited_s = {s: sealed_at.get(s, now) - others_at for s in self.relieved - self.sidelined}
 
-    def sideline(self, stagers: set[int], members: int, round_s: float, now: float) -> None:
+    def sideline(self, stagers: set[int], members: Collection[int], round_s: float, now: float) -> None:
         """These have brought a whole attempt to a standstill, so they go down both steps at once."""
         for stager in stagers:
             self._records.setdefault(stager, _Record()).step_down(LATE_SLICES, True, round_s, now)
-        self._choose(members, now)
+        self._records = {stager: record for stager, record in self._records.items() if stager in members}
+        self._choose(len(members), now)
 
     def is_due(self, round_s: float, now: float) -> bool:
         """Whether to judge a round that is still being summed. A delay of under half a round can wait."""

@@ -250,8 +250,12 @@ class Membership:
 
     def is_deaf(self, now: float) -> bool:
         """No stager with a trainer has answered for a while, so another keeper might do better."""
-        # Answers are counted at heartbeats, which in a large grid can be seconds apart.
-        return now - self._heard_trainer_at > DEAF_S + self.is_large * (MOST_SKIPPED + 1) * self.heartbeat_s
+        return now - self._heard_trainer_at > DEAF_S + self._skipping_s
+
+    @property
+    def _skipping_s(self) -> float:
+        """Answers are counted at heartbeats, which in a large grid can be so far apart."""
+        return self.is_large * (MOST_SKIPPED + 1) * self.heartbeat_s
 
     def step(self, event: MembershipEvent, now: float) -> list[MembershipEffect]:
         match event:
@@ -430,6 +434,8 @@ class Membership:
 
     def _expel_the_dead(self, needed: Container[int], now: float) -> list[MembershipEffect]:
         horizon = now - max(self._config.run.lost_after_s, 4 * self.patience_s)
+        if self._heard_trainer_at < now:  # the fault may be ours, and a takeover comes that much later too
+            horizon -= self._skipping_s
         # I17: silence counts from the first heartbeat left unanswered, which may be long after the last.
         horizon = next((at for at in reversed(self._heartbeat_times.values()) if at < horizon), horizon)
         self._succeeded = {old: at for old, at in self._succeeded.items() if self._is_unheard_since(old, at)}
