@@ -78,5 +78,12 @@ def test_only_answers_witnesses_and_a_row_that_needs_help_are_sent_unpacked():
     assert unpacked(status(n, heartbeat=99) for n in row) == list(row)
 
 
+def test_the_leader_is_told_at_once_where_the_main_trainer_is_and_that_it_has_gone():
+    """Or it would replace one that misses a round for its logging, and go on naming one that has died."""
+    relay = Relay()
+    relay.report([status(n) for n in range(1, 9)])
+    assert [len(relay.report([status(5, main=main)]).statuses) for main in (50, 50, 0, 0)] == [1, 0, 1, 0]
+
+
 def test_packed_bytes_that_make_no_sense_are_no_statuses():
     assert PackedRow({1: 1}, b"\x91\x01", None).unpack() == []

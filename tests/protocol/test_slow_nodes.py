@@ -92,3 +92,10 @@ def test_a_standstill_does_not_sideline_one_that_has_left_since_it_was_slow():
     (spared,) = {1, 2} - slow.sidelined
     slow.sideline({3}, set(range(1, 10)) - {spared}, ROUND_S, 0.1)
     assert slow.relieved == {1, 2, 3} - {spared}
+
+
+def test_a_restore_can_be_decided_with_no_stager_left():
+    *_, slow = rounds(32, lambda ends, _: 0.2 if 1 in ends else 0.002, 10)
+    assert slow.relieved == {1}
+    slow.judge([], (), ROUND_S, 11 * ROUND_S)
+    assert slow.relieved == set()

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from headrace.keeper.checkpoint_links import CheckpointLinks
 from headrace.protocol.recovery.checkpoint import CheckpointPhase, Collected
+from tests.simulator.grid import grid
 from tests.simulator.scenario import draw
 from tests.simulator.site import Site
 from tests.simulator.story import _undisturbed
@@ -36,3 +37,16 @@ def test_keepers_get_time_to_remove_old_files_after_a_slow_commit(seed, monkeypa
         world.run(20)
     after_slow_ones = [later - slow - 3.0 for slow, later in list(pairwise(asked_at))[1::2]]
     assert len(after_slow_ones) >= 2 and all(1.0 <= rest_s < 2.0 for rest_s in after_slow_ones)
+
+
+def test_a_run_whose_stagers_are_all_lost_can_be_stopped(monkeypatch):
+    monkeypatch.setattr("tests.simulator.site.PATIENCE_S", 0.0)
+    with grid(3) as site:
+        for post in site.of("stager", "trainer"):
+            post.holds += 1
+            post.process.exit()
+        site.world.run(8)
+        site.stopping = True
+        site.world.run(30)
+        assert site.truth.pointer.phase == "closed"
+        assert site.truth.pointer.decision.restores is not None

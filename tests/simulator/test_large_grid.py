@@ -18,7 +18,9 @@ def test_what_a_stager_said_before_it_paused_does_not_answer_its_accusation():
         membership = leader._membership
         membership.pulse_s = lambda round_s: 0.008
         world.run(1)
-        post = [post for post in site.of("stager") if post.program.view.me not in leader._broadcaster.links][-1]
+        post = [post for post in site.of("stager") if post.program.view.me not in leader._broadcaster.links][
+            -1
+        ]
         stager = post.program.view.me
 
         def has_a_packed_status() -> bool:

@@ -7,7 +7,7 @@ goes by itself if the leader would otherwise wait for it:
 
     an answer    to a heartbeat
     a witness    one of the row's first two to vote for a digest, or to hold a whole result
-    from one     that is suspected or relieved
+    from one     that is suspected or relieved, or has just gained or lost the main trainer
     any          while a member needs help, since its mates are its nearest donors
 """
 
@@ -57,4 +57,6 @@ class RowPacker:
         is_witness = any(status.stager not in witnesses for witnesses in open_)
         for witnesses in open_:
             witnesses.add(status.stager)
-        return is_witness or told is None or told.heartbeat != status.heartbeat or told.needs_help
+        if is_witness or told is None or told.needs_help:
+            return True
+        return (told.heartbeat, told.node.main) != (status.heartbeat, status.node.main)

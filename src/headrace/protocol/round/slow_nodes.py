@@ -147,7 +147,7 @@ class SlowNodes:
             self._records.setdefault(stager, _Record())
         self._records = {stager: record for stager, record in self._records.items() if stager in members}
 
-        limit_s, share = _limit_s(round_s), max(ALLOWANCE, 1 / len(members))
+        limit_s, share = _limit_s(round_s), max(ALLOWANCE, 1 / max(1, len(members)))
         few = max(1, int(FEW * len(members)))
         latest = heapq.nlargest(few + 1, late_s.keys() - self.relieved, key=late_s.__getitem__)
         for stager, record in self._records.items():
