@@ -40,7 +40,7 @@ class RingShare:
         self._left_bytes = bytes_left_behind(self._run, self._node)
 
     def most_bytes(self, writer: RingWriter) -> int:
-        """For the step that begins. It may read /proc."""
+        """For the step that begins. It may read /proc, but nothing there that waits for a disk or a peer."""
         now, top = time.monotonic(), writer.extents.top
         if more := writer.marks_bytes - self._marks_bytes:
             self._marks_bytes, self._tables_bytes = self._marks_bytes + more, self._tables_bytes + more
