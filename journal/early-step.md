@@ -89,3 +89,11 @@ So those rules are deleted, and it is made only with `step_ahead=True`. The kern
 - **Moving the weights too** would save the last two passes. But a script may hold their address, and the frozen workloads keep views of them, so those would not gain.
 - **Writing the copy during a step in place** has as few passes as the exchange. But after a second Ctrl-C nobody would know which pieces had been copied.
 - **Stepping only the weights early** needs a third of the memory, but the script would see moments that lag behind the version.
+
+## An independent check
+
+About 3,300 random cases of eight steps had plain PyTorch's bits, once the copy of a viewed moment was mended. They mixed the optimizers' options, changes by a scheduler, all three wires, clipping, hooks,
+complex and unused weights, denormals, infinities, views, loads and repeats. The plain step ran on one thread, since on several PyTorch's own step gives a few zeros of complex moments another sign.
+
+In eight real runs, six of them stepping early, with one or two trainers, Lightning and Accelerate, each of 2,043 updates was compared with a plain step while processes were killed and paused. Only those differed in which we had flipped a bit.
+All 16 flipped bits, in weights, moments and spares, were caught, and no update began from a damaged state. One crash [stays open](bugs/bug-797-sharing-weights-crashes-an-early-step.md).
