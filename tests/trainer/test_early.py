@@ -161,3 +161,13 @@ def test_a_load_voids_what_was_stepped(pair):
 
 def test_it_takes_no_memory_unasked():
     assert [Pair(ahead=ahead).replica.hears_means for ahead in (False, True)] == [False, True]
+
+
+def test_a_reading_that_ends_after_an_update_leaves_that_updates_moments_to_be_read(pair):
+    class Overtaken(list):
+        def __iter__(self):
+            pair.replica.early._replaced = [(torch.ones(9), 0)]
+            return super().__iter__()
+
+    pair.replica.early._replaced = Overtaken()
+    assert [pair.replica.early.has_undone_a_change() for _ in range(3)] == [False, True, False]

@@ -178,8 +178,9 @@ class EarlySweep:
     def _reread(self) -> None:
         """It comes before any spare is written."""
         with self._rereading:
-            self._has_undone |= any(hash_array_alone(as_array(old)) != was for old, was in self._replaced)
-            self._replaced = []
+            replaced = self._replaced  # an update may put a new list there meanwhile
+            self._has_undone |= any(hash_array_alone(as_array(old)) != was for old, was in replaced)
+            replaced.clear()
 
 
 def step_into_copy(planned: list[Swept], mean: MeanReader, kept: TensorCopies) -> list[Pass]:
