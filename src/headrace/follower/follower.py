@@ -100,7 +100,7 @@ class Follower:
 
     @property
     def committed(self) -> bool:
-        """Whether `version` is known to be committed by now, so that no crash can undo it."""
+        """Whether the weights of `version` are known to be committed, so that no crash can undo them."""
         self._collect()
         return self._is_committed
 
