@@ -52,8 +52,9 @@ class Causes:
         self.last_blow = {
             node: e["t"] for e in sorted(ev.blows, key=lambda e: e["t"]) for node in (*e["nodes"], "unknown")
         }
+        starts = [e for e in ev.events["spawn"] if not e["life"].startswith(("rank", "follower"))]
         self.struck_at = sorted(
-            e["t"] for e in ev.blows + ev.events["order"] + ev.events["attached"] + ev.events["spawn"]
+            e["t"] for e in ev.blows + ev.events["order"] + ev.events["attached"] + starts
         )
         self.shedding_at = [e["t"] for e in ev.events["status"] if e["live"] and e["keep_rate"] < 1]
         self.undone = {
