@@ -1,5 +1,6 @@
 """From a replica to a follower's `state_dict`, with no run in between."""
 
+import fcntl
 import io
 import os
 import socket
@@ -12,6 +13,7 @@ import torch
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Standing
 from headrace.core.records import FileRef
+from headrace.follower import mailbox
 from headrace.follower.mailbox import MAPPED_FROM_BYTES, MOST_SPARES, Delivery, Postbox, collect, contents
 from headrace.storage import snapshot
 from headrace.trainer.state.replica import TorchReplica
@@ -116,3 +118,18 @@ def test_a_neighbour_keeps_what_it_borrowed_and_a_late_one_gets_nothing():
     assert first.fd != second.fd == third.fd
     assert set(borrowed) == {1} and not borrowed.flags.writeable
     assert neighbour.borrow(second) is None and set(neighbour.borrow(third)) == {3}
+
+
+def test_followers_under_different_limits_on_memory_are_no_neighbours(monkeypatch):
+    def machine_of(job):
+        monkeypatch.setattr(mailbox, "limiting_cgroups", lambda: [job])
+        return mailbox._machine()
+
+    assert machine_of("/job_1") == machine_of("/job_1") != machine_of("/job_2")
+
+
+def test_new_memory_gets_a_stamp_although_a_late_borrower_has_locked_it():
+    fd = os.memfd_create(mailbox.ROOM_NAME)
+    fcntl.flock(late := os.open(f"/proc/self/fd/{fd}", os.O_RDONLY), fcntl.LOCK_SH)
+    assert mailbox._Room(fd, mailbox.GRAIN_BYTES).stamp
+    os.close(late)

@@ -26,6 +26,7 @@ import xxhash
 from headrace.core.columns import Bytes
 from headrace.core.messages import LentFile, Standing
 from headrace.core.records import FileRef
+from headrace.transport.machine import limiting_cgroups
 
 MOST_BYTES = 1 << 16  # of a message
 GRAIN_BYTES = 1 << 16  # of a room, since files differ by a few bytes
@@ -52,7 +53,7 @@ class _Room:
         if new_bytes:
             os.ftruncate(fd, new_bytes)
             self.memory = mmap.mmap(fd, new_bytes)
-            self.renew()
+            self._stamp_anew()  # without the lock, which a late borrower of this descriptor may hold
         else:
             fcntl.flock(fd, fcntl.LOCK_SH | fcntl.LOCK_NB)
             self.memory = mmap.mmap(fd, 0, access=mmap.ACCESS_READ)
@@ -72,19 +73,26 @@ class _Room:
             fcntl.flock(self.fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             return False
-        self.memory[-STAMP_BYTES:] = os.urandom(STAMP_BYTES)
+        self._stamp_anew()
         fcntl.flock(self.fd, fcntl.LOCK_UN)
         return True
 
+    def _stamp_anew(self) -> None:
+        self.memory[-STAMP_BYTES:] = os.urandom(STAMP_BYTES)
+
 
 def _machine() -> int:
-    """As in Follow. A container, and each user, counts as a machine."""
+    """As in Follow. A container, and each user, counts as a machine.
+
+    So does a job with a limit on its memory. Pages count against whoever wrote them, so a neighbour that kept
+    many versions would take the lender's job over its limit.
+    """
     try:
         spaces = [os.readlink(f"/proc/self/ns/{kind}") for kind in ("pid", "user", "net")]
         boot = Path("/proc/sys/kernel/random/boot_id").read_text()
     except OSError:
         return 0
-    return xxhash.xxh3_64_intdigest(f"{boot} {spaces} {os.geteuid()}".encode()) >> 8
+    return xxhash.xxh3_64_intdigest(f"{boot} {spaces} {os.geteuid()} {limiting_cgroups()}".encode()) >> 8
 
 
 class Postbox:

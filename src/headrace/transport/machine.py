@@ -69,10 +69,15 @@ def dump_no_memory() -> None:
 
 
 def machine_bytes(root: Path = Path("/")) -> int:
-    return min([RAM_BYTES, *_cgroup_limits(root)])
+    return min([RAM_BYTES, *(nbytes for _, nbytes in _cgroup_limits(root))])
 
 
-def _cgroup_limits(root: Path) -> Iterator[int]:
+def limiting_cgroups(root: Path = Path("/")) -> list[str]:
+    """Those whose limits this process's memory counts against, such as its Slurm job's."""
+    return [str(group) for group, nbytes in _cgroup_limits(root) if nbytes < RAM_BYTES]
+
+
+def _cgroup_limits(root: Path) -> Iterator[tuple[Path, int]]:
     """The memory limits of this process's cgroup and of those above it, under either version of cgroups."""
     try:
         lines = (root / "proc/self/cgroup").read_text(errors="replace").splitlines()
@@ -84,7 +89,7 @@ def _cgroup_limits(root: Path) -> Iterator[int]:
             name, own = "memory.limit_in_bytes" if controllers else "memory.max", Path(path.lstrip("/"))
             for group in (own, *own.parents):
                 with contextlib.suppress(OSError, ValueError):  # a container sees only its own; "max" is none
-                    yield int((root / "sys/fs/cgroup" / controllers / group / name).read_text())
+                    yield group, int((root / "sys/fs/cgroup" / controllers / group / name).read_text())
 
 
 def _count_in(*variables: str, otherwise: int = 1) -> int:
