@@ -95,6 +95,20 @@ The large samples' share, which should be 0.125, in one stager's real buffer. A 
 
 A reservoir that one sample nearly fills still gives about 0.10, and so do the replays beside a stager's first 80 fresh samples, since large ones wait longer for their first use. One that also holds blocks of many small samples keeps the old rule.
 
+## One kind in several shapes
+
+Ranks may disagree about a kind's shape, as members of unlike resolution do. The shortlist paired such samples, which cannot share a batch, so a batch of two came with one. BatchNorm refuses that.
+These are the share of such batches, and the share of the time for which trainers compute, in 1,200 batches from six real buffers with a `replay_share` of 0.5.
+
+| Batches of two, of such a kind | Three shapes | Eight shapes |
+|---|---|---|
+| The shortlist as it was | 0.47; 0.59 | |
+| It prefers pairs that fit (`patches/pairs-of-one-shape.patch`) | 0.003; 0.96 | 0.24; 0.52 |
+| No shortlist (chosen) | 0.005; 0.42 | 0.02; 0.50 |
+
+We chose the whole batch over the speed. With a kind for each shape, a run has both.
+With no replays, a sample often has no partner in stock, shortlist or not: 0.07 to 0.09 of batches had one sample with three shapes, and 0.34 with eight and no shortlist.
+
 ## Wrong guesses
 
 - **"Evicting until the rest fit counts against large blocks, so judge each as if it were the largest."** In the reservoir this replayed large samples at 0.22 for a share of 0.125: one that holds a large block holds

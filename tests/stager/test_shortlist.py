@@ -43,11 +43,11 @@ class Node:
     def note(self, draw, fate: str) -> None:
         self.fates.setdefault(draw.span.put.step, []).append(fate)
 
-    def offer(self, nbytes: int = 0) -> None:
+    def offer(self, nbytes: int = 0, kind: str = "") -> None:
         self.steps += 1
         self.sizes[self.steps] = nbytes = nbytes or self.random.choices(SIZES, SHARES)[0]
         columns = Columns(encode_schema([("x", np.dtype("u1"), (nbytes,), False)]), 1, DATA[:nbytes])
-        self.buffer.add(Span(PutId(0, 1, self.steps, f"of {nbytes}", 1), 0, 1), columns, 1, 0.0)
+        self.buffer.add(Span(PutId(0, 1, self.steps, kind or f"of {nbytes}", 1), 0, 1), columns, 1, 0.0)
 
     def status(self) -> GradientStatus:
         listed, full_s = self.batcher.shortlist, self.batcher.full_s(self.session)
@@ -123,6 +123,17 @@ def test_trainers_that_only_replay_finish_together_too(size):
     train(nodes := [Node(seed, size) for seed in range(6)], 100, size)
     assert train(nodes, 200, 0) > 0.85
     assert all(node.buffer.ready == 0 for node in nodes)
+
+
+def test_a_kind_whose_ranks_have_unlike_shapes_still_gets_batches_of_two():
+    node, counts = Node(0, 2), Counter()
+    for _ in range(300):
+        while node.buffer.ready < STOCK:
+            node.offer(kind="mesh")
+        before = node.buffer.used + node.replays.total()
+        node.train((min(SIZES) + max(SIZES)) * BYTE_S)
+        counts[node.buffer.used + node.replays.total() - before] += 1
+    assert counts[2] >= 290
 
 
 def test_no_thinning_takes_a_sample_that_is_on_the_shortlist():

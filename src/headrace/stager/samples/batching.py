@@ -63,7 +63,9 @@ class Batcher:
         """A batch and its bytes. With `fill`, replays take the place of fresh samples that are lacking."""
         buffer, target_s = self._buffer, self._view.assignment.round.batch_s if self._view.assignment else 0.0
         size, grace_s = session.supply.size, self._view.config.training.grace_ms / 1000
-        if size <= FEWEST_SAMPLES and self.shortlist.is_worthwhile(size, session.speed.cost, grace_s):
+        # A shortlist pairs samples by size alone, but two shapes of one kind cannot share a batch.
+        most = 1 if buffer.reservoir.reshaped_kinds else FEWEST_SAMPLES
+        if size <= most and self.shortlist.is_worthwhile(size, session.speed.cost, grace_s):
             draws = self._keep_apart(self._pick_like_the_others(session, fill))
         else:
             self.shortlist.close()
