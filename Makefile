@@ -6,10 +6,10 @@ ETCD := $(BIN)/python -m headrace.keeper.etcd.binary > /dev/null
 # Many tests start some twenty processes, so one worker for every three cores is plenty.
 WORKERS ?= $(shell n=$$(( $$(nproc) / 3 )); echo $$(( n < 1 ? 1 : n > 10 ? 10 : n )))
 
-# These start no run and wait for no clock, so each core can take one.
-PURE := $(addprefix tests/,simulator protocol trainer stager model ledger core storage keeper)
+# These start no run and wait for no clock, so each core can take one. They are dealt singly, the longest first.
+PURE := $(addprefix tests/,simulator model protocol trainer stager ledger core storage keeper)
 QUICK := $(filter-out tests/simulator tests/model,$(PURE)) $(addprefix tests/,packaging transport windows)
-ON_EVERY_CORE := OMP_NUM_THREADS=2 $(BIN)/pytest -n $(shell nproc) --dist worksteal
+ON_EVERY_CORE := OMP_NUM_THREADS=2 $(BIN)/pytest -n $(shell nproc) --maxschedchunk 1
 
 .PHONY: setup lint quick test demo docs
 
