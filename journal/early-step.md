@@ -58,9 +58,21 @@ It also takes one more copy of the state, so unasked it is only for a state unde
 Where PyTorch's own step is cheap, Headrace still loses. In a later run of the plain loop, SGD took **209** ms against 158 for the FNO, and **238** against 196 for the transformer. A fused AdamW took **240** against 189.
 
 The early step by itself, in `step` with two trainers on those cores: 652 and 585 ms at 25 M, against 647 and 600 without. In the second pair's traces the next forward pass began 76 ms after the last `step`, in place of 93:
-the checks took 33, the decision 10, the copy of the weights 13, and the optimizer 14 in place of 38. At 1 M it lost, with 91 against 81, so unasked it needs a state of 16 MB. **Nothing here has been timed on idle cores.**
+the checks took 33, the decision 10, the copy of the weights 13, and the optimizer 14 in place of 38. At 1 M it lost, with 91 against 81, so unasked it needs a state of 16 MB.
 
 With clipping nothing can be stepped early. A first trace of that showed the copy of the state taking 32 of the 140 ms between two passes, which led to the third change. That was not timed by itself.
+
+### It is not the default
+
+The rules above, of size and of waits for a core, were for a default that we then timed on 32 idle cores of an AMD EPYC: `general_25m` at 563d7217, in turn, three runs of 12 versions each.
+
+| | Median version, ms | Mean | Worst | Copies of the model, in one run |
+|---|---|---|---|---|
+| Stepping early | 604, 616, 601 | 605, 653, 627 | 619, 985, 839 | 10.2 |
+| In place | 621, 612, 614 | 628, 617, 615 | 664, 674, 628 | 6.7 |
+
+It gained 1.5% in the median and nothing in the mean, for 19% more of a trainer's processor time. In two of its runs a trainer missed a round.
+So those rules are deleted, and it is made only with `step_ahead=True`. The kernel in place had taken most of what there was to gain.
 
 ## Wrong guesses
 
@@ -69,9 +81,19 @@ With clipping nothing can be stepped early. A first trace of that showed the cop
 - **That normal random values were trial enough.** Zeros of both signs showed two more kinds that differ: a fused SGD, and a `foreach` AdamW on complex weights. Both are left to PyTorch. After that, 600 random cases agreed.
 - **That MKL would not share out 256 square roots.** On a new thread it does, and an update took 2.3 s. The kernel now holds it to one thread.
 - **That memory would limit the kernel.** On the Intel machine it took 52 ms with everything in the cache, and 75 without. AVX-512 took the second to 61. Longer runs and further prefetching gained nothing.
+- **That equal bits were all that a script could see of a step.** The kernel's writes were not counted by PyTorch, so a graph from before a step gave a wrong gradient where plain PyTorch raises. They are now counted, unless the step is fused.
+- **That a moment whose copy was put off always moves.** One of which the script holds a view is overwritten instead, and its copy was then taken too late, so the step could be neither repeated nor undone. Random mixes of views, early steps and repeats found it.
 
 ## Not built
 
 - **Moving the weights too** would save the last two passes. But a script may hold their address, and the frozen workloads keep views of them, so those would not gain.
 - **Writing the copy during a step in place** has as few passes as the exchange. But after a second Ctrl-C nobody would know which pieces had been copied.
 - **Stepping only the weights early** needs a third of the memory, but the script would see moments that lag behind the version.
+
+## An independent check
+
+About 3,300 random cases of eight steps had plain PyTorch's bits, once the copy of a viewed moment was mended. They mixed the optimizers' options, changes by a scheduler, all three wires, clipping, hooks,
+complex and unused weights, denormals, infinities, views, loads and repeats. The plain step ran on one thread, since on several PyTorch's own step gives a few zeros of complex moments another sign.
+
+In eight real runs, six of them stepping early, with one or two trainers, Lightning and Accelerate, each of 2,043 updates was compared with a plain step while processes were killed and paused. Only those differed in which we had flipped a bit.
+All 16 flipped bits, in weights, moments and spares, were caught, and no update began from a damaged state. One crash [stays open](bugs/bug-797-sharing-weights-crashes-an-early-step.md).

@@ -83,3 +83,19 @@ def test_one_that_is_slow_only_as_an_owner_is_tried_ever_more_rarely():
     relieved = [1 in slow.relieved for slow in rounds(8, transit_s, 3100)]
     terms = [len(list(stretch)) for is_relieved, stretch in groupby(relieved) if is_relieved]
     assert terms[:4] == pytest.approx([200, 400, 800, 1600], abs=2)
+
+
+def test_a_standstill_does_not_sideline_one_that_has_left_since_it_was_slow():
+    """The leader crashed as it looked up that one's name."""
+    slow = SlowNodes(0.0)
+    slow.sideline({1, 2}, {1, 2, 3, 4}, ROUND_S, 0.0)
+    (spared,) = {1, 2} - slow.sidelined
+    slow.sideline({3}, set(range(1, 10)) - {spared}, ROUND_S, 0.1)
+    assert slow.relieved == {1, 2, 3} - {spared}
+
+
+def test_a_restore_can_be_decided_with_no_stager_left():
+    *_, slow = rounds(32, lambda ends, _: 0.2 if 1 in ends else 0.002, 10)
+    assert slow.relieved == {1}
+    slow.judge([], (), ROUND_S, 11 * ROUND_S)
+    assert slow.relieved == set()
