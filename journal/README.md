@@ -17,42 +17,45 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 ## What is open
 
-**Bugs with a test** are in [the known issues](../docs/known-issues.md): what is left of 460 can give a wrong answer, and has no fix that we know of. 706, 822, 860 and 862 break other promises. 747 and 824 have no test.
+**Bugs with a test** are in [the known issues](../docs/known-issues.md): 790 and 797 end a trainer with an error, and 822 and 860 break other promises. 747 and 824 have no test.
+A step of over a million `Put`s through the plugin can still block for over 500 ms. That is [a stated limit](bugs/bug-706-plugin-many-blocks.md), since four fifths of the time for each is ADIOS2's own.
 
 **Faults that were seen, and have no test**
 
-- With 2,048 stagers and 8,192 feeders, [a start did not end in 60 s](control.md): the keepers replaced their leader 21 times, by a rule that was not traced.
-- With 25 M parameters on 64 machines, [a link that is slow from the start](own-links.md) was taken for a cut, and the run kept 0.57 of its pace. Slow nodes have been found sooner since, but that run was not repeated.
-- Seed 8807 of the outside check fails D6: four samples are `no_target`, where the judge expects `target_dropped`. Their rank was killed in their target's step. By our reading the judge is wrong, since a step matched by id is a target only once the rank has left it. That is not proved.
-- A trainer that was interrupted twice just as a retrain replaced it said that the run had closed without it (`check --seed 11 --seconds 50 --faults retrains`, R4). Nothing was lost.
-- One teammate once never returned from its last `step`, in early code under heavy load ([teams](teams.md)). Under DDP, an error that the loop catches in `backward` ends the team. A retrain loads the whole state in every teammate.
-- [Attached runs](several-runs.md) lose samples as `lagged` to each other while their feeder is short of processor time. What ended before a run was attached reads `open` there, not `not_offered`. Their marks in a ring lie outside `memory_mb`.
-- Optimizer state in files or native code, or a number in a closure that first changes after the third step, is found only by a repeat or a peer. A count or timer that a step keeps in a global is refused, though it may be harmless.
-- An earlier release's run whose held-out stretch is too short for its pairs holds out almost no new pairs. If it puts old steps again, another kind may train on an old held-out target.
-- A burst's *fresh* samples are still too few; only [replays](replay-weights.md) make up for that, and they raised a toy model's loss outside the burst by 1.3 to 3 times. An overload's first 30 s are held in full, so they set the peak memory and the longest waits.
+- A rank that is frozen in opening, closing or offering to an absent feeder is [not excused](bugs/bug-321-frozen-rank.md), so the audit fails. On 64 machines one step was blocked for 550 ms, amid stalls of its host.
+- On crowded real links [a lossy node is relieved](own-links.md) only after 35 to 80 s, and a new leader forgets who is slow. A stager that is paused 18 ms in every 20 is sidelined only on and off. One of a node's several trainers is struck only at the round's end.
+- Seed 3102020 of the simulator fails "no new version in 10 s" at 05fb3a0e, and has drifted since. By our reading the judge is wrong: every loop fetched ahead, and a stretch of held-out steps began before any had enough batches to step.
+- One teammate once never returned from its last `step`, in early code under heavy load ([teams](teams.md)). Under DDP, or FSDP in PyTorch 2.11, an error that the loop catches in `backward` ends the team.
+- An incarnation that ended within seconds of [a run's attaching](several-runs.md) reads `open` there, and `status` shows earlier members as `waiting`.
+- Where ranks give one kind several shapes, `batches(2)` gives [some batches of one](huge-samples.md), and a replay can come twice in a batch.
+- Optimizer state in files or native code, or a number in a closure that first changes after the third step, is found only by a repeat or a peer. A count or timer that a step keeps in a global is refused, though it may be harmless. A fused SGD with `step_ahead=True` is refused for a misleading reason.
+- PyTorch 2.6 and 2.13 save a scheduler differently, so a run of one is resumed by the other only with `restart_schedule=True`.
+- An earlier release's run whose held-out stretch is too short for its pairs holds out almost no new pairs.
+- A burst's *fresh* samples are still too few; only [replays](replay-weights.md) make up for that, and they raised a toy model's loss outside the burst by 1.3 to 3 times. An overload's first 30 s are held in full, so they set the peak memory and the longest waits. What a drain then thins out is called `buffer_full`, although `unseen_mb` was not reached.
 - A rank that never puts a second step keeps its warmed pages until it closes. Once, on crowded cores, shedding seemed to begin [a minute late](arena.md).
-- From about 300 stagers a throttled leader is not replaced. A stager that is paused 18 ms in every 20 is not sidelined. One of a node's several trainers is struck only at the round's end.
-- With five or more nodes, an even split goes back to the last checkpoint. `headrace run` ends the simulation at a mistake in a program's first minute. Ensembles cannot run as two jobs.
-- For particles matched by id, `plan` allowed 201 MB of ring where 268 were used on busy cores. For teams it is far too low on the time beyond the passes, and its rates for GPUs and checkpoints are reasoning.
+- With five or more nodes, an even split goes back to the last checkpoint. `headrace run` ends the simulation at a mistake in a program's first minute. A keeper writes its first notes by path, and not by its directory's descriptor.
+- If the job of [an ensemble's simulation](two-jobs.md) is requeued, a finished member whose samples its feeder lost is run again only once the training restarts.
+- `plan` is too low on a team's checkpoints, and by 6 to 23% on a version among 64 machines. For particles matched by id it allowed 201 MB of ring where 268 were used. Its figures for GPUs, cards and attached runs are reasoning. A failed card shows in the log, and not in `status`.
 
 **Missed targets.** [Performance](../docs/performance.md) has the current figures.
 
 | Subject | What is missed | Entry |
 |---|---|---|
-| A calm version | Every ratio to DDP, and a stager's processor time. The copy of the state in small runs is not hidden. | [one pass](one-pass.md) |
+| A calm version | Most ratios to DDP, a stager's processor time, and the copies of the model. With SGD or a fused AdamW on real models a step took 1.2 to 1.3 times DDP's. | [a native step](early-step.md), [votes](keepers-votes.md) |
 | Thin links | Both ratios with int8 | [int8](int8.md), [slices](cheap-slices.md) |
-| Bad links and weather | The fleet's share and its ratio to DDP. One bad link gave 1.84 on 16 cores, and over 2 before. The worst grey fault met its target in one run, within the noise. | [strikes](strikes.md), [slow nodes](slow-nodes.md) |
-| Teams | Memory and joining. No run of two teams at 1 B has finished. | [teams](teams.md) |
-| Uneven work | The shares with ragged samples, huge samples and jitter, a starved trainer's busy share, and the easy regions' loss. In short runs, with snapshots and when accumulating, the longest waits and the bias by time too. Accumulating doubled a toy model's loss at equal time, so its gain does not count. | [huge samples](huge-samples.md), [accumulating](accumulating.md) |
-| Several runs, and followers | A rank's time with four runs, narrowly; the followers' cost and lag | [several runs](several-runs.md), [following](following.md) |
-| Scale | The leader's load, the modelled pace with faults, the bias by rank, the cutting of tiles, and `stream` and `topology`, which were not run again | [control](control.md), [modelled links](modelled-links.md), [own links](own-links.md), [cutting](cutting.md) |
+| Bad links and weather | The fleet's share and its ratio to DDP, and one grey fault of fifteen | [strikes](strikes.md), [many faults](many-faults.md) |
+| Teams | Memory, joining and the cost of commits at 1 B | [teams](teams.md) |
+| Uneven work | The shares with ragged samples, huge samples and jitter, a starved trainer's busy share, and the easy regions' loss. In short runs, with snapshots and when accumulating, the longest waits and the bias by time too. Accumulating doubled a toy model's loss at equal time, so its gain does not count. | [uneven](uneven.md), [huge samples](huge-samples.md), [accumulating](accumulating.md) |
+| Several runs | A rank's time with four runs, narrowly | [several runs](several-runs.md) |
+| Scale | The leader's load, the pace on 64 machines, the modelled pace with faults, the bias by rank, the cutting of small tiles, and `stream` | [control](control.md), [many faults](many-faults.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
-| Size | `src/` has 75,000 lines. It was to be near 55,000 before the new features, and was not. `make test` takes about 27 minutes, against 25. | |
+| Size | `src/` has 79,000 lines. It was to be near 55,000 before the new features, and was not. `make test` takes over 25 minutes. | |
 
-**Not built:** tagged sums (strikes go by the leader's plans), the keepers' votes, relays that sum up their rows, striped links, and the GPU's faster path. The outside check knows nothing of teams or attached runs, nor `plan` of attached runs or network cards.
+**Not built:** strikes that need no leader, a level above the relays, and the GPU's faster path. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
-**Not checked on the present code:** any GPU; 5,000 fresh seeds of the simulator, and 20 of the outside check; the mutants; `benchmarks check` and `soak`; 44 of the teams' 200 mixes; a full-rate slice; 54 of the 166 old bugs' scripts; the oldest PyTorch that we declare.
-Strikes and followers have no mutant or TLA+ model. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported. `test_fair_over_time.py` still judges some reasons only from second 36, and accepts 0.75 for a burst's share.
+**Not checked on the present code:** any GPU; 512 machines; 5,000 fresh seeds of the simulator; most mutants; `benchmarks check`, `soak`, `topology`, `stream`, and `teams` at 100 M; 44 of the teams' 200 mixes.
+Followers have no mutant or TLA+ model, the simulator streams no shares, and the outside check has one card a node. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
+`test_fair_over_time.py` still judges some reasons only from second 36, and accepts 0.75 for a burst's share. The test of a small reservoir's sizes was eased as it was written (b46aaad0), and lets replays stray by 0.08.
 
 ## Every entry
 

@@ -8,7 +8,7 @@ Rows stay short, and the leader's work costs no time.
 
 ## What it found
 
-**The random faults found nothing:** 348 such seeds, 96 of them before the fixes below, and three seeds of `python -m check` with `LARGE_GRID` at 0, after them.
+**The random faults found nothing:** 348 such seeds, 96 of them before the fixes below, and three seeds of `python -m check` with `LARGE_GRID` at 0, after four of the six.
 All six bugs came from reading the code, and then aiming a test at the suspicion.
 
 | Bug | Fix |
