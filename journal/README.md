@@ -29,7 +29,7 @@ A step of over a million `Put`s through the plugin can still block for over 500 
 - An incarnation that ended within seconds of [a run's attaching](several-runs.md) reads `open` there, and `status` shows earlier members as `waiting`.
 - Where ranks give one kind several shapes, `batches(2)` gives [some batches of one](huge-samples.md), and a replay can come twice in a batch.
 - Optimizer state in files or native code, or a number in a closure that first changes after the third step, is found only by a repeat or a peer. A count or timer that a step keeps in a global is refused, though it may be harmless. A fused SGD with `step_ahead=True` is refused for a misleading reason.
-- PyTorch 2.6 and 2.13 save a scheduler differently, so a run of one is resumed by the other only with `restart_schedule=True`.
+- PyTorch 2.6 and 2.13 save a scheduler differently, so the one refuses to resume a scheduled run of the other, and asks for `restart_schedule=True`.
 - An earlier release's run whose held-out stretch is too short for its pairs holds out almost no new pairs.
 - A burst's *fresh* samples are still too few; only [replays](replay-weights.md) make up for that, and they raised a toy model's loss outside the burst by 1.3 to 3 times. An overload's first 30 s are held in full, so they set the peak memory and the longest waits. What a drain then thins out is called `buffer_full`, although `unseen_mb` was not reached.
 - A rank that never puts a second step keeps its warmed pages until it closes. Once, on crowded cores, shedding seemed to begin [a minute late](arena.md).
@@ -49,7 +49,7 @@ A step of over a million `Put`s through the plugin can still block for over 500 
 | Several runs | A rank's time with four runs, narrowly | [several runs](several-runs.md) |
 | Scale | The leader's load, the pace on 64 machines, the modelled pace with faults, the bias by rank, the cutting of small tiles, and `stream` | [control](control.md), [many faults](many-faults.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
-| Size | `src/` has 79,000 lines. It was to be near 55,000 before the new features, and was not. `make test` takes over 25 minutes. | |
+| Size | `src/` has 78,000 lines. It was to be near 55,000 before the new features, and was not. `make test` takes over 25 minutes. | |
 
 **Not built:** strikes that need no leader, a level above the relays, and the GPU's faster path. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
