@@ -57,6 +57,7 @@ def attach(c: Cluster) -> None:
 def _end_attached(run: Cluster, detach: bool) -> None:
     """Without `detach`, it closes by itself, since its ranks have finished."""
     if detach:
+        run.record("detaching")
         done = run.command("detach", run.run)
         run.expect("M4", not done.returncode, f"detach exited with {done.returncode}: {done.stdout[-300:]}")
     _await_close(run, None)

@@ -231,8 +231,18 @@ class Evidence:
         """The earliest in the final ledger, by rank and incarnation."""
         return {key[:2]: key[2] for key in sorted({key[:3] for key in self.readings["final"]}, reverse=True)}
 
+    @cached_property
+    def _begun_after_leaving(self) -> set[Sample]:
+        """The incarnations whose first put came after this attached run was detached, or had closed."""
+        ends = self.events["detaching"] + self.of("cluster", "closed") if self.mix["place"] else []
+        left_at = min((e["t"] for e in ends), default=NEVER)
+        earlier = {key[:2] for key, put in self.puts.items() if put["t"] <= left_at}
+        return {key[:2] for key in self.puts} - earlier - self.first_steps.keys()
+
     def is_owed(self, put: Event) -> bool:
         """Whether this run must account for it. An attached run does so from where it joined."""
+        if (put["rank"], put["inc"]) in self._begun_after_leaving:
+            return False
         joined_at = next((e["t"] for e in self.of("cluster", "attached")), NEVER) if self.mix["place"] else 0
         first_step = self.first_steps.get((put["rank"], put["inc"]), NEVER)
         return bool(put["t"] > joined_at or put["step"] >= first_step)

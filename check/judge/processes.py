@@ -16,7 +16,7 @@ def judge(ev: Evidence) -> None:
     ev.checked.update(e["promise"] for e in ev.events["kept"])
     for e in ev.events["wrong"]:
         ev.check(e["promise"], False, f"{e['by']}: {e['what']}")
-    for e in ev.events["exit"]:
+    for e in ev.of("cluster", "exit"):  # those of ranks and feeders are the first run's to judge
         _exit(ev, e)
     # The interpreter may take its time to exit, but `close` may not, unless another fault holds it up.
     for e in ev.events["slow to leave"]:

@@ -1,4 +1,4 @@
-"""The judge's rule for what a follower calls committed, on histories that are written out."""
+"""The judge's rules for cases that a short run does not meet, on records that are written out here."""
 
 import pytest
 
@@ -30,3 +30,15 @@ def false_commits(restores, surviving, events=()):
 )
 def test_a_restore_is_undone_unless_the_next_one_repeats_it(restores, surviving, events, undone):
     assert false_commits(restores, surviving, events) == undone
+
+
+@pytest.mark.parametrize(("place", "owed"), [("", [True] * 4), ("a", [True, True, False, True])])
+def test_only_an_attached_run_owes_nothing_for_a_start_that_came_after_its_close(place, owed):
+    puts = [
+        {"e": "put", "t": t, "rank": 0, "inc": inc, "step": t, "kind": "rows", "first": 0, "n": 1}
+        for inc, t in [(1, 2), (1, 6), (2, 7), (3, 8)]
+    ]
+    final = {"export": {}, "fates": [[[0, 3, 9, "rows"], [[["used"], [0]]]]]}
+    lives = {"rank": puts, "cluster": [{"e": "attached", "t": 1}, {"e": "closed", "t": 5}]}
+    ev = Evidence(Record({"place": place}, lives, {"final": final}))
+    assert [ev.is_owed(put) for put in puts] == owed
