@@ -78,6 +78,19 @@ def relabel(said, *new, kind=None, every=False):
     return plant
 
 
+def drop_from_empty_buffers(shown):
+    """On crowded cores the run has true drops too, which would excuse one more."""
+
+    def plant(r):
+        relabel("used", "dropped", "buffer_full")(r)
+        for e in (e for e in events(r, "status") if e["live"]):
+            e["keep_rate"], e["samples"]["dropped"]["buffer_full"] = 1, shown
+            for member in (member for group in e["groups"] for member in group):
+                member["fill"] = 0
+
+    return plant
+
+
 def cluster_saw(name, **fields):
     return lambda r: r.lives["cluster"].append({"e": name, "t": 15} | fields)
 
@@ -210,7 +223,8 @@ PLANTS = [  # each with the promise that it breaks, and words of the judge's sen
     ("D6", "all on one side", relabel("used", "dropped", "held_out_overlap", kind="mesh", every=True)),
     ("D8", "no feeder died", forget_a_rank),
     ("D10", "part of a whole array", lambda r: put(mesh_put(r)["dropped"], "deadline", [0])),
-    ("D13", "as buffer_full", relabel("used", "dropped", "buffer_full")),
+    ("D13", "status never showed any", drop_from_empty_buffers(shown=0)),
+    ("D13", "no stager over 0% full", drop_from_empty_buffers(shown=1)),
     ("D14", "never heard of", lambda r: final(r)["nodes"].pop()),
     ("F1", "was marked staged", forget_a_rank),
     ("F2", "is in the final model", forget_a_rank),
