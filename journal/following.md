@@ -78,6 +78,9 @@ A Python simulation has a follower in every rank, so many on one machine is the 
 Now a parent sends a child on its own machine a `LentFile`, and the child maps the parent's memory through `/proc`. A paused child may read a loan after the memory has been used again, so it checks a stamp once it holds the lock.
 After two loans in a row have failed, it asks for chunks. Parents remember which way they sent each machine, so that its followers gather in one branch. One that avoids a silent parent may start a second.
 
+Shared pages count against the cgroup that wrote them. So a follower that kept many versions could have taken another Slurm job over its limit, and now only those under the same limits share. That was found by reading, and not tried on real cgroups.
+In one run, eight followers wrote into their weights and kept old ones, while their processes were paused or killed twelve times. All 883 deliveries were exact, and no other follower waited over 2.3 s, against 1.0 s with no fault. Another user could not open the memory.
+
 A Unix socket to pass the descriptor was rejected on paper: it needs a second kind of link, an election on each machine and a guard against strangers.
 
 This was the only change to followers between the table's last two rows, but they were not timed alternately, and the round changed too. What is left of the lag is the pace:

@@ -1544,3 +1544,16 @@ The same tester read the latest changes to tests.
 | b498e316, the check from outside | C12 is a new demand, though any fault on any node during the wait excuses it. Ranks no longer go back by one step straight after an interrupted put, as said above. H5's lower bound is rightly eased for shed steps, but its divisor was wrong: see 7004. |
 | 83e9eae6, first weights | Not for [bug 363](bugs/bug-363-corrected-first-weights.md), on purpose: its wider fix went with its two tests, and it is a known issue again. One of them also had a holder that was given up come back, and audited the run. `test_a_new_leader_waits_for_the_holders_node_and_says_so` now does that, and passes. The rest is as strict or stricter. |
 | cf98801f, `crash_undoes_something` | Yes, by reading. It asserts the same, on a ledger that has the latest version that a trainer was told of. The wait is bounded, and fails if the ledger never has it. |
+
+## Seeds 9401 to 9420
+
+Seventeen passed. The other three each found a fault in the judge, and their kept records pass the mended one. None was run again.
+
+| Seed | Found | Cause |
+|---|---|---|
+| 9407 | W2: two followers called version 29 committed, and the ledger lists it as undone | Versions 29 and 34 both restored checkpoint 27, so those weights were safe. The judge now accepts a restore that the next one repeats. |
+| 9413, 9417 | R6, and in 9413 also D2, in attached runs | The first run was closed and resumed. The judge held runs that had closed to account for the new ranks, and new runs for the old feeders' exits. |
+
+Seeds 9433 and 9437, which also have attached runs, then passed.
+
+The planted `buffer_full` in `tests/check` was missed once on crowded cores. That run had 7,154 true ones, and the judge excuses a few more after those. The plant now also empties the buffers in the records.

@@ -95,7 +95,7 @@ Each attached run has its own nodes and records, and goes through the whole judg
 | 13 | A paused run; kills and pauses inside attached runs | Nothing |
 | 17 | A detach and a new run; a killed keeper | `lagged` with no fault, before the run's first stager was up. The reason was true, and the new rule wrong: a start now counts as a cause. |
 | 33 | Six times one run killed, slow or cut off | Nothing. No ring filled far enough for any run to lag. |
-| 37 | An ensemble; feeders killed while a run lags; cuts | **D5, F7 and L11:** 76 samples `lagged` and 31 `link_lost` with no fault. The first run lagged in the same 8 s, while another check and a test suite shared the cores. So its stager was probably silent for the 0.3 s after which a link is cut. That is not proved, and the judge was not eased. |
+| 37 | An ensemble; feeders killed while a run lags; cuts | **D5, F7 and L11:** 76 samples `lagged` and 31 `link_lost` with no fault. The first run lagged in the same 8 s, while another check and a test suite shared the cores. Its own leader logged that stager as silent in two rounds of those seconds, which took 1.9 and 2.8 s, and a link is cut after 0.3 s. So both reasons were true. L11 followed, as the loss came after the last `status` that it reads. The judge cannot see starved cores, and was not eased. |
 
 ## Not done
 
