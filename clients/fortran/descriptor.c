@@ -87,13 +87,13 @@ int headrace_describe(const CFI_cdesc_t *array, int components, headrace_field *
     }
     if (!field->dtype) return BAD_TYPE;
     if (components < 0 || (components && components >= axes)) return BAD_COMPONENTS;
-    if (axes && array->dim[axes - 1].extent == -1) return NO_LAST_BOUND;
     for (int axis = 0; axis < axes && axis < HEADRACE_MAX_AXES; axis++) { /* the library refuses more */
         const CFI_dim_t *own = &array->dim[axes - 1 - (axis + components) % axes];
         field->shape[axis] = own->extent < 0 ? 0 : own->extent; /* as that of `x(5:2)` is */
         strides[axis] = own->sm;
     }
-    return NONE;
+    /* `a(*)` has this extent, and in gfortran so has `x(2:0)`. */
+    return axes && array->dim[axes - 1].extent == -1 ? EMPTY_OR_UNBOUNDED : NONE;
 }
 
 /* Returns how many numbers there are, or 0 unless they are a list of up to HEADRACE_MAX_AXES integers. */

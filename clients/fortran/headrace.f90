@@ -331,7 +331,7 @@ contains
         class(headrace_producer), intent(inout) :: self
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
-        character(*), parameter :: fix = "Tell `put` when an expression or a component is empty, as `empty=(n == 0)`, " &
+        character(*), parameter :: fix = "Tell `put` when an expression, component or section is empty, as `empty=(n == 0)`, " &
             //"or give an assumed-size array its last bound: gfortran passes both alike."
         if (present(errmsg)) errmsg = fix
         if (present(stat)) then

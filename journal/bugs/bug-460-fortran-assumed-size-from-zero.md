@@ -21,4 +21,6 @@ That holds for any bounds and any argument. It is more than the standard asks, s
 **Cost.** A sound program that lacks `empty=` meets the refusal in mid-run, as a rank runs out of particles. To abort the rank there would lose the rest of its stream.
 So this one failure, without `stat`, is written once and makes the rank end as `aborted`, but its other puts go on.
 
+**The same rule covers a last extent of -1,** which `a(*)` shares with `x(2:n - 1)` at n = 1. That was at first refused outright, which ended a sound rank's stream, and `empty=` did not help.
+
 **Test.** `test_a_fortran_array_that_may_be_unbounded_is_empty_only_if_the_put_says_so`, in `tests/clients/test_programs.py`.

@@ -12,7 +12,7 @@ program empties
     type(particle), allocatable :: dust(:)
     real :: rows(4, 6) = 1
     character(300) :: message
-    integer :: stat
+    integer :: stat, cells
 
     allocate (dust(0))
     call out%open()
@@ -23,6 +23,11 @@ program empties
     call out%put(0, "x", dust%x, kind="ragged", offsets=[0_int64, 0_int64], stat=stat)
     if (stat /= HEADRACE_OK) error stop "ragged"
     call out%put(0, "x", 2*dust%x, stat=stat, errmsg=message)
+    call expect("`empty=")
+    cells = 1 + command_argument_count()  ! so the interior has the extent -1, as `a(4, *)` has
+    call out%put(0, "x", rows(:, 2:cells - 1), kind="interior", empty=cells < 3, stat=stat)
+    if (stat /= HEADRACE_OK) error stop "interior"
+    call out%put(0, "x", rows(:, 2:cells - 1), stat=stat, errmsg=message)
     call expect("`empty=")
     call output(rows)
     dust = [particle(), particle()]
