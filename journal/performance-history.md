@@ -8,6 +8,168 @@ public API with the ledger, checksums and authentication on. The raw results, ol
 
 Everything from [Before the streamed round](#before-the-streamed-round) on was measured with a round that began only when the backward pass had ended.
 
+## Stalls with no fault
+
+`step` at 75aa4c9c, once, on 32 idle EPYC cores. Times are in ms. The ratio is of means, and charges Headrace for missed rounds.
+
+| Case | Median | Mean | Longest | Participation | DDP: median, mean, longest | Ratio | The ratio before |
+|---|---|---|---|---|---|---|---|
+| `general_1m` | 76 | 79 | 110 | 1 | 65, 66, 76 | 1.20 | 1.12 |
+| `general_25m` | 627 | 686 | 1,120 | 0.948 | 613, 611, 654 | 1.19 | 1.05 to 1.14, on 16 cores |
+| `at_step_25m` | 801 | 859 | 1,122 | 0.958 | 742, 744, 775 | 1.20 | 1.08 |
+| `real_25m` | 996 | 1,077 | 1,666 | 0.988 | 743, 763, 889 | 1.43 | 1.35 |
+| `shared_node_25m` | 639 | 639 | 648 | 1 | As for `general_25m` | 1.05 | 1.09 |
+
+The earlier ratios are from other machines of the same kind, so these alone do not show a regression. The stalls were not traced.
+
+**Wrong guess.** At 563d7217, two of three runs that [stepped early](early-step.md#it-is-not-the-default) had such a stall, and none of three that did not. So we blamed the early step. These runs did not step early.
+
+`topology` at 58470f84 gave no figure: our limit of 210 s ended it during the run with 512 trainers.
+
+## Before the figures of 75aa4c9c
+
+These are the passages of the manual that were then replaced or shortened.
+
+**Slow and failing nodes.**
+
+`weather` at 81ecc42a: one run on 16 cores. Each node has a network namespace with a capped link, and every system meets the same faults.
+
+| Conditions | Headrace | Peer | Figure | Target |
+|---|---|---|---|---|
+| 16 trainers, 4 M parameters, 500 ms of compute, no faults | 29.3 MB/s | 29.6 | 0.99 times | |
+| The same with the pauses, slow nodes and congestion of a job on 2,048 nodes | A share of **0.84** | 0.71 | **1.18** times | 0.9; 1.25 |
+| The same, against SST into torchft | | 0.71 | 1.18 times | 1.15 |
+| 8 trainers, 25 M, 500 ms: the 30 s after one link falls from 10 to 1 Gbit/s | 9.3 MB/s | 5.1 | **1.84** times | 2 |
+| 8 trainers, 50 ms: the healthy nodes' pace over their calm one, under each of 15 slow, lossy, flapping or paused nodes and keepers | 0.91 to 1.00 | | 0.91 | 0.9 |
+
+Two runs of the bad link at af117537 gave 2.06 and 2.15. The worst of the 15 faults is one node after another pausing for 0.3 s, where three runs of 15 s at 610c4d1d gave **0.84,** 0.91 and **0.89**.
+
+**Thin links.**
+
+With `training.wire_dtype = "int8"`, gradients travel in 0.26 of float32's bytes. It needs the package's C extensions: NumPy packs 35 times more slowly.
+In the same run of `weather`, at 25 M parameters and 1 Gbit/s, goodput was **2.21** times DDP's (target 2.4), and **1.27** times that with DDP's 16-bit hook (1.45).
+
+**Uneven work.**
+
+`uneven` at 81ecc42a: one run of each case, on 16 cores. A *bias* is the distance between the mix that was offered and the mix that was used, from 0 to 1.
+
+| Conditions | Figure | Headrace | Peer | Target |
+|---|---|---|---|---|
+| Samples of 1 KB to 1.6 MB, and 4 of 16 trainers 1.5 times slower | Share; over the peer's | **0.69; 1.50** | 0.46 | 0.8; 1.74 |
+| | Work discarded; bias by size; by time | 0.008; 0.008; 0.050 | | 0.05 |
+| | A sample's wait, 99th percentile, in steps | 2.5 | | 4 |
+| The same with nodes or stagers killed | Goodput kept; worst trainer's bias | 0.97; 0.06 | | 0.88; 0.1 |
+| The same after a crash of everything | Time to rejoin, over one plain transfer | 3.4 | | 5 |
+| The same with a fifth of the load that trainers could take | Time spent computing | **0.68** | | 0.8 |
+| Snapshots of 10 to 96 MB, in batches of one; at 192d97a5, on 4 busy cores | Share | **0.77** | | 0.85 |
+| | Work discarded; bias by size | 0.018; 0.020 | | 0.05 |
+| Compute times with a spread of 0.3 | Share | 0.54 | 0.55 | |
+| The same in a loop that [accumulates](accumulating.md) | Share | **0.82** | | 0.85 |
+| A burst of five times the load | Its share of batches, over its share of the stream | 0.96 | | 0.85 |
+| A first batch of 60 s | Share dropped meanwhile | 0 | | 0 |
+| 134 MB a rank and step | The first step's block, over a later one's | 0.84 | | 1.5 |
+
+In a window of 30 s, not 60, the 99th percentile of the wait is **13** steps. With snapshots or accumulating it is 13 to 20, and the bias by time is 0.10 to 0.21, chance included.
+
+**The time for a version.**
+
+`step`, with 8 trainers, fused Adam and no faults. Each figure is one run of Headrace's time over DDP's, so less is better.
+
+| Parameters, compute | Ratio | Target | Over DDP that steps during the backward pass | Commit |
+|---|---|---|---|---|
+| 25 M, 500 ms, on 16 cores | **1.14, 1.05, 1.09** | 1.0 | 1.26, 1.13, 1.19 | 946c194b |
+| The same, over loops that exchange nothing | **1.31, 1.19, 1.32** | 1.05 | | 946c194b |
+| 25 M with `step_ahead=True` | **1.02** | 0.95 | 1.10 | e3a46bd6 |
+| 1 M, 50 ms | **1.12** | 1.0 | 1.05 | e3a46bd6 |
+| 25 M in 300 tensors, known only at `step` | **1.08** | 1.0 | | e3a46bd6 |
+| 25 M, with real products and no core to spare | **1.35** | 1.1 | | e3a46bd6 |
+| 100 M, 2 s, with `step_ahead=True` | **1.02** | 0.95 | 1.13 | 674994e |
+| 25 M, four trainers to a stager | 1.09 | 1.15 | | 674994e |
+
+In the first row a version took 759, 703 and 760 ms, in turn with the last release's 774, 753 and 811. The gap to DDP goes on [checking each replica](one-pass.md), and on [the end of the round](streamed-round.md#where-the-rest-goes).
+
+Up to four trainer nodes also pay for [a copy of the state](../docs/reference/training.md#the-copy-of-the-state): 21 ms at 25 M. A lone trainer adds 39 ms for its second update, and 24 for digests (at 8283da78, the median of three).
+A training node holds 5.4 more copies of the model than a plain loop (target 6), each further trainer **3.8** (2), at 674994e. [Stepping during the backward pass](../docs/reference/training.md#speed) adds **three** for each trainer with Adam, and is the default for a small state.
+
+An FNO and a transformer with real products and an AdamW that is not fused took 0.85 to 0.98 of DDP's time through a plain loop, Lightning and Accelerate, and up to 1.02 with clipping. With SGD or a fused AdamW it was **1.21 to 1.32.**
+That is [one run](early-step.md#on-models-that-it-was-not-tuned-to) of `loops --trainers 2`, on five cores of a busy Xeon.
+
+**How long the simulation is blocked.**
+
+Through [the ADIOS2 plugin](adios2-plugin.md#blocking), in one run on a busy machine, a step of 64 MB took 13 ms, and at most 62 ms with the feeder paused or killed.
+A `Put` that there is no time to copy costs the plugin about 0.15 µs of processor time, and ADIOS2 itself 0.6 µs even with its null engine (`python -m benchmarks plugin`, one run on a busy machine).
+With steps of 1 GB the longest was 402 ms. Through [the SST bridge](../docs/guides/adios2-and-openpmd.md#the-writers-settings), a pause of 2 s blocked the writer for **1.6 s**.
+
+**Teams.**
+
+The peer took 18.2 s in an earlier run, so the two are level. Saves have since been changed to [end in time](teams.md#two-teams-at-a-billion-parameters), which has not been measured.
+With 100 M parameters in teams of eight, a version took 4.05 s against 4.04, in one run at af117537. Both sides take many times as long as their compute, so this says little about GPUs.
+
+**Several runs on one stream.**
+
+`python -m benchmarks fanout --only runs` puts [four runs](../docs/guides/several-models.md) on two ranks, each of which puts 16 MB four times a second. Two runs can use the whole stream, and two are overloaded. Three runs, side by side on ten cores each.
+
+| | Measured | Target |
+|---|---|---|
+| `block_ratio`: a rank's median put with four runs, over that with one (2.0 to 2.2 ms) | **1.151, 1.153, 1.174** | At most 1.15 |
+| `goodput_kept`: the worst other run's goodput over its own alone, while one is paused, killed or ten times slower | 0.959, 0.972, 0.972 | At least 0.95 |
+
+**Followers.**
+
+`python -m benchmarks fanout --only followers` has 64 followers of a 25 M model, of which eight are paused in mid-run. They share the machine with the eight trainers. Three runs, of one 12 s turn each:
+
+| Figure | Target | Measured |
+|---|---|---|
+| `followed_goodput_kept` | 0.97 or more | 0.989, 0.989, 1.009 |
+| `follow_lag_s`: from any version's decision until a follower has it or a later one, 95th percentile | 2 or less | 1.73, 1.41, 1.39; at worst 4.3 |
+| The same, for the versions that were delivered | | 1.07, 0.81, 0.80 |
+
+**Scale.**
+
+At 1 M that is 2.2 GB/s in all, or a sixth of what was offered. The five promises held, and in the three runs no rank was blocked for over 274 ms, or 1,596 ms with its waits for a core.
+Before the fix, another run at 10 M stood still for **38 s.** At 10 M the bias by rank was **0.13,** and **0.083** among 24 nodes, where it came from the first four steps (target 0.05). [The journal](full-size.md) has the rest.
+
+**Several network cards.**
+
+Two nodes exchanged 256 MB **1.88 to 1.93** times as fast on [two cards](../docs/guides/machines.md#several-network-cards) of 1 Gbit/s as on one (target 1.8): three runs of `teams --only stripes`, in network namespaces on 8 EPYC cores.
+In single runs on busy cores, four nodes gained 1.83 times with 96 MB, and only **1.3 and 1.5** with 16 MB.
+With 32 MB on cards of 400 Mbit/s, [a card that failed](stripes.md#a-card-that-fails) made one round take up to 1.7 s, where one card needs 0.75.
+
+**Moving samples.**
+
+On an idle Xeon of 32 cores, at 432a5b3, before gradients were summed during the backward pass.
+
+| Conditions | Figure | Target | Benchmark |
+|---|---|---|---|
+| From ranks to shuffled batches, with no compute; two runs | 1,332 and 1,555 MB/s a trainer, which is **1.5 and 1.7** times SST's | 2 | `stream` |
+| | **3.2 and 3.5** times the processor time of one plain TCP hop | 2.5 | |
+| A node's ranks put 1.46 GB; five runs | **1.52 to 1.68** times as long as a plain copy | 1.5 | `handoff` |
+
+One run of `handoff` on 8 EPYC cores, with newer code, gave 1.12. By the shape of the tiles, a feeder [cuts](cutting.md) **1.4** to 3.4 GB a second (target 2; one run of `cutting` at a40bb33b, on a busy Xeon, with no network).
+
+**The ledger.**
+
+`ledger` writes the records of 4,096 simulation nodes and 512 trainers. This is one run of ten minutes, on 8 cores of a busy machine. [More on it](performance-history.md#the-ledger).
+
+| | Measured | Target |
+|---|---|---|
+| An audit's speed, over the run's own; its memory | 5.1; 1.4 GB | 4; 8 |
+| Asking for one sample's fate, with the index of a whole day | 1.4 s | 2 |
+| Read by a keeper as it restarts | 18 MB | 100 |
+| Disk, GB an hour; with `shrink_after_s` | 9.9; 0.53 | 5, with it |
+
+Three keepers on 8 cores could write and compact 2.18 times that rate of records (target 2), but less with `shrink_after_s`. On busy cores it was **1.07** and **0.68,** so give the keepers idle ones.
+
+**Modelled.**
+
+These are **not measured.** Over [a model of capped links](modelled-links.md), at 4ad74be1, 512 calm nodes keep 0.95 of the pace of 8, at 1 M and 100 M parameters (target 0.9).
+With a slow, a lossy and a paused node it is **0.81** and **0.63** of the calm pace of 8. No case of 2,048 nodes has finished, and the model has not been checked against real links.
+
+In each case it is [what the trainers take](../docs/guides/sizing.md) that sets the share.
+Given the links' measured speeds, it put the goodput of [the runs above](../docs/performance.md#scale) 9% too high at 1 M parameters and 48% too high at 10 M, and it was adjusted after seeing those runs.
+Given links' nominal speeds, its versions were [6 to 23% too short](own-links.md#plan-against-these-runs), and with 0.7 of those speeds within 14%.
+On machines that are short of cores it [has been much further off](planning.md).
+
 ## Did strikes, or the tighter cut of a batch, cost anything?
 
 No. One run had suggested each, so cc39c660 and 610c4d1d took turns, three times, with the two benchmarks side by side on 16 EPYC cores each. The host took processor time in the first two turns, and none in the third.
