@@ -170,6 +170,18 @@ Given the links' measured speeds, it put the goodput of [the runs above](../docs
 Given links' nominal speeds, its versions were [6 to 23% too short](own-links.md#plan-against-these-runs), and with 0.7 of those speeds within 14%.
 On machines that are short of cores it [has been much further off](planning.md).
 
+The table comes from `headrace plan`, for the case that Headrace was designed for: 4,096 simulation nodes that offer 300 GB/s, and 512 trainers.
+Samples have 64 KB, half of each batch is replayed, and links have 25 Gbit/s and 0.1 ms.
+
+| `--parameters` | `--compute-ms` | `--batch` | A version, ms | Goodput, GB/s | Share trained on |
+|---|---|---|---|---|---|
+| 1 M | 50 | 128 | 70 | 31 | 10% |
+| 1 M | 50 | 512 | 70 | 123 | 41% |
+| 25 M | 500 | 512 | 615 | 14 | 4.7% |
+| 100 M | 500 | 512 | 1,073 | 7.9 | 2.6% |
+
+`topology` puts as many nodes on one busy machine, with almost no data and 8,000 parameters. In one run at bd7eaf9, no process had over 110 sockets, and versions came at **0.69** of the rate with 8 trainers (target 0.85).
+
 ## Did strikes, or the tighter cut of a batch, cost anything?
 
 No. One run had suggested each, so cc39c660 and 610c4d1d took turns, three times, with the two benchmarks side by side on 16 EPYC cores each. The host took processor time in the first two turns, and none in the third.
