@@ -61,6 +61,9 @@ tries the other cards once a link has been stuck for 0.5 s, and breaks it only i
 
 With four nodes and 16 MB, a card that was down or silent made the longest round 1.27 to 1.48 s, where one card needs 1.09.
 
+**A link that broke in mid-slice kept a whole vector.** Its stripe still held the half-read slice of the mean, and a link's parts form a cycle, which a stager seldom collects.
+With three nodes and 24 MB, twenty pauses of one stager took each stager's shared memory from 320 to about 750 MB. A stripe now lets go as it closes, and the memory stays at 321 MB.
+
 ## What is left
 
 - Samples, snapshots and checkpoints are not striped. Feeders and keepers have one address each, and a follower's blocking call tries only a stager's usual one.

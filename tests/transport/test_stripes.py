@@ -1,10 +1,13 @@
 """Links over several network cards, for which loopback's addresses stand in."""
 
 import queue
+import socket
 import threading
 import time
+import weakref
 from random import Random
 
+import numpy as np
 import pytest
 
 from headrace.core.config import parse_config
@@ -13,9 +16,10 @@ from headrace.core.host import NOTHING
 from headrace.core.messages import AddStripe, Taken
 from headrace.transport import striping
 from headrace.transport.cards import LONGEST_REST_S, Cards, addresses_of
+from headrace.transport.frames import Inbox, Outbox
 from headrace.transport.host import RealHost
 from headrace.transport.link_threads import LinkThreads
-from headrace.transport.stripe import Traffic
+from headrace.transport.stripe import TcpStripe, Traffic
 from headrace.transport.striping import StripeHealth, failed_cards
 from tests.transport.rig import OTHER_RUN, RUN, Recorder, cargo, noise, until, with_tls
 
@@ -112,6 +116,19 @@ def test_if_any_stripe_breaks_both_ends_hear_once_and_what_was_delivered_has_no_
     assert got == expected(sent)[: len(got)]
     assert (ends.dialer.down, ends.listener.down) == ([ends.near], [ends.far])
     assert [each.sockets() for each in ends.hosts] == [0, 0]
+
+
+def test_a_stripe_that_broke_in_mid_payload_lets_go_of_its_memory_without_waiting_for_the_collector():
+    (near, far), outbox, rooms = socket.socketpair(), Outbox(), [np.empty(1000, np.uint8)]
+    (message, *payload), room = cargo(noise(1000)), weakref.ref(rooms[0])
+    outbox.add(message, tuple(payload))
+    with near:
+        near.sendall(outbox.peek()[:-1])
+    stripe = TcpStripe(far, Inbox(), Outbox(), "")
+    assert stripe.read(lambda *_: rooms.pop()) is None
+    assert not rooms and room() is not None
+    stripe.close()
+    assert room() is None
 
 
 def test_only_cards_that_both_nodes_have_are_used(link_up):

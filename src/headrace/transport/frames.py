@@ -204,6 +204,10 @@ class Inbox:
             self._expect(np.empty(body_bytes, np.uint8), check, None)
         return None
 
+    def drop_bulk(self) -> None:
+        """Let go of a half-read payload. Nothing may be read after this."""
+        self._bulk = self._missing = self._cargo = None
+
     def _open(
         self, body: memoryview, payload_bytes: int, place: Callable[[Message, int], Bytes]
     ) -> tuple[Message, Bytes] | None:

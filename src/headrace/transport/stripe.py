@@ -108,6 +108,7 @@ class TcpStripe:
         self._shut()
 
     def close(self) -> None:
+        self._inbox.drop_bulk()  # a link's parts form a cycle, and half a slice would pin a whole vector
         self.sock.close()
 
     def _shut(self) -> None:
