@@ -8,6 +8,18 @@ public API with the ledger, checksums and authentication on. The raw results, ol
 
 Everything from [Before the streamed round](#before-the-streamed-round) on was measured with a round that began only when the backward pass had ended.
 
+## Goodput at 75aa4c9c
+
+`goodput --no-peer` on 32 EPYC cores. The first two rows ran in turn, with `--seconds 30`. The promises held in every run.
+
+| | MB/s | Longest block, ms | With waits for a core | Longest gap, ms | Memory, GB |
+|---|---|---|---|---|---|
+| d9f578cf | 603, 654, 643 | 407, 109, 127 | 1,396, 175, 168 | 514, 209, 184 | 26 to 28 |
+| 75aa4c9c | 674, 678, 676 | 126, 114, 117 | 161, 158, 163 | 202, 169, 179 | 26 to 27 |
+| 75aa4c9c on `slice.toml`, which offers 1,168 MB/s | 601 | 402 | **612** | 4,098 | 94 |
+
+The medians differ by 5%. The cores waited longer for their host in the older commit's runs (6 to 18 s, against 3 to 6), which may be part of that. Our time limit ended `slice-large.toml` before it gave a figure.
+
 ## Stalls with no fault
 
 `step` at 75aa4c9c, once, on 32 idle EPYC cores. Times are in ms. The ratio is of means, and charges Headrace for missed rounds.
@@ -181,6 +193,8 @@ Samples have 64 KB, half of each batch is replayed, and links have 25 Gbit/s and
 | 100 M | 500 | 512 | 1,073 | 7.9 | 2.6% |
 
 `topology` puts as many nodes on one busy machine, with almost no data and 8,000 parameters. In one run at bd7eaf9, no process had over 110 sockets, and versions came at **0.69** of the rate with 8 trainers (target 0.85).
+
+On the default workload, in turn with the last release, bad95a02 gave 534, 631 and 673 MB/s against 390, 581 and 661. The host grew quieter throughout, so that shows no difference.
 
 ## Did strikes, or the tighter cut of a batch, cost anything?
 
