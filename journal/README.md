@@ -26,7 +26,9 @@ A step of over a million `Put`s through the plugin can still block for over 500 
 - On crowded real links [a lossy node is relieved](own-links.md) only after 35 to 80 s, and a new leader forgets who is slow. A stager that is paused 18 ms in every 20 is sidelined only on and off. One of a node's several trainers is struck only at the round's end.
 - Seed 3102020 of the simulator fails "no new version in 10 s" at 05fb3a0e, and has drifted since. By our reading the judge is wrong: every loop fetched ahead, and a stretch of held-out steps began before any had enough batches to step.
 - One teammate once never returned from its last `step`, in early code under heavy load ([teams](teams.md)). Under DDP, or FSDP in PyTorch 2.11, an error that the loop catches in `backward` ends the team.
-- An incarnation that ended within seconds of [a run's attaching](several-runs.md) reads `open` there, and `status` shows earlier members as `waiting`.
+- An incarnation that ended within seconds of [a run's attaching](several-runs.md) reads `open` there, and `status` shows earlier members as `waiting`. On crowded cores an attached run lost samples as `lagged` and `link_lost` with no fault, which failed seed 37 of the outside check. Its stager was silent for seconds; we infer that it had no core.
+- A follower calls a restore committed, but the ledger lists that number as undone if the next restore repeats it. The weights are the same.
+- A paused peer is sometimes blamed on a network card, which then rests. An orderly close once warned that the keepers had given no word of the checkpoint.
 - Where ranks give one kind several shapes, `batches(2)` gives [some batches of one](huge-samples.md), and a replay can come twice in a batch.
 - Optimizer state in files or native code, or a number in a closure that first changes after the third step, is found only by a repeat or a peer. A count or timer that a step keeps in a global is refused, though it may be harmless. A fused SGD with `step_ahead=True` is refused for a misleading reason.
 - PyTorch 2.6 and 2.13 save a scheduler differently, so the one refuses to resume a scheduled run of the other, and asks for `restart_schedule=True`.
@@ -47,13 +49,13 @@ A step of over a million `Put`s through the plugin can still block for over 500 
 | Teams | Memory, joining and the cost of commits at 1 B | [teams](teams.md) |
 | Uneven work | The shares with ragged samples, huge samples and jitter, a starved trainer's busy share, and the easy regions' loss. In short runs, with snapshots and when accumulating, the longest waits and the bias by time too. Accumulating doubled a toy model's loss at equal time, so its gain does not count. | [uneven](uneven.md), [huge samples](huge-samples.md), [accumulating](accumulating.md) |
 | Several runs | A rank's time with four runs, narrowly | [several runs](several-runs.md) |
-| Scale | The leader's load, the pace on 64 machines, the modelled pace with faults, the bias by rank, the cutting of small tiles, and `stream` | [control](control.md), [many faults](many-faults.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
+| Scale | The leader's load, the pace on 64 machines, the modelled pace with faults, the bias by rank, the cutting of small tiles, `stream`, and a full-rate slice, of which half was trained on | [control](control.md), [many faults](many-faults.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
-| Size | `src/` has 78,000 lines. It was to be near 55,000 before the new features, and was not. `make test` takes over 25 minutes. | |
+| Size | `src/` has 78,000 lines. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, a level above the relays, and the GPU's faster path. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
-**Not checked on the present code:** any GPU; 512 machines; 5,000 fresh seeds of the simulator; most mutants; `benchmarks check`, `soak`, `topology`, `stream`, and `teams` at 100 M; 44 of the teams' 200 mixes.
+**Not checked on the present code:** any GPU; 512 machines; 5,000 fresh seeds of the simulator; most mutants; `benchmarks check`, `soak`, `topology`, `stream`, the slice of 5.9 GB nodes, and `teams` at 100 M; 44 of the teams' 200 mixes.
 Followers have no mutant or TLA+ model, the simulator streams no shares, and the outside check has one card a node. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
 `test_fair_over_time.py` still judges some reasons only from second 36, and accepts 0.75 for a burst's share. The test of a small reservoir's sizes was eased as it was written (b46aaad0), and lets replays stray by 0.08.
 

@@ -71,7 +71,7 @@ The rules above, of size and of waits for a core, were for a default that we the
 | Stepping early | 604, 616, 601 | 605, 653, 627 | 619, 985, 839 | 10.2 |
 | In place | 621, 612, 614 | 628, 617, 615 | 664, 674, 628 | 6.7 |
 
-It gained 1.5% in the median and nothing in the mean, for 19% more of a trainer's processor time. In two of its runs a trainer missed a round.
+It gained 1.5% in the median and nothing in the mean, for 19% more of a trainer's processor time. In two of its runs a trainer missed a round, but later runs without it [did too](performance-history.md#stalls-with-no-fault).
 So those rules are deleted, and it is made only with `step_ahead=True`. The kernel in place had taken most of what there was to gain.
 
 ## Wrong guesses
