@@ -28,6 +28,7 @@ A step of over a million `Put`s through the plugin can still block for over 500 
 - One teammate once never returned from its last `step`, in early code under heavy load ([teams](teams.md)). Under DDP, or FSDP in PyTorch 2.11, an error that the loop catches in `backward` ends the team.
 - An incarnation that ended within seconds of [a run's attaching](several-runs.md) reads `open` there, and `status` shows earlier members as `waiting`. On crowded cores an attached run lost samples as `lagged` and `link_lost` with no fault, which failed seed 37 of the outside check. Its stager was silent for seconds; we infer that it had no core.
 - A follower calls a restore committed, but the ledger lists that number as undone if the next restore repeats it. The weights are the same.
+- With no fault, a version of 25 M parameters sometimes takes [0.1 to 0.7 s longer](performance-history.md#stalls-with-no-fault), and a trainer misses it.
 - A paused peer is sometimes blamed on a network card, which then rests. An orderly close once warned that the keepers had given no word of the checkpoint.
 - Where ranks give one kind several shapes, `batches(2)` gives [some batches of one](huge-samples.md), and a replay can come twice in a batch.
 - Optimizer state in files or native code, or a number in a closure that first changes after the third step, is found only by a repeat or a peer. A count or timer that a step keeps in a global is refused, though it may be harmless. A fused SGD with `step_ahead=True` is refused for a misleading reason.

@@ -33,6 +33,14 @@ The medians differ by 5%. The cores waited longer for their host in the older co
 | `shared_node_25m` | 639 | 639 | 648 | 1 | As for `general_25m` | 1.05 | 1.09 |
 
 The earlier ratios are from other machines of the same kind, so these alone do not show a regression. The stalls were not traced.
+So we ran the code from before the native step in turn with the new, on one machine and without DDP. A run at 25 M has about 16 versions.
+
+| | 1 M: mean | 25 M: mean | Median | Longest | Participation |
+|---|---|---|---|---|---|
+| 05fb3a0e | 85.7 (on a busy host), 74.2, 75.9 | 698, 664, 714 | 670, 642, 665 | 908, 885, 971 | 0.99, 0.99, 0.979 |
+| 30877694 | 75.4, 74.0, 77.1 | 636, 631, 633 | 627, 622, 622 | 749, 712, 781 | 1, 1, 0.99 |
+
+That shows no regression: 25 M is 9% faster, and the older code has such stalls too.
 
 **Wrong guess.** At 563d7217, two of three runs that [stepped early](early-step.md#it-is-not-the-default) had such a stall, and none of three that did not. So we blamed the early step. These runs did not step early.
 
