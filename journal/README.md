@@ -49,7 +49,7 @@ A step of over a million `Put`s through the plugin can still block for over 500 
 | Bad links and weather | The fleet's share and its ratio to DDP, and one grey fault of fifteen | [strikes](strikes.md), [many faults](many-faults.md) |
 | Teams | Memory, joining and the cost of commits at 1 B | [teams](teams.md) |
 | Uneven work | The shares with ragged samples, huge samples and jitter, a starved trainer's busy share, and the easy regions' loss. In short runs, with snapshots and when accumulating, the longest waits and the bias by time too. Accumulating doubled a toy model's loss at equal time, so its gain does not count. | [uneven](uneven.md), [huge samples](huge-samples.md), [accumulating](accumulating.md) |
-| Several runs | A rank's time with four runs, narrowly | [several runs](several-runs.md) |
+| Several runs | A rank's time with four runs, in one run of three | [several runs](several-runs.md) |
 | Scale | The leader's load, the pace on 64 machines, the modelled pace with faults, the bias by rank, the cutting of small tiles, `stream`, and a full-rate slice, of which half was trained on | [control](control.md), [many faults](many-faults.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Size | `src/` has 78,000 lines. It was to be near 55,000 before the new features, and was not. | |

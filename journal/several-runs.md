@@ -97,6 +97,11 @@ Each attached run has its own nodes and records, and goes through the whole judg
 | 33 | Six times one run killed, slow or cut off | Nothing. No ring filled far enough for any run to lag. |
 | 37 | An ensemble; feeders killed while a run lags; cuts | **D5, F7 and L11:** 76 samples `lagged` and 31 `link_lost` with no fault. The first run lagged in the same 8 s, while another check and a test suite shared the cores. Its own leader logged that stager as silent in two rounds of those seconds, which took 1.9 and 2.8 s, and a link is cut after 0.3 s. So both reasons were true. L11 followed, as the loss came after the last `status` that it reads. The judge cannot see starved cores, and was not eased. |
 
+## Alone on the machine
+
+With ten cores for each of three runs, `block_ratio` was 1.151, 1.153 and 1.174. With all 32, at 1821a33c, it was 1.205, 1.017 and 0.974.
+A put took 2.21, 2.25 and 2.43 ms with one run, and 2.66, 2.29 and 2.36 with four. In the 18 phases with a victim it took 2.02 to 2.49, so the one miss looks like noise.
+
 ## Not done
 
 The simulator runs only one run. `tests/fanout/test_claims.py` plays several from a seed on real ranks and feeders, without their networks. The check never attaches a run a second time.
