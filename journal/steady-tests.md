@@ -100,3 +100,8 @@ On busy cores, two ranges of simulator seeds took 265 to 280 s of their 300, and
 
 `test_a_keeper_exits_once_another_directory_is_moved_to_its_path` failed once, and was right: the note was written 4 ms after the move, between the keeper's look at its directory and the write.
 The note is now opened through the directory that was looked at. So, since then, is all that etcd's supervisor deletes or marks: in the second before the keeper noticed the move, a member with no log could delete the `etcd` of the backup that had just come.
+
+## Two waits of three seconds raced
+
+A test in `tests/producer/test_attached.py` failed once in CI: the stand-in keeper got an `Ask`, and knew only feeders. A run that attaches reads the first run's ledger on a thread, and waits 3 s for it. That thread waits 3 s for the keeper, whose loop the test was not yet turning.
+Nearly always the thread gave up first. With the outer wait at 0, all five tests failed every time. The stand-in now hangs up on that question, and they pass with either order.

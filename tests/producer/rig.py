@@ -15,7 +15,7 @@ import pytest
 from headrace.core.columns import LENGTH, Columns, parse_schema
 from headrace.core.host import Receiver
 from headrace.core.layout import Layout, Member
-from headrace.core.messages import FeederAssignment, FeederJoin, Hello, Taken
+from headrace.core.messages import Ask, FeederAssignment, FeederJoin, Hello, Taken
 from headrace.core.records import Doubted, Dropped, Held, Phase, unpack_rows
 from headrace.core.relay import Children
 from headrace.core.run import Run, create_secret
@@ -46,6 +46,8 @@ class Keeper(Receiver):
         return [row for row in self.rows if isinstance(row, kind)]
 
     def on_message(self, link, message, payload):
+        if isinstance(message, Ask):  # a run that attaches wants the ledger, and there is none
+            return link.close()
         assert isinstance(message, FeederJoin)
         self._broadcast()  # or the child would be greeted with settings that the test has since changed
         self.children.accept(link, message)
