@@ -97,6 +97,36 @@ INLINE void store(float *to, const float *run, int n, int is_cold) {
     if (i < n) memcpy(to + i, run + i, (size_t)(n - i) * sizeof(float));
 }
 
+/* One whole run of a fused Adam, in registers. Its loads and hashes then overlap its divisions. */
+INLINE void adam_in_one_go(const Job *job, Rule rule, Py_ssize_t at, __m256i written[][2]) {
+    const float *from[] = {job->from[0] + at, job->from[1] + at, job->from[2] + at, job->gradient + at};
+    float *to[] = {job->to[0] + at, job->to[1] + at, job->to[2] + at}, scale = job->scale;
+    __m256 take = _mm256_set1_ps(rule.take < 0.5f ? rule.take : rule.take - 1);
+    for (int line = 0; line < RUN; line += LINE_VALUES) {
+        __m256 lines[MOST_TENSORS][2];
+        for (int t = 0; t <= MOST_TENSORS; t++) __builtin_prefetch((void *)((uintptr_t)(from[t] + line) + AHEAD_BYTES));
+        for (int half = 0, i = line; half < 2; half++, i += LANES) {
+            __m256 w = _mm256_loadu_ps(from[0] + i), m = _mm256_loadu_ps(from[1] + i);
+            __m256 v = _mm256_loadu_ps(from[2] + i), g = _mm256_loadu_ps(from[3] + i);
+            if (scale != 1) g *= scale;
+            if (rule.penalty) g = _mm256_fmadd_ps(w, _mm256_set1_ps(rule.penalty), g);
+            else if (!isnan(rule.shrink)) w *= rule.shrink;
+            lines[2][half] = v = _mm256_fmadd_ps(rule.take_square * g, g, v * rule.keep_square);
+            lines[1][half] = m = _mm256_fmadd_ps(take, g - m, rule.take < 0.5f ? m : g);
+            lines[0][half] = w + rule.rate * m / (_mm256_sqrt_ps(v) / rule.correction + rule.epsilon);
+        }
+        for (int t = 0; t < MOST_TENSORS; t++) {
+            int is_cold = from[t] != to[t] && (uintptr_t)to[t] % sizeof(__m256) == 0;
+            for (int half = 0; half < 2; half++) {
+                if (is_cold) _mm256_stream_ps(to[t] + line + half * LANES, lines[t][half]);
+                else _mm256_storeu_ps(to[t] + line + half * LANES, lines[t][half]);
+                written[t][half] = added(written[t][half], (__m256i)lines[t][half], LOAD(SECRET + line / LINE_VALUES, half));
+            }
+        }
+    }
+    for (int t = 0; t < MOST_TENSORS; t++) scramble(written[t], (const char *)SECRET + sizeof SECRET - STRIPE);
+}
+
 INLINE void work(Job *job) {
     __m256i read[MOST_TENSORS][2], written[MOST_TENSORS][2];
     Run g, runs[MOST_TENSORS];
@@ -109,6 +139,12 @@ INLINE void work(Job *job) {
         int is_last = job->count - at < RUN + LINE_VALUES;
         n = is_last ? job->count - at : RUN;
         size_t size = (size_t)n * sizeof(float), total = (size_t)job->count * sizeof(float);
+        if (rule.is_adam && !rule.roots && !rule.is_complex && !is_last) {
+            adam_in_one_go(job, rule, at, written);
+            for (int t = 0; t < MOST_TENSORS; t++)
+                if (job->from[t] != job->to[t]) add_blocks(read[t], (const char *)(job->from[t] + at), size);
+            continue;
+        }
         load(g, job->gradient + at, n);
         for (int t = 0; t < job->tensors; t++) {
             int is_apart = job->from[t] != job->to[t];

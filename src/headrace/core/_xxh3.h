@@ -26,14 +26,15 @@ static const uint64_t FIRST_SUMS[8] = {
 #define AVX2 __attribute__((target("avx2")))
 #define LOAD(bytes, half) _mm256_loadu_si256((const __m256i *)(bytes) + (half))
 
+/* For half of a stripe. */
+AVX2 static inline __m256i added(__m256i sums, __m256i data, __m256i key) {
+    __m256i keyed = data ^ key, product = _mm256_mul_epu32(keyed, _mm256_srli_epi64(keyed, 32));
+    return _mm256_add_epi64(sums, _mm256_add_epi64(product, _mm256_shuffle_epi32(data, _MM_SHUFFLE(1, 0, 3, 2))));
+}
+
 AVX2 static inline void add_stripe(__m256i sums[2], const char *stripe, const char *key) {
     __builtin_prefetch((void *)((uintptr_t)stripe + AHEAD_BYTES));
-    for (int half = 0; half < 2; half++) {
-        __m256i data = LOAD(stripe, half), keyed = data ^ LOAD(key, half);
-        __m256i product = _mm256_mul_epu32(keyed, _mm256_srli_epi64(keyed, 32));
-        __m256i swapped = _mm256_shuffle_epi32(data, _MM_SHUFFLE(1, 0, 3, 2));
-        sums[half] = _mm256_add_epi64(sums[half], _mm256_add_epi64(product, swapped));
-    }
+    for (int half = 0; half < 2; half++) sums[half] = added(sums[half], LOAD(stripe, half), LOAD(key, half));
 }
 
 AVX2 static inline void scramble(__m256i sums[2], const char *key) {
