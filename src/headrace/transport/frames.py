@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64, xxh3_64_intdigest
 
+from headrace.core import hashing
 from headrace.core.columns import Bytes
 from headrace.core.host import NOTHING
 from headrace.core.messages import Cargo, Message, all_messages
@@ -132,6 +133,7 @@ class Inbox:
         "_bulk",
         "_cargo",
         "_check",
+        "_digest",
         "_end",
         "_hash",
         "_missing",
@@ -143,11 +145,12 @@ class Inbox:
 
     def __init__(self) -> None:
         self._staging = memoryview(bytearray(STAGING_BYTES))
-        self.whole_payloads = False  # for a socket that blocks: read each payload in one system call
+        self.whole_payloads = False  # for a socket that blocks: read each payload in one call
         self._start = self._end = 0
         self._bulk: Bytes | None = None
         self._missing: memoryview | None = None  # the part of the bulk that is still to come
         self._hash, self._check = xxh3_64(), 0  # what the bulk hashes to so far, and should in the end
+        self._digest = 0  # of the bulk, once none is missing
         self._cargo: Cargo | None = None  # whose payload the bulk is; None if it is a message
         self._payload_bytes = 0  # that will follow, if the bulk is a message
 
@@ -161,6 +164,10 @@ class Inbox:
         if missing is None:
             count = sock.recv_into(staging[kept:] if kept else staging)
             self._end += count
+        elif self.whole_payloads and hashing.receive and len(missing) > READ_BYTES:
+            if (digest := hashing.receive(sock.fileno(), self._bulk, len(missing))) is None:
+                return 0
+            count, self._digest, self._missing = len(missing), digest, None
         elif self.whole_payloads:
             assert isinstance(sock, socket.socket)
             count = sock.recv_into(missing, 0, socket.MSG_WAITALL)
@@ -235,7 +242,10 @@ class Inbox:
 
     def _filled(self, missing: memoryview, count: int) -> None:
         self._hash.update(missing[:count])
-        self._missing = missing[count:] if count < len(missing) else None
+        if count < len(missing):
+            self._missing = missing[count:]
+        else:
+            self._missing, self._digest = None, self._hash.intdigest()
 
     def _pop_bulk(self, place: Callable[[Message, int], Bytes]) -> tuple[Message, Bytes] | None:
         if self._missing is not None:
@@ -243,6 +253,6 @@ class Inbox:
         bulk, cargo = self._bulk, self._cargo
         assert bulk is not None
         self._bulk = self._cargo = None
-        if self._hash.intdigest() != self._check:
+        if self._digest != self._check:
             raise BadFrame("a message is corrupt" if cargo is None else "a payload is corrupt")
         return self._open(bulk.data, self._payload_bytes, place) if cargo is None else (cargo, bulk)
