@@ -105,3 +105,7 @@ The note is now opened through the directory that was looked at. So, since then,
 
 A test in `tests/producer/test_attached.py` failed once in CI: the stand-in keeper got an `Ask`, and knew only feeders. A run that attaches reads the first run's ledger on a thread, and waits 3 s for it. That thread waits 3 s for the keeper, whose loop the test was not yet turning.
 Nearly always the thread gave up first. With the outer wait at 0, all five tests failed every time. The stand-in now hangs up on that question, and they pass with either order.
+
+## Ranks ended before their new feeder had started
+
+The test of windows from three languages kills the feeder, and wants every put in the ledger. On busy cores two ranks closed before the next feeder ran, so their last puts were an open range, as promised. Now the ranks wait between their passes until the leader has the new feeder.

@@ -16,6 +16,7 @@ int main(void) {
     for (int pass = 0; pass < 2; pass++)
         for (int step = 150 * pass; step < 200; step++) {
             if (step == 101) continue;
+            if (pass && step == 150) getchar();
             time = step / 4.0;
             for (int turn = 0; turn < 2; turn++) {
                 int box = (step / 3 + turn) % 2, first = (((2 + pass) * 1000 + step) * 2 + box) * 100;

@@ -19,6 +19,7 @@ program simulate
     call out%open()
     call out%declare("state", tile=[4, 4], halo=[1], periodic=[.true.], target_after=2, targets=3)
     do pass = 0, 1
+        if (pass == 1) read (*, *)
         do step = 150*pass, 199
             if (step == 101) cycle
             time = step/4.0_c_double

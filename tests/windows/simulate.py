@@ -1,6 +1,7 @@
 """One of three ranks that put the same windows: the others are simulate.c and simulate.f90.
 
-Each has two boxes, whose order changes at every third step. It skips a step, and later goes back.
+Each has two boxes, whose order changes at every third step. It skips a step, and later goes back,
+once a line has come on its standard input.
 A cell's value says where and when it was put.
 """
 
@@ -25,6 +26,8 @@ if __name__ == "__main__":
     with headrace.Producer() as out:
         out.declare("state", **TILES, target_after=AFTER, targets=TARGETS)
         for number, steps in enumerate(PASSES):
+            if number:
+                input()
             for step in steps:
                 for box in (step // 3 % 2, 1 - step // 3 % 2):
                     n = state(out.rank, number, step, box)

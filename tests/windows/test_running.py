@@ -16,6 +16,9 @@ from tests.windows.simulate import AFTER, PASSES, TARGETS
 HERE = Path(__file__).parent
 HELD_OUT = {"held_out_share": 0.25, "held_out_steps": 24}
 SETTINGS = {"training": HELD_OUT | {"evaluate_every": 2, "replay_share": 0.0}}
+# A rank starts at the first flag, and goes back at the second: it must not end while it has no feeder.
+GATES = """flag() { until [ -e "$0/$1" ] || ! kill -0 $$; do sleep 0.1; done; }
+flag go-on; exec "$@" < <(flag fed-again; echo)"""
 
 
 def due(rank, step, steps):
@@ -36,12 +39,7 @@ def test_windows_from_three_languages_are_exact_and_kept_apart_through_a_feeders
     clients, rig = installed(tmp_path_factory), Rig(tmp_path)
     run("cc", HERE / "simulate.c", "-o", tmp_path / "rank-1", *clients.flags("headrace"))
     run("gfortran", HERE / "simulate.f90", "-o", tmp_path / "rank-2", *clients.flags("headrace-fortran"))
-    gate = [
-        "sh",
-        "-c",
-        'until [ -e "$0" ]; do sleep 0.1; done; exec "$@"',
-        str(rig.notes.directory / "go-on"),
-    ]
+    gate = ["bash", "-c", GATES, str(rig.notes.directory)]
     programs = {f"rank-{rank}": [str(tmp_path / f"rank-{rank}")] for rank in (1, 2)}
     with headrace.LocalRun(
         rig.directory, simulation=[sys.executable, "-m", "tests.windows.simulate"], ranks=3,
@@ -53,6 +51,8 @@ def test_windows_from_three_languages_are_exact_and_kept_apart_through_a_feeders
         rig.notes.flag("go-on")
         until(lambda: {rank for note in rig.notes.read("trained") for rank, _ in note.states} == {0, 1, 2})
         os.kill(running.pid("feeder-0"), signal.SIGKILL)
+        until(lambda: (seen := headrace.status(rig.directory))["lost_processes"] and seen["open_feeders"])
+        rig.notes.flag("fed-again")
         running.wait(PATIENCE_S)
     ledger = headrace.Ledger.open(rig.directory)
     rig.check_whatever_happened(ledger)
