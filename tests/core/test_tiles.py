@@ -44,6 +44,17 @@ def test_tiles_of_any_layout_are_those_that_indexing_each_cell_gives(native, mon
         assert got.shape[1:] == expected[0].shape and got.tobytes() == np.stack(expected).tobytes()
 
 
+def test_rows_of_every_short_length_are_whole_inside_a_mesh_and_at_its_edges():
+    random = np.random.default_rng(0)
+    mesh = random.integers(0, 256, (120, 400), np.uint8)
+    padded = np.pad(mesh, (2, 200), "wrap")
+    for length in range(1, 200):
+        rows, corners = int(random.integers(1, 80)), random.integers(0, mesh.shape, (40, 2))
+        axes = [tiles.TileAxis(rows, -2, 0), tiles.TileAxis(length, -2, 0)]
+        got = tiles.TileReader(mesh, mesh.reshape(-1), axes, [0, 1]).take(corners)
+        assert np.array_equal(got, [padded[y : y + rows, x : x + length] for y, x in corners])
+
+
 @pytest.mark.skipif(tiles._native is None, reason="the native half was not built")
 @pytest.mark.parametrize(
     "wrong",

@@ -11,7 +11,7 @@
 #include <xmmintrin.h>
 #endif
 
-enum { LINE = 64, AHEAD_BYTES = 6144 };
+enum { LINE = 64, AHEAD_BYTES = 6144, MOVE = 16 };
 #define MOST ((int64_t)1 << 60)
 #define FETCH(address) __builtin_prefetch(address, 0, 2) /* into the second cache, which can await more lines */
 
@@ -27,16 +27,22 @@ typedef struct {
     const Axis *axes, *along;
     const char *source;
     int64_t item, rows;
-    int64_t *to; /* where each row goes in a tile */
+    int64_t *to;   /* where each row goes in a tile */
+    int64_t *from; /* and where it lies, counted from the first, if the tile crosses no edge */
 } Shape;
 
 /* Where one tile lies: its rows, the cells along each, and the cell after each run of adjacent ones. */
 typedef struct {
-    int64_t *rows, *cells, *ends, runs;
+    int64_t *own_rows, *cells, *ends, runs;
+    const int64_t *rows;
 } Tile;
 
+static int64_t first_cell(const Axis *axis, const int64_t *corner) {
+    return axis->first + (axis->column < 0 ? 0 : corner[axis->column]);
+}
+
 static void find_cells(const Axis *axis, const int64_t *corner, int64_t *offsets) {
-    int64_t start = axis->first + (axis->column < 0 ? 0 : corner[axis->column]);
+    int64_t start = first_cell(axis, corner);
     int64_t size = axis->size, stride = axis->stride, period = size - 2 * axis->wrap;
     for (int64_t cell = start, stop = start + axis->length; cell < stop; cell++) {
         int64_t at = cell < 0 ? 0 : cell < size ? cell : size - 1;
@@ -45,22 +51,40 @@ static void find_cells(const Axis *axis, const int64_t *corner, int64_t *offsets
     }
 }
 
-/* Fills `sums` with each row's offset in the source; or, with no corner, in the target. */
-static void find_rows(Shape shape, const int64_t *corner, int64_t *cells, int64_t *sums) {
+/* Fills `sums` with each row's offset in the source; or, with no corner, as `Shape` has them. */
+static void find_rows(Shape shape, const int64_t *corner, int in_target, int64_t *cells, int64_t *sums) {
     int64_t count = 1;
     sums[0] = 0;
     for (const Axis *axis = shape.axes; axis < shape.along; count *= axis++->length) {
         int64_t length = axis->length;
         if (corner) find_cells(axis, corner, cells);
+        for (int64_t cell = 0; !corner && cell < length; cell++)
+            cells[cell] = in_target ? cell * axis->step : Py_MIN(cell, axis->size - 1) * axis->stride;
         for (int64_t row = count; row--;)
             for (int64_t sum = sums[row], cell = 0; cell < length; cell++)
-                sums[row * length + cell] = sum + (corner ? cells[cell] : cell * axis->step);
+                sums[row * length + cell] = sum + cells[cell];
     }
+}
+
+/* The offset of its first cell; or -1 if it crosses an edge, or a row's cells lie apart. */
+static int64_t find_inner_tile(Shape shape, const int64_t *corner) {
+    int64_t offset = 0;
+    for (const Axis *axis = shape.axes; axis <= shape.along; axis++) {
+        int64_t start = first_cell(axis, corner);
+        if (start < 0 || start + axis->length > axis->size) return -1;
+        offset += start * axis->stride;
+    }
+    return shape.along->stride == shape.item ? offset : -1;
 }
 
 static void find_tile(Shape shape, const int64_t *corner, Tile *tile) {
     int64_t length = shape.along->length, runs = 0;
-    find_rows(shape, corner, tile->cells, tile->rows);
+    if ((tile->cells[0] = find_inner_tile(shape, corner)) >= 0) {
+        tile->rows = shape.from, tile->ends[0] = length, tile->runs = 1;
+        return;
+    }
+    find_rows(shape, corner, 0, tile->cells, tile->own_rows);
+    tile->rows = tile->own_rows;
     find_cells(shape.along, corner, tile->cells);
     for (int64_t cell = 1; cell <= length; cell++) /* a halo that wraps or repeats breaks a run */
         if (cell == length || tile->cells[cell] != tile->cells[cell - 1] + shape.item) tile->ends[runs++] = cell;
@@ -94,9 +118,30 @@ static inline void interleave(char *to, int64_t step, const char *from, const in
     for (int row = 0; row < 4; row++) spread(to + 4 * row, step, from + rows[row], cells, 4);
 }
 
+/* For rows that are one run of so many `moves`, of which the last may overlap the one before. Call it with a
+ * constant: the fewer instructions a row takes, the more rows are awaited at once. */
+static inline void copy_short_rows(Shape shape, Tile tile, Tile next, int64_t ahead, char *target, int moves) {
+    int64_t bytes = shape.along->length * shape.item, rows = shape.rows;
+    const char *start = shape.source + tile.cells[0], *next_start = shape.source + next.cells[0];
+    for (int64_t row = 0, later = ahead; row < rows; row++, later++) {
+        const char *soon = later < rows ? start + tile.rows[later] : next_start + next.rows[later - rows];
+        for (int at = 0; at < moves * MOVE; at += LINE) FETCH(soon + at);
+        FETCH(soon + bytes - 1);
+        const char *in = start + tile.rows[row];
+        char *out = target + shape.to[row];
+        memcpy(out, in, (size_t)(moves - 1) * MOVE);
+        memcpy(out + bytes - MOVE, in + bytes - MOVE, MOVE);
+    }
+}
+
 static void copy_tile(Shape shape, Tile tile, Tile next, char *target) {
     int64_t step = shape.along->step, item = shape.item, rows = shape.rows;
-    int64_t ahead = Py_MIN(rows, 1 + AHEAD_BYTES / (shape.along->length * item + LINE));
+    int64_t bytes = shape.along->length * item, ahead = Py_MIN(rows, 1 + AHEAD_BYTES / (bytes + LINE));
+#define SHORT(moves) case moves: copy_short_rows(shape, tile, next, ahead, target, moves); return;
+    if (step == item && tile.runs == 1 && next.runs == 1 && bytes >= MOVE)
+        switch ((bytes + MOVE - 1) / MOVE) {
+            SHORT(1) SHORT(2) SHORT(3) SHORT(4) SHORT(5) SHORT(6) SHORT(7) SHORT(8) SHORT(9) SHORT(10)
+        }
     for (int64_t row = 0, count; row < rows; row += count) {
         count = item == 4 && step != 4 && row + 4 <= rows ? 4 : 1;
         for (int64_t later = 1; later < count; later++)
@@ -150,11 +195,13 @@ static int copy_tiles(Py_buffer source, Py_buffer axes, int64_t item, Py_buffer 
 
     for (int64_t axis = 0; axis < count; axis++) longest = Py_MAX(longest, shape.axes[axis].length);
     int64_t rows = shape.rows = tile_bytes / item / shape.along->length;
-    if (!(shape.to = PyMem_New(int64_t, 3 * rows + 4 * longest))) return PyErr_NoMemory(), -1;
-    int64_t *cells = shape.to + 3 * rows;
-    Tile two[2] = {{shape.to + rows, cells, cells + longest, 0},
-                   {shape.to + 2 * rows, cells + 2 * longest, cells + 3 * longest, 0}};
-    find_rows(shape, NULL, NULL, shape.to);
+    if (!(shape.to = PyMem_New(int64_t, 4 * rows + 4 * longest))) return PyErr_NoMemory(), -1;
+    shape.from = shape.to + 3 * rows;
+    int64_t *cells = shape.from + rows;
+    Tile two[2] = {{shape.to + rows, cells, cells + longest, 0, NULL},
+                   {shape.to + 2 * rows, cells + 2 * longest, cells + 3 * longest, 0, NULL}};
+    find_rows(shape, NULL, 1, cells, shape.to);
+    find_rows(shape, NULL, 0, cells, shape.from);
     find_tile(shape, corner, &two[0]);
     for (int64_t tile = 0; tile < tiles; tile++) {
         if (tile + 1 < tiles) find_tile(shape, corner += columns, &two[~tile & 1]);
