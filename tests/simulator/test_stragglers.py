@@ -116,3 +116,17 @@ def test_no_round_waits_for_a_trainer_that_is_back_from_a_pause_and_sits_that_ro
         trainer.process.pause()
         site.world.after(3.3, trainer.process.resume)
         assert watch(site, 8)[0] < 2.0
+
+
+def test_a_new_leader_does_not_make_a_version_of_the_first_few_that_answer():
+    """Without its wait, a third of these gradients counted."""
+    counted = 0
+    for seed in range(4):
+        with grid(8, seed, compute_s=0.5, versions=6, batch=4, layers=4) as site:
+            site.network.latency_s = 0.004
+            site.world.run(2 + seed / 8)
+            pause(site, f"keeper-{site.truth.pointer.keeper}")
+            following = max(site.truth.decided) + 1
+            site.world.run(1.5)
+            counted += site.truth.decided[following].decision.samples / 4
+    assert counted > 0.7 * 4 * 8

@@ -43,6 +43,7 @@ from headrace.protocol.round.vote import Turnout, Vote, Voters
 from headrace.protocol.round.waiting import Waiting
 from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine, StatusesHeard
 
+ROLL_CALL_S = 0.25  # the longest that a new leader waits for every stager to answer before it plans
 GATHERING_S_A_STAGER = 2e-5
 
 
@@ -170,7 +171,7 @@ class Coordinator:
         self._rows = Rows(self.layout, self._status_of)
         self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
-        self.decided_at = self._judge_at = now
+        self.decided_at = self._judge_at = self._leads_since = now
         self.times = RoundTimes(now)
         self._quarantine = Quarantine(random)
         self._attempts, self._waiting = count(1), Waiting(config.training.grace_ms / 1000)
@@ -350,6 +351,9 @@ class Coordinator:
         if commit_log.is_starting_afresh:  # I1: no round takes the number that a new model is taking
             return []
         if commit_log.congested and self.round.phase is not RoundPhase.SUMMING:
+            return []
+        # Or a new leader would make a version of the first few gradients that it hears of.
+        if self.suspected and now < self._leads_since + min(membership.patience_s, ROLL_CALL_S):
             return []
         if self.round.planned is None and self._waiting.holds_back(membership.answering(now), now):
             return []
