@@ -43,7 +43,7 @@ from headrace.protocol.round.vote import Turnout, Vote, Voters
 from headrace.protocol.round.waiting import Waiting
 from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine, StatusesHeard
 
-ROLL_CALL_S = 0.25  # the longest that a new leader waits for every stager to answer before it plans
+FIRST_ANSWERS_S = 0.25  # the longest that a new leader waits for every stager to answer before it plans
 GATHERING_S_A_STAGER = 2e-5
 
 
@@ -353,7 +353,7 @@ class Coordinator:
         if commit_log.congested and self.round.phase is not RoundPhase.SUMMING:
             return []
         # Or a new leader would make a version of the first few gradients that it hears of.
-        if self.suspected and now < self._leads_since + min(membership.patience_s, ROLL_CALL_S):
+        if self.suspected and now < self._leads_since + min(membership.patience_s, FIRST_ANSWERS_S):
             return []
         if self.round.planned is None and self._waiting.holds_back(membership.answering(now), now):
             return []
