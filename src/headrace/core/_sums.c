@@ -25,7 +25,7 @@ typedef double f64 __attribute__((aligned(1), may_alias));
 typedef uint32_t u32 __attribute__((aligned(1), may_alias));
 typedef uint16_t u16 __attribute__((aligned(1), may_alias));
 
-enum { BLOCK = 32, SQUARES_RUN = 1 << 12, STREAM_RUN = 256, AHEAD_BYTES = 1024, LINE = 64 };
+enum { BLOCK = 32, SQUARES_RUN = 1 << 12, AHEAD_BYTES = 1024, LINE = 64 };
 typedef enum { ADD_F32, ADD_F64, ADD_PAIRS, SCALE_F32, SCALE_F64, NARROW, WIDEN, STREAM_F32, KERNELS } Kernel;
 static const Py_ssize_t IN_BYTES[KERNELS] = {4, 8, 4, 4, 8, 4, 2, 4}, OUT_BYTES[KERNELS] = {4, 8, 4, 4, 8, 2, 4, 4};
 
@@ -132,22 +132,22 @@ SCALE(narrow, float, f32, u16, AS_BFLOAT16)
 /* As scale_f32, but past the cache: an ordinary store first reads its line from memory. */
 INLINE double stream_f32(Job job) {
 #ifdef __x86_64__
-    if ((uintptr_t)job.out % sizeof(float)) return scale_f32(job);
-    float scaled[STREAM_RUN] __attribute__((aligned(LINE))), *out = job.out;
-    double squares = 0;
-    Py_buffer rest = job.inputs[0];
-    Job run = {job.kernel, &rest, 1, 0, scaled, job.number};
-    for (Py_ssize_t left = job.elements; left; left -= run.elements, out += run.elements) {
-        Py_ssize_t to_line = -(uintptr_t)out % LINE / sizeof(float);
-        run.elements = Py_MIN(left, to_line ? to_line : STREAM_RUN);
-        squares += scale_f32(run);
-        rest.buf = (char *)rest.buf + run.elements * sizeof(float);
-        Py_ssize_t at = 0;
-        for (; !to_line && at + 4 <= run.elements; at += 4) _mm_stream_ps(out + at, _mm_load_ps(scaled + at));
-        for (; at < run.elements; at++) out[at] = scaled[at];
+    Py_ssize_t at = -(uintptr_t)job.out % LINE / sizeof(float);
+    if ((uintptr_t)job.out % sizeof(float) || job.elements < at) return scale_f32(job);
+    float *source = job.inputs[0].buf, *out = job.out;
+    double squares = scale_f32((Job){job.kernel, job.inputs, 1, at, out, job.number});
+    while (at + BLOCK <= job.elements) {
+        float lanes[BLOCK] = {0}, scaled[BLOCK];
+        for (Py_ssize_t end = Py_MIN(at + SQUARES_RUN, job.elements); at + BLOCK <= end; at += BLOCK) {
+            Py_buffer block = {.buf = source + at};
+            scale_f32_block((Job){job.kernel, &block, 1, BLOCK, scaled, job.number}, lanes, 0, BLOCK);
+            for (int i = 0; i < BLOCK; i += 4) _mm_stream_ps(out + at + i, _mm_loadu_ps(scaled + i));
+        }
+        for (int i = 0; i < BLOCK; i++) squares += lanes[i];
     }
     _mm_sfence(); /* or another process could hear of these values before it sees them */
-    return (float)squares;
+    Py_buffer rest = {.buf = source + at};
+    return (float)(squares + scale_f32((Job){job.kernel, &rest, 1, job.elements - at, out + at, job.number}));
 #else
     return scale_f32(job);
 #endif
