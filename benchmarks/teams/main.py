@@ -36,7 +36,8 @@ CASES = {
     "tiny": Case(1_000_000, 4, 2, 0.05, "bfloat16", 3, keeps_gathered=False),  # to try the benchmark itself
     "25m": Case(25_000_000, 12, 4, 0.5, "float32", 10, keeps_gathered=True),  # for a small machine
     "100m": Case(100_000_000, 24, 8, 0.5, "float32", 10, keeps_gathered=True),
-    "1b": Case(1_000_000_000, 64, 4, 1.0, "bfloat16", 4, keeps_gathered=False),
+    "1b": Case(1_000_000_000, 64, 4, 1.0, "bfloat16", 4, keeps_gathered=False, commit_every_s=60),
+    "eighth": Case(125_000_000, 16, 4, 1 / 8, "bfloat16", 4, keeps_gathered=False, commit_every_s=60 / 8),
 }
 TRAINER = [sys.executable, "-m", "benchmarks.teams.trainer"]
 ENV = {"PYTHONPATH": str(Path(__file__).parents[2]), "OMP_NUM_THREADS": "1"}
@@ -57,6 +58,7 @@ class Watch:
     def __init__(self, folder: Path) -> None:
         self.folder, self.peak_gb = folder, [0.0] * NODES
         self.pids: Callable[[], list[list[int | None]]] = list
+        self.stored_at: dict[int | None, float] = {}  # by version: when its checkpoint had been written
 
     def steps(self, name: str) -> list[Step]:
         path = self.folder / f"{name}.jsonl"
@@ -72,6 +74,10 @@ class Watch:
 
     def weigh(self, has_ended: threading.Event) -> None:
         while not has_ended.wait(1.0):
+            with suppress(OSError):
+                for file in (each for each in self.folder.glob("run/**/checkpoint/*") if not each.suffix):
+                    age_s = time.time() - file.stat().st_mtime
+                    self.stored_at[int(file.name.split("-")[0])] = time.monotonic() - age_s
             for node, pids in enumerate(self.pids()):
                 with suppress(psutil.Error):
                     roots = [psutil.Process(pid) for pid in pids if pid]
@@ -152,6 +158,8 @@ def run_headrace(
             "stager_s": stager_s,
             "join_s": counted.at - attached.at,
         }
+        if commit_every_s < NEVER_S:
+            result |= commit_costs([counted, *timed], watch.stored_at)
         print(system, result, watch.peak_gb, flush=True)
         (watch.folder / "finish").touch()
         headrace.stop(run.directory, patience_s=_median_s(timed), wait=False)
@@ -162,6 +170,16 @@ def run_headrace(
         "donor_gb": watch.peak_gb[0],
         "joiner_gb": watch.peak_gb[1],
     }
+
+
+def commit_costs(steps: list[Step], stored_at: dict[int | None, float]) -> dict[str, float]:
+    """Within one run, whose versions differ less than two runs do. A save is beside the version after it."""
+    versions = [(later.at - step.at, step.version in stored_at) for step, later in pairwise(steps)]
+    took_s = [stored_at[step.version] - step.at for step in steps if step.version in stored_at]
+    print("versions, * beside a save:", *(f"{s:.2f}{'*' * saves}" for s, saves in versions), flush=True)
+    calm_s, saving_s = ([s for s, saves in versions if saves == wanted] for wanted in (False, True))
+    figures = {"checkpoint_s": took_s, "calm_step_s": calm_s, "saving_step_s": saving_s}
+    return {name: statistics.median(values) for name, values in figures.items() if values}
 
 
 def transfer_s(nbytes: int) -> float:
@@ -198,7 +216,7 @@ def measure(name: str, wanted: list[str], links: list[int]) -> dict[str, Any]:
         runs["alone"] = run_headrace(replace(case, compute_s=ours["passes_s"]), 1, "alone")
         figures["team_cost_ratio"] = ours["stager_s"] / runs["alone"]["stager_s"]
     if "commits" in wanted:
-        runs["committing"] = run_headrace(case, peer["links"], commit_every_s=60)
+        runs["committing"] = run_headrace(case, peer["links"], commit_every_s=case.commit_every_s)
         figures["checkpoint_kept"] = ours["mean_step_s"] / runs["committing"]["mean_step_s"]
         figures["extra_copies"] += max(0, runs["committing"]["node_gb"] - ours["node_gb"]) / model_gb
     rounded = {system: {key: round(value, 3) for key, value in run.items()} for system, run in runs.items()}
@@ -225,7 +243,6 @@ def main(argv: list[str]) -> dict[str, Any]:
         if name == "stripes":
             result |= stripes.main([])
             continue
-        result |= measure(
-            name, [] if options.short else ["commits" if name == "1b" else "cost"], options.links
-        )
+        further = "commits" if CASES[name].commit_every_s else "cost"
+        result |= measure(name, [] if options.short else [further], options.links)
     return result

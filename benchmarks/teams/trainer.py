@@ -32,6 +32,7 @@ class Case:
     wire: str
     steps: int  # that are timed
     keeps_gathered: bool  # between the two passes, which is faster, and takes a whole model for each trainer
+    commit_every_s: float = 0.0  # in a further run; with 0, that run is a lone trainer's instead
 
 
 class Step(NamedTuple):
