@@ -42,3 +42,18 @@ def test_the_native_sums_on_threads_are_numpys(monkeypatch):
     sums = digest.keyed_sums(boxed)
     monkeypatch.setattr(digest, "NATIVE", False)
     assert sums == [keyed_sum(*each) for each in boxed]
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64])
+def test_a_box_is_copied_to_its_place_alone_and_has_numpys_sum(dtype, monkeypatch):
+    draw = random.Random(0)
+    for _ in range(200):
+        whole = torch.randn([draw.randint(1, 70) for _ in range(draw.randrange(4))], dtype=dtype)
+        cuts = ([(0, size), tuple(sorted(draw.choices(range(size + 1), k=2)))] for size in whole.shape)
+        box = tuple(map(draw.choice, cuts))
+        values, (room, expected) = cut(whole, box).clone(), torch.zeros(2, *whole.shape, dtype=dtype)
+        cut(expected, box).copy_(values)
+        total = digest.copy_and_sum(values, box, cut(room, box))
+        with monkeypatch.context() as patch:
+            patch.setattr(digest, "NATIVE", False)
+            assert total == keyed_sum(values, box) and torch.equal(room, expected)

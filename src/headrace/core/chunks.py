@@ -54,6 +54,14 @@ class Share(Struct, frozen=True, array_like=True):
         turn, part = divmod(chunk, self.parts)
         return turn * size + within if part == self.part else None
 
+    def keep(self, file_bytes: int, room: Bytes, offset: int, piece: Bytes) -> None:
+        """Copies what it has of the piece, which is at this offset in the file, into its room."""
+        size = chunk_bytes(file_bytes)
+        while count := min(len(piece), size - offset % size):
+            if (at := self.locate(file_bytes, offset)) is not None:
+                room[at : at + count] = piece[:count]
+            piece, offset = piece[count:], offset + count
+
 
 WHOLE = Share()
 
@@ -67,11 +75,8 @@ class ShareWriter:
 
     def add(self, piece: Bytes) -> None:
         self._checksum.update(piece.data)
-        size = chunk_bytes(self._file_bytes)
-        while count := min(len(piece), size - self._offset % size):
-            if (at := self._share.locate(self._file_bytes, self._offset)) is not None:
-                self._room[at : at + count] = piece[:count]
-            piece, self._offset = piece[count:], self._offset + count
+        self._share.keep(self._file_bytes, self._room, self._offset, piece)
+        self._offset += len(piece)
 
     def checksum(self) -> int:
         return self._checksum.intdigest()

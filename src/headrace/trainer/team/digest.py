@@ -63,6 +63,16 @@ def keyed_sums(boxed: list[tuple[Tensor, Box]]) -> list[int]:
     return sums
 
 
+def copy_and_sum(values: Tensor, box: Box, place: Tensor) -> int:
+    """The sum of what is then in `place`, even if the values change meanwhile. In C it takes one pass."""
+    are_blocks = values.is_cpu and values.is_contiguous() and place.is_contiguous() and not values.is_neg()
+    if not (_native and NATIVE and are_blocks and values.dtype == torch.float32 and values.numel()):
+        return keyed_sum(place.copy_(values), box)
+    row_keys, column_keys = (keys.numpy() for keys in _keys(box, 1, values.device))
+    _native.row_sums(values.numpy(), column_keys, sums := np.empty_like(row_keys), place.numpy())
+    return int(np.dot(sums, row_keys)) & MASK
+
+
 def keyed_sum(values: Tensor, box: Box) -> int:
     if not values.numel():
         return 0

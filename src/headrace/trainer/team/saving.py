@@ -20,7 +20,7 @@ import numpy as np
 import torch
 import xxhash
 
-from headrace.core.chunks import PACE_BYTES, STREAM_AHEAD_BYTES, WHOLE, Share, ShareWriter, pace_in
+from headrace.core.chunks import PACE_BYTES, STREAM_AHEAD_BYTES, WHOLE, Share, pace_in
 from headrace.core.columns import Bytes
 from headrace.core.files import SILENCE_S
 from headrace.core.hashing import hash_array_alone
@@ -28,7 +28,7 @@ from headrace.storage import snapshot
 from headrace.trainer.state.saving import THREAD_FROM_BYTES, run_beside
 from headrace.trainer.team.boxes import box_of, cut, writers_of
 from headrace.trainer.team.channel import Channel, TeamBroken
-from headrace.trainer.team.digest import keyed_sum, keyed_sums
+from headrace.trainer.team.digest import copy_and_sum, keyed_sums
 from headrace.trainer.team.lockstep import Lockstep
 from headrace.trainer.team.tensors import local
 
@@ -36,6 +36,8 @@ WINDOW_BYTES = 32 << 20  # or the largest tensor's
 HASHING_WINDOW_BYTES, LARGE_BYTES = 256 << 20, 1 << 20  # so that several trainers have a large tensor to hash
 LOOK_EVERY_S = 0.005
 MARGIN = 1.25  # on the time that writing the rest should take
+
+Take = Callable[[int, Bytes], None]  # an offset in the file, and the piece that is there
 
 
 class _GivenUp(Exception):
@@ -111,20 +113,16 @@ class TeamSaving:
             self._checksum = xxhash.xxh3_64_intdigest(self._room[: self.nbytes].data)
 
     def _write_share(self) -> None:
-        writer = ShareWriter(self._share, self.nbytes, self._room)
-        [*self._show(self._hashed_header(), writer.add)]
-        self._checksum = writer.checksum()
+        self._checksum = self._checksum_of(self._hashed_header(), self._keep)
 
     def _write_as_read(self, tell: Callable[[int, int, int], None]) -> None:
-        header, whole = self._hashed_header(), xxhash.xxh3_64()
-        [*self._show(header, lambda piece: whole.update(piece.data))]
-        self._checksum = checksum = whole.intdigest()
+        header = self._hashed_header()
+        self._checksum = checksum = self._checksum_of(header, lambda at, piece: None)
         if is_captain := not self._channel.number:
             pace_in(self._room)[:] = STREAM_AHEAD_BYTES
-        writer = ShareWriter(self._share, self.nbytes, self._room)
         writing_s, began = 0.0, time.monotonic()
         for filled in chain(
-            [0], self._lay_out(header) if self._share == WHOLE else self._show(header, writer.add)
+            [0], self._lay_out(header) if self._share == WHOLE else self._show(header, self._keep)
         ):
             if is_captain:
                 tell(self.nbytes, checksum, filled)
@@ -156,15 +154,32 @@ class TeamSaving:
             self._fill(places := self._places(group, self._room[at:]))
             yield (at := at + sum(len(place) for _, place in places))
 
-    def _show(self, header: Bytes, take: Callable[[Bytes], None]) -> Iterator[int]:
-        """Has the captain `take` the whole file, in order. Yields how far it has come."""
-        at = 0
-        for piece in chain([header], (whole for _, whole in self._gathered(WINDOW_BYTES))):
+    def _checksum_of(self, header: Bytes, also: Take) -> int:
+        """The file's, in the captain."""
+        checksum = xxhash.xxh3_64()
+
+        def take(at: int, piece: Bytes) -> None:
+            also(at, piece)
             if not self._channel.number:
-                take(piece)
-            is_further = (at + len(piece)) // WINDOW_BYTES > at // WINDOW_BYTES
-            if (at := at + len(piece)) == self.nbytes or is_further:
-                yield at
+                checksum.update(piece.data)
+
+        [*self._show(header, take)]
+        return checksum.intdigest()
+
+    def _keep(self, at: int, piece: Bytes) -> None:
+        """Each trainer copies a part of the piece, since the room's new pages are slow to come."""
+        start, stop = (len(piece) * (self._channel.number + n) // self._channel.size for n in (0, 1))
+        self._share.keep(self.nbytes, self._room, at + start, piece[start:stop])
+
+    def _show(self, header: Bytes, take: Take) -> Iterator[int]:
+        """Has every trainer `take` the whole file, in order. Yields how far all have come."""
+        take(0, header)
+        at, window = len(header), self._window(WINDOW_BYTES)
+        for group in self._groups(WINDOW_BYTES):
+            self._fill(self._places(group, window))
+            take(at, piece := window[: sum(self._sizes[number] for number in group)])
+            self._channel.exchange("a free window", None)
+            yield (at := at + len(piece))
 
     def _hashed_header(self) -> Bytes:
         return self._header(self._gathered(HASHING_WINDOW_BYTES))
@@ -189,11 +204,14 @@ class TeamSaving:
 
     def _gathered(self, window_bytes: int) -> Iterator[tuple[int, Bytes]]:
         """Each whole tensor's number and bytes, which last until the next is taken."""
-        window = self._channel.shared_memory(max([window_bytes, *self._sizes]))
+        window = self._window(window_bytes)
         for group in self._groups(len(window)):
             self._fill(places := self._places(group, window))
             yield from places
             self._channel.exchange("a free window", None)
+
+    def _window(self, nbytes: int) -> Bytes:
+        return self._channel.shared_memory(max([nbytes, *self._sizes]))
 
     def _groups(self, most_bytes: int) -> Iterator[list[int]]:
         group: list[int] = []
@@ -214,4 +232,4 @@ class TeamSaving:
     def _put(self, number: int, whole: Bytes) -> bool:
         values, box = self._own[number]
         place = cut(torch.from_numpy(whole).view(values.dtype).view(self._tensors[number].shape), box)
-        return keyed_sum(place.copy_(values), box) == self._sums[number]
+        return copy_and_sum(values, box, place) == self._sums[number]
