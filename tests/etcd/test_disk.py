@@ -1,6 +1,7 @@
 import math
 import os
 import shutil
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -36,6 +37,21 @@ def test_a_file_outlives_its_keeper_and_litter_does_not(loop, disk, tmp_path, nb
     assert again.checkpoints() == [file]
     assert np.array_equal(loop.call(again.read, file), data)
     assert os.listdir(tmp_path / "segment") == ["notes.txt"]
+
+
+@pytest.mark.parametrize(("bytes_s", "least_mb", "most_mb"), [(100e6, 4, 5), (1e9, 15, 25)])
+def test_a_large_file_is_synced_less_often_only_on_a_fast_disk(
+    loop, disk, monkeypatch, bytes_s, least_mb, most_mb
+):
+    (file, data), synced = new_file("checkpoint", nbytes=64 << 20), [0]
+    clock = SimpleNamespace(monotonic=lambda: synced[-1] / bytes_s, sleep=lambda _: None)
+    monkeypatch.setattr("headrace.storage.disk.LARGE_BYTES", 0)
+    monkeypatch.setattr("headrace.storage.disk.time", clock)
+    monkeypatch.setattr(os, "fdatasync", lambda stream: synced.append(stream.tell()))
+    writer = disk.begin(file)
+    assert all(loop.call(writer.add, chunk) for chunk in np.split(data, 128)) and loop.call(writer.finish)
+    assert np.array_equal(loop.call(disk.read, file), data)
+    assert least_mb <= np.diff(synced).max() / 2**20 <= most_mb
 
 
 def test_a_directory_that_was_deleted_under_the_keeper_is_made_again(loop, disk, tmp_path):

@@ -43,6 +43,9 @@ TEMPORARY = ".partial"
 SET_ASIDE = "damaged"
 MOST_SET_ASIDE, MOST_SET_ASIDE_BYTES = 16, 256 << 20  # the latest stays, whatever its size
 CHUNK_BYTES = 4 << 20
+# A larger file is synced less often, if the disk is fast: its donors hold what it has not taken, and its
+# run's versions are too long to notice so short a wait for etcd's log. See journal/teams.md.
+LARGE_BYTES, LARGE_SYNC_EVERY_S = 1 << 30, 0.025
 MAX_QUEUED_BYTES = 512 << 20  # for each kind; a larger file is taken only when none is waiting
 
 
@@ -261,6 +264,7 @@ class FileWriter:
         self._temporary = path.with_name(f"{path.name}.{next(self._numbers)}{TEMPORARY}")
         self._stream: BinaryIO | None = None
         self._checksum, self._nbytes, self._unsynced, self._failed = xxhash.xxh3_64(), 0, 0, False
+        self._most_unsynced, self._synced_at = CHUNK_BYTES, time.monotonic()
 
     def add(self, chunk: Bytes, done: Callable[[bool], None]) -> None:
         self._queue.add(lambda: self._try(self._append, chunk), done)
@@ -289,11 +293,18 @@ class FileWriter:
         if self._stream is None:
             _remake_directory(self._path.parent)
             self._stream = self._temporary.open("wb")
-        if self._unsynced >= CHUNK_BYTES:
+        is_large = self._file.nbytes > LARGE_BYTES
+        if self._unsynced >= self._most_unsynced:
             _sync_politely(self._stream)
-            self._unsynced = 0
+            if is_large:
+                bytes_s = self._unsynced / max(time.monotonic() - self._synced_at, LARGE_SYNC_EVERY_S / 2)
+                self._most_unsynced = max(CHUNK_BYTES, int(bytes_s * LARGE_SYNC_EVERY_S))
+            self._unsynced, self._synced_at = 0, time.monotonic()
         self._stream.write(chunk.data)
         self._stream.flush()
+        if is_large:  # the disk begins on this chunk at once, and the pages of the last are used again
+            with contextlib.suppress(OSError):
+                os.posix_fadvise(self._stream.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         self._checksum.update(chunk.data)
         self._nbytes, self._unsynced = self._nbytes + len(chunk), self._unsynced + len(chunk)
 
