@@ -50,6 +50,9 @@ class Memory:
     def cool(self, nbytes: int) -> None:
         """Nothing is warm."""
 
+    def unmap(self, part: Bytes) -> None:
+        """Nothing is mapped."""
+
     def age(self) -> None:
         """The poison already stands for whatever may become of a free page."""
 

@@ -209,3 +209,13 @@ def test_a_files_pages_go_back_as_soon_as_its_last_view_is_gone(is_pinned):
     settle()
     assert (os.fstat(arena.fd).st_blocks * 512 > 32 * MIB) == is_pinned
     assert before.all() and after.all() and arena.in_use < MIB
+
+
+def test_a_file_that_is_warmed_and_unmapped_keeps_its_bytes():
+    arena, others = Arena(), set(threading.enumerate())
+    file, content = arena.file(40 * MIB + 5, warm=True), np.random.default_rng(0).bytes(40 * MIB + 5)
+    file[:] = np.frombuffer(content, np.uint8)
+    arena.unmap(file)
+    for thread in set(threading.enumerate()) - others:
+        thread.join()
+    assert ArenaView(arena.fd).data[arena.locate(file) :][: len(file)].tobytes() == file.tobytes() == content

@@ -107,6 +107,9 @@ class Memory(Protocol):
     def file(self, nbytes: int, warm: bool = False) -> Bytes:
         """As `take`, for a snapshot that no other will follow. Once free, it is given back by `shed`."""
 
+    def unmap(self, part: Bytes) -> None:
+        """Only a trainer will read it. That one then frees its pages in half the time."""
+
     def spend(self, part: Bytes) -> None:
         """Nobody will read this part of a piece again, so `shed` may give its pages back."""
 

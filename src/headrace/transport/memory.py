@@ -40,6 +40,8 @@ WARM_BYTES = 1 << 20  # at a time, since the rest of the process cannot map memo
 SHED_BYTES = 4 << 20  # at a time, which takes about a millisecond
 LEAST_POOLED_BYTES = 64 << 10  # the allocators do well with anything smaller
 LEAST_FILE_BYTES = 32 << 20  # a smaller one is not worth a thread
+WARMERS = 3  # for a file: one thread gets new pages more slowly than a link fills them
+EVERY_STEP = slice(None)
 SPREAD = 17 / 16  # the gaps between pieces explain this much
 
 
@@ -191,9 +193,14 @@ class Arena:
             return room
         array: Bytes = np.frombuffer(room.data, np.uint8)  # as in `BufferPool.take`
         weakref.finalize(array, self._spent.append, room).atexit = False
-        if warm:
-            threading.Thread(target=_advise_on, args=(array, MADV_POPULATE_WRITE), daemon=True).start()
+        for turn in range(WARMERS * warm):
+            arguments = array, MADV_POPULATE_WRITE, slice(turn, None, WARMERS)
+            threading.Thread(target=_advise_on, args=arguments, daemon=True).start()
         return array
+
+    def unmap(self, part: Bytes) -> None:
+        if len(part) >= LEAST_FILE_BYTES:
+            threading.Thread(target=_advise_on, args=(part, mmap.MADV_DONTNEED), daemon=True).start()
 
     def spend(self, part: Bytes) -> None:
         self._spent.append(part)
@@ -303,19 +310,19 @@ def _remove(idle: list[Bytes]) -> None:
         _advise_on(idle.pop(), mmap.MADV_REMOVE)
 
 
-def _advise_on(room: Bytes, advice: int) -> None:
+def _advise_on(room: Bytes, advice: int, steps: slice = EVERY_STEP) -> None:
     """On its whole pages."""
     start = _address(room)
-    _advise(start + -start % mmap.PAGESIZE, (start + len(room)) & -mmap.PAGESIZE, advice)
+    _advise(start + -start % mmap.PAGESIZE, (start + len(room)) & -mmap.PAGESIZE, advice, steps)
 
 
-def _advise(start: int, stop: int, advice: int) -> None:
+def _advise(start: int, stop: int, advice: int, steps: slice = EVERY_STEP) -> None:
     """Call madvise through ctypes, since `mmap.madvise` keeps the interpreter lock.
 
     A kernel may refuse, harmlessly.
     """
     madvise = ctypes.CDLL(None).madvise
-    for at in range(start, stop, WARM_BYTES):
+    for at in range(start, stop, WARM_BYTES)[steps]:
         madvise(ctypes.c_void_p(at), ctypes.c_size_t(min(WARM_BYTES, stop - at)), advice)
 
 

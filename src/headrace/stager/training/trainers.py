@@ -251,6 +251,8 @@ class Trainers(Receiver):
     def load(self, snapshot: Snapshot, data: Bytes, is_passed_on: bool) -> None:
         wanting, offset = self.wanting_snapshot(), self._view.memory.locate(data)
         is_own = len(wanting) == 1 and not (is_passed_on or self._keeps_pages)
+        if is_own:
+            self._view.memory.unmap(data)
         for session in wanting:
             self.step(session, ev.SnapshotAtHand(snapshot, data, offset, len(data), is_own))
         self.send_updates()
