@@ -4,9 +4,10 @@ from collections.abc import Iterable
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from headrace.core.config import Config, RunSettings
-from headrace.core.layout import Layout, Member
+from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.records import CommitPointer
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.run.membership import AdoptLayout, LeaderTicked, Membership, StatusesHeard
@@ -125,6 +126,19 @@ def test_the_leader_is_alert_only_while_pauses_outweigh_hiccups():
     assert haste_after(pauses=2, hiccups=0) > 1
     assert haste_after(pauses=1, hiccups=0) == haste_after(pauses=2, hiccups=2) == 1
     assert haste_after(pauses=100, hiccups=0, calm_s=10.0) == 1
+
+
+@pytest.mark.parametrize(("round_s", "is_suspected"), [(2.0, True), (20.0, False)])
+def test_short_silences_do_not_cost_a_stager_its_place_in_a_long_round(round_s, is_suspected):
+    leader, suspected = Leader(), set()
+    membership, log_state = leader.membership, leader.membership._commit_log.log_state
+    log_state.layout = replace(log_state.layout, model=ModelSpec(500_000_000, "float32", 0))
+    while leader.now < 5:
+        leader.now += TICK_S
+        membership.step(LeaderTicked((), 0.0, True, round_s), leader.now)
+        leader.hears(0.001, *STAGERS[leader.now % 1 > 0.7 :])
+        suspected |= membership.suspected(leader.now)
+    assert suspected == ({1} if is_suspected else set())
 
 
 def test_a_large_grids_leader_is_not_deaf_between_heartbeats_that_it_skips_but_is_once_nobody_answers():

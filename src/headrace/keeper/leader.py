@@ -372,7 +372,7 @@ class Leader:
             self._review_due_at = self._host.now() + REVIEW_GAP_S * len(self._membership.seen)
             urgent = self._step_rounds(Review(self._is_frozen))
         heartbeat = self._step_membership(
-            LeaderTicked(rounds.needed, rounds.decided_at, not rounds.suspected)
+            LeaderTicked(rounds.needed, rounds.decided_at, not rounds.suspected, rounds.times.cycle_s)
         )
         if heartbeat or urgent:
             self._announce()

@@ -33,7 +33,7 @@ from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import Append, FileSegment, NoteLostNode, SetLayout
 from headrace.protocol.round.cuts import Gap, choose_culprits
 from headrace.protocol.round.round import Reported
-from headrace.protocol.run.vigilance import Vigilance
+from headrace.protocol.run.vigilance import NOTICED_SHARE, Vigilance
 
 MIN_HEARTBEAT_S, MIN_PATIENCE_S, MAX_PATIENCE_S = 0.04, 0.08, 2.0
 EARLY_S = 0.005  # a heartbeat may go this early, or a tick that is just too soon would put it off by a tick
@@ -63,6 +63,7 @@ class LeaderTicked:
     needed: Container[int]
     decided_at: float  # the last version
     all_take_part: bool  # the routes leave nobody out
+    round_s: float = 0.0
 
 
 @dataclass(slots=True)
@@ -295,21 +296,22 @@ class Membership:
         self.heartbeat += 1
         self._heartbeat_times[self.heartbeat] = now
         self._heartbeat_times.pop(self.heartbeat - REMEMBERED_HEARTBEATS, None)
-        self._set_pace(now)
+        self._set_pace(tick.round_s, now)
         self._due_at = now + self.heartbeat_s
         if any(status.node.active for status in self.answering(now)):
             self._heard_trainer_at = now
         effects = [] if log_state.closed else self._expel_the_dead(tick.needed, now)
         return [*effects, HeartbeatBegan()]
 
-    def _set_pace(self, now: float) -> None:
+    def _set_pace(self, round_s: float, now: float) -> None:
         self.answer_s = self._usual_answer_s()
         usual_s, model = min(4 * self.answer_s, MAX_PATIENCE_S), self._commit_log.log_state.layout.model
         longest_s = max(
             MIN_PATIENCE_S, usual_s, min(SLOW_MARGIN * self._longest_usual_answer_s(now), MAX_PATIENCE_S)
         )
         self.patience_s = longest_s + (model.nbytes / BUSY_BYTES_PER_S if model else 0.0)
-        overdue = self._sent_before(now - longest_s)
+        # A silence that pulses would not find is no pause. A stager that serves a snapshot has many such.
+        overdue = self._sent_before(now - max(longest_s, min(self.patience_s, NOTICED_SHARE * round_s)))
         paused = {stager for stager, seen in self.seen.items() if seen.status and seen.answered_at < overdue}
         haste = self._vigilance.haste
         self._vigilance.note(paused.union(self._accused, self._lately_accused), paused, now)

@@ -15,6 +15,7 @@ HICCUP = 0.5  # what one costs, in pauses that were noticed sooner
 HALF_LIFE_S = 5.0
 LEAST_PULSE_S, PULSE_SHARE = 0.008, 0.02  # of a round
 MISSED_PULSES = 2
+NOTICED_SHARE = MISSED_PULSES * PULSE_SHARE
 LONGEST_LAPSE, LAPSE_FADING = 8, 0.999  # in pulses, as any longer is a pause; and with each pulse
 DOUBTED_FROM = 1.5  # recent accusations of one stager that proved vain, as on a lossy link
 
