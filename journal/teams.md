@@ -137,6 +137,36 @@ A transfer of 12 s should just make that round, for a ratio near 1.2. So would l
 The thread now times its own writing, and stops waiting early enough to end with the gradient. That has not been measured at this size, and will hold a little more memory.
 The passes beside a save also took 2.4 s longer, so we expect 0.96 at best.
 
+## A second try at memory, the join and commits
+
+We timed every effect in the trainers, the saving threads and the leader's plans, with two teams of two at 150 M on three busy cores. Processor times carry over from there, and waits do not.
+One core of that machine does this many GB a second, and the state at 1 B is 12 GB.
+
+| Copy | Keyed sum | XXH3, from memory | Copy into new shared pages | Get such pages | Free them: mapped; unmapped | The disk, kept busy |
+|---|---|---|---|---|---|---|
+| 7.1 | 6.7 | 5.5 | 1.0 | 1.4 | 3.5; 6.1 to 8.4 | 1.3 |
+
+| For | What the trace showed | The other design | Its gain by itself |
+|---|---|---|---|
+| Commits | In a share's third pass the captain alone touched every new page, and hashed the whole file a second time, to no purpose. That is 8 s at 1 B. | Each teammate writes a part of each piece, and none hashes it. | The captain's third pass: 1.55 to 0.79 s, of which about 0.1 is the next row's. Versions had waited 0.7 to 1.7 s for each of six shares, and waited for none of the next six. |
+| All three | Each pass copied a box, and then read it again for its sum. | `core/_keyed.c` does both at once, for a box that is one block of float32. | 3.2 to 3.4 GB/s before, 4.9 to 5.6 after. Describing the file: 1.28 to 1.10 s. |
+| Memory | A donor holds what the keeper has not taken, and the keeper wrote 4 MB, synced, and rested, in turn. | For a file over 1 GB it has the disk begin on each chunk at once, and syncs every 25 ms. A slow disk still gets 4 MB at a time. | See the next table. |
+| The join | One thread got the joiner's pages, which is 8.6 s at 1 B, against 6.4 for a plain transfer. | Three threads | Not measured apart |
+| The join | Its pages were freed while the stager still had them mapped. | The stager unmaps them while the team loads. | 1.5 to 2 s at 1 B by the rates above; the captain's part went from 0.32 to 0.26 s. |
+| All three | Two hiccups of 80 ms made the leader [alert](strikes.md), which accuses the silent at once. So it dropped the plan beside three of four saves, and twice a team missed that version. | A silence is a pause only if pulses would have found it, which takes 4% of a round. | Shown in a scripted test only |
+
+Writing 0.5 GB, three times each, beside a thread that syncs a small file as etcd does:
+
+| Between syncs | The disk begins at once | GB/s | The small sync's median, ms |
+|---|---|---|---|
+| 4 MB, as before | No | 0.58 | 1.6 to 2.2 |
+| 4 MB | Yes | 0.73 to 0.76 | 1.1 to 1.9 |
+| 32 MB | No | 0.68 to 0.72 | 1.8 to 2.4; a tenth over 14 |
+| 32 MB, which is about 25 ms | Yes | 1.20 to 1.33 | 11 to 13, which only a large model's versions can afford |
+
+Not built: a header whose checksum is made of the keyed sums would save the first pass, but every stored file would need two ways of checking.
+A log of one update would save half a copy, but a node that missed one version would then need a snapshot.
+
 ## The stager's cost was its idle time
 
 At 30 M parameters, in one run each, a stager spent 181 ms on a lone trainer's version of 0.7 s, 338 ms on one of 4.3 s, and 261 ms on a team of eight's of 3.5 s. So it spends 4% of a core on heartbeats and samples,
