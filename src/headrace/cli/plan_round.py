@@ -25,7 +25,7 @@ STAGE_S, STAGE_BYTES_S = 0.0013, 700e6  # for one slice to be sent, checked, sum
 SUM_BYTES_S = 7.6e9  # of the gradients of a node's several trainers, on four threads
 ADOPT_BYTES_S = 5e9  # of weights: what is left after the decision for a trainer that steps ahead
 LOOP_S = 0.003  # a trainer's own Python, from an update to its next forward pass
-FILE_BYTES_S = 1e9  # a keeper fetches, checks and writes a checkpoint
+FILE_BYTES_S = 0.38e9  # a keeper fetches, decrypts, checks and writes a checkpoint
 
 CONTROL_HOPS = 4  # through a relay each time: offered or held, and decided
 BACKWARD_SHARE = 2 / 3  # of the compute
@@ -48,7 +48,7 @@ class Rates(NamedTuple):
 # Those of GPUs are worked out from a bus of 50 GB/s, or 10 with no pinning, and memory of 4 TB/s.
 RATES = {  # by whether it is a teammate, and on a GPU
     (False, False): Rates(5e9, 10e9, 2e9, 24e9, 12e9, 1.5e9, 10e9),
-    (True, False): Rates(5e9, 10e9, 2e9, 15e9, 5e9, 0.7e9, 3e9),
+    (True, False): Rates(5e9, 10e9, 2e9, 15e9, 5e9, 0.55e9, 3e9),
     (False, True): Rates(50e9, 500e9, 400e9, 300e9, 2000e9, 1.3e9, 2000e9, 50e9),
     (True, True): Rates(3.3e9, 5e9, 400e9, 500e9, 2000e9, 0.7e9, 2e9, 10e9),
 }
@@ -152,8 +152,10 @@ def checkpoint_cost(config: Config, job: Job, network: Network, exchange_share: 
     checked_s, saved_s = 2 * shard / rates.digest, shard / rates.save
     sent_s = len(config.run.keepers) * job.state_bytes / donors / network.link_bytes_s
     stored_s = max(sent_s, job.state_bytes / min(network.link_bytes_s, FILE_BYTES_S))
-    delays_s = checked_s + max(0.0, saved_s - job.compute_s) + sent_s * exchange_share
-    return CheckpointCost(checked_s + max(saved_s, job.compute_s) + stored_s, delays_s)
+    # A team's passes on CPUs take longer by all of its save. It streams, so keepers do not wait for its step.
+    hidden_s = job.compute_s if job.on_gpus or job.team == 1 else 0.0
+    delays_s = checked_s + max(0.0, saved_s - hidden_s) + sent_s * exchange_share
+    return CheckpointCost(checked_s + max(saved_s, (job.team == 1) * job.compute_s) + stored_s, delays_s)
 
 
 def unread_bytes(job: Job, network: Network) -> float:
