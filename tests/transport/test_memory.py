@@ -87,6 +87,16 @@ def test_warming_makes_pages_resident_and_changes_none():
     assert (array == 7).all()
 
 
+def test_several_threads_together_warm_just_what_was_asked_for(monkeypatch):
+    monkeypatch.setattr("headrace.transport.memory.WARMER_BYTES", MIB)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(8))
+    arena = Arena()
+    array = filled(arena, 3 * MIB)
+    arena.warm(38 * MIB)
+    arena._warmer.join()
+    assert resident(arena) == 38 * MIB and array.all()
+
+
 def resident(arena):
     return 512 * os.fstat(arena.fd).st_blocks
 

@@ -37,10 +37,13 @@ SIZE_STEP_BYTES = 64 << 10  # sizes are rounded up to this, since slices differ 
 
 MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
 WARM_BYTES = 1 << 20  # at a time, since the rest of the process cannot map memory meanwhile
+WARMER_BYTES, MOST_WARMERS = 1 << 30, 4  # threads, each with at least so much: see journal/stream-speed.md
 SHED_BYTES = 4 << 20  # at a time, which takes about a millisecond
 LEAST_POOLED_BYTES = 64 << 10  # the allocators do well with anything smaller
 LEAST_FILE_BYTES = 32 << 20  # a smaller one is not worth a thread
 SPREAD = 17 / 16  # the gaps between pieces explain this much
+
+_madvise = ctypes.CDLL(None).madvise
 
 
 class IdleGrains:
@@ -290,8 +293,21 @@ def give_back(part: Bytes) -> None:
 
 
 def _touch(mapping: mmap.mmap, offsets: range) -> None:
+    """In a new virtual machine, one thread touches memory more slowly than a large step arrives."""
     start = _address(np.frombuffer(mapping, np.uint8))
-    _advise(start + offsets.start, start + offsets.stop, MADV_POPULATE_WRITE)
+    left = iter(offsets)  # shared, so that the lowest pages, which are needed first, come first
+
+    def touch() -> None:
+        for offset in left:
+            _advise(start + offset, start + offset + WARM_BYTES, MADV_POPULATE_WRITE)
+
+    count = min(len(offsets) * WARM_BYTES // WARMER_BYTES, MOST_WARMERS, len(os.sched_getaffinity(0)) // 2)
+    others = [threading.Thread(target=touch, daemon=True) for _ in range(count - 1)]
+    for thread in others:
+        thread.start()
+    touch()
+    for thread in others:
+        thread.join()
 
 
 def _remove(idle: list[Bytes]) -> None:
@@ -314,9 +330,8 @@ def _advise(start: int, stop: int, advice: int) -> None:
 
     A kernel may refuse, harmlessly.
     """
-    madvise = ctypes.CDLL(None).madvise
     for at in range(start, stop, WARM_BYTES):
-        madvise(ctypes.c_void_p(at), ctypes.c_size_t(min(WARM_BYTES, stop - at)), advice)
+        _madvise(ctypes.c_void_p(at), ctypes.c_size_t(min(WARM_BYTES, stop - at)), advice)
 
 
 def _private(nbytes: int) -> Bytes:
