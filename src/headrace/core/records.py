@@ -542,6 +542,8 @@ Entry = EventBatch | Joined | Lost | Receipts | Version | Commit | PhaseChange |
 def scores_in(entry: Entry) -> list[tuple[str, MeanScore]]:
     """The named scores that it brings, from trainers or from a follower."""
     given = entry.scores if isinstance(entry, EventBatch) else (entry,) if isinstance(entry, Scored) else ()
+    if not given:
+        return []
     return [(name, MeanScore(each.version, value, n)) for each in given for name, value, n in each.scores]
 
 

@@ -1,5 +1,7 @@
 """A relay's word to the leader. In a large grid, most of it is one summary of the relay's row."""
 
+from operator import le
+
 from msgspec import DecodeError, Struct, msgpack
 
 from headrace.core.messages.base import Message
@@ -72,7 +74,7 @@ class PackedRow(Struct, array_like=True):
     def supersedes(self, numbers: dict[int, int]) -> bool:
         """Whether it has those statuses, or later ones."""
         return numbers.keys() <= self.numbers.keys() and all(
-            map(int.__le__, numbers.values(), map(self.numbers.__getitem__, numbers))
+            map(le, numbers.values(), map(self.numbers.__getitem__, numbers))
         )
 
 

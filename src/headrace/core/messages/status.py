@@ -34,7 +34,7 @@ class Leaver(Struct, frozen=True, array_like=True):
     state: int
 
 
-class NodeStatus(Struct, array_like=True):
+class NodeStatus(Struct, array_like=True, gc=False):
     """The node's trainers, and what their replicas hold."""
 
     trainers: int = 0
@@ -49,7 +49,7 @@ class NodeStatus(Struct, array_like=True):
     yet_to_vote: Natural = 0  # active replicas that are on their way to this version, by updates
 
 
-class OfferStatus(Struct, array_like=True):
+class OfferStatus(Struct, array_like=True, gc=False):
     """What the run could take for its own from a new trainer: before version 0, or after a resume."""
 
     model: ModelSpec | None = None
@@ -57,7 +57,7 @@ class OfferStatus(Struct, array_like=True):
     has_served_model: bool = False  # a trainer with the run's model has held a version here
 
 
-class Announcement(Struct, array_like=True):
+class Announcement(Struct, array_like=True, gc=False):
     """A partial sum that is still being computed. Its id can be planned before any of its bytes exist."""
 
     id: int
@@ -71,7 +71,7 @@ class Announcement(Struct, array_like=True):
     slip_s: Amount = 0.0  # how much later than they were due all of them are now expected: see strikes.py
 
 
-class GradientStatus(Struct, array_like=True):
+class GradientStatus(Struct, array_like=True, gc=False):
     """The node's gradients for the round that builds on the status's version, and how fast they come."""
 
     working: int = 0  # trainers that are expected to submit, and not in a sealed partial sum yet
@@ -91,7 +91,7 @@ class GradientStatus(Struct, array_like=True):
     claims: tuple[Balance, ...] = ()  # how far each of those is overdue: see stager/samples/shortlist.py
 
 
-class SumStatus(Struct, array_like=True):
+class SumStatus(Struct, array_like=True, gc=False):
     """The stager's part in the all-reduce."""
 
     attempt: int = 0
@@ -104,7 +104,7 @@ class SumStatus(Struct, array_like=True):
     transits: tuple[tuple[int, Amount], ...] = ()  # the peers whose slices took longest in this round
 
 
-class CatchUpStatus(Struct, array_like=True):
+class CatchUpStatus(Struct, array_like=True, gc=False):
     """The updates and snapshots that the stager can give, and those that it needs."""
 
     log: tuple[int, int] = (1, 0)  # the newest unbroken run of updates that it has, first and last

@@ -409,7 +409,8 @@ class LogState(Struct):
         account.last_batch = batch.number
         if batch.last:
             account.signed_off, account.ended_at = True, self.segments
-        self.outages = [outage for outage in self.outages if outage.term <= account.term]
+        if self.outages:
+            self.outages = [outage for outage in self.outages if outage.term <= account.term]
         for outage in self.outages:
             outage.offered |= batch.counts.get("offered", 0) > 0
         account.holding += batch.counts.get("holding", 0)
@@ -418,7 +419,8 @@ class LogState(Struct):
             unheard = Account(False, lost=True, ended_at=self.segments, term=self.term)
             self.accounts.setdefault(feeder, unheard).has_heir = True
         self.attendance.enter(batch)
-        self.furthest_step = max([self.furthest_step, *(put[1] for put in batch.puts)])
+        for put in batch.puts:
+            self.furthest_step = max(self.furthest_step, put[1])
         for score in batch.scores:
             self._enter_score(score)
         for rank, stream, number, is_step in batch.relayed:
@@ -426,8 +428,8 @@ class LogState(Struct):
             due = due if known == stream else 0
             self._add({"skipped_steps": max(0, number - due)})
             self.streams[rank] = stream, max(due, number + 1 if is_step else STREAM_ENDED)
-        for rank in self.streams.keys() & {*batch.finished_ranks, *batch.failed_ranks}:
-            if self.streams[rank][1] == STREAM_ENDED:
+        for rank in (*batch.finished_ranks, *batch.failed_ranks):
+            if rank in self.streams and self.streams[rank][1] == STREAM_ENDED:
                 self.streams[rank] = self.streams[rank][0], BRIDGE_ENDED
         if batch.opened_ranks or batch.finished_ranks:
             opened, finished = BitMap(batch.opened_ranks), BitMap(batch.finished_ranks)
