@@ -55,25 +55,26 @@ def new_model() -> torch.nn.Module:
     return torch.nn.Sequential(*layers).double()
 
 
+@pytest.mark.parametrize("exact", [False, True])
 def test_a_gradient_that_stops_by_the_clock_is_plain_pytorchs_on_the_parts_that_were_computed(
-    tmp_path, monkeypatch
+    tmp_path, monkeypatch, exact
 ):
     clock, random, model = [0.0], Random(0), new_model()
-    plain, trained_on, sizes = copy.deepcopy(model), [], []
+    plain, trained_on, sizes, cut_to = copy.deepcopy(model), [], [], set()
     plain_optimizer = torch.optim.SGD(plain.parameters(), 0.1)
     monkeypatch.setattr(accumulation, "monotonic", lambda: clock[0])
 
     def of_part(part):
-        clock[0] += random.lognormvariate(0, 0.7)
+        clock[0] += len(part) / 4 * random.lognormvariate(0, 0.7)
         computed.extend(ids_in(part))
-        assert len(part) == min(4, served)
+        cut_to.update({len(part)} - {min(4, served)})
         return loss_of(model, part)
 
     with headrace.LocalRun(tmp_path, settings={"simulation": {"ranks": 1}}) as run:
         optimizer = torch.optim.SGD(model.parameters(), 0.1)
         trainer = headrace.Trainer(model, optimizer, run=tmp_path, node="stager-0")
         put_all(tmp_path, 4)
-        for number, batch in enumerate(trainer.batches(30)):
+        for number, batch in enumerate(trainer.batches(30, exact=exact)):
             computed, served = [], len(batch)
             if number % 5 == 4:  # a pass whose gradient has left already, and which the loop thinks better of
                 loss_of(model, batch).backward()
@@ -100,6 +101,7 @@ def test_a_gradient_that_stops_by_the_clock_is_plain_pytorchs_on_the_parts_that_
     assert [c.samples for version in ledger.versions() for c in version.contributions] == sizes
     assert sorted(trained_on) == sorted(samples(ledger, "used")) and len(set(sizes)) > 2
     assert len(trained_on) == ledger.totals()["staged"] and ledger.audit() == []
+    assert cut_to <= (set() if exact else {2, 3})
 
 
 @pytest.mark.parametrize("replay_share", [0.0, 0.5])

@@ -109,6 +109,10 @@ class ReplicaMachine:
         return bool(self._batches.in_loop)
 
     @property
+    def wants_exact(self) -> bool:
+        return self._batches.limits.exact
+
+    @property
     def next_retry(self) -> int | None:
         return self._batches.next_retry
 

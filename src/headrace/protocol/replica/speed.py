@@ -23,6 +23,7 @@ PRIOR = 1.0, 0.5  # the exponents until batches have differed
 PRIOR_WEIGHTS = 0.05, 0.02  # in squared logarithms of a change in size
 LARGEST_SURPRISE = 0.5  # a logarithm. A time that changes by more, beyond what sizes explain, is cut to this.
 LEAST_ELASTICITY, MOST_ELASTICITY = 0.3, 1.25
+FEWEST_SAMPLES = 2  # however long they take, since BatchNorm refuses one
 MOST_MISSES_IN_A_ROW = 2  # of a healthy trainer's gradients
 EXTENSION_AFTER_MISSES = MOST_MISSES_IN_A_ROW + 1
 EXTENSION_MARGIN, JOINING_MARGIN = 1.5, 1.25

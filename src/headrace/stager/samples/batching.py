@@ -9,6 +9,7 @@ from random import Random
 
 from headrace.core.config import MB
 from headrace.protocol.replica.session import TrainerSession
+from headrace.protocol.replica.speed import FEWEST_SAMPLES
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, fits
 from headrace.stager.samples.replay_buffer import ReplayBuffer
@@ -20,7 +21,6 @@ log = logging.getLogger(__name__)
 TOLERANCE = 0.03  # a batch that would take this share too long is left whole, since predictions err as much
 TRIED = 0.7  # of a full batch: a trainer has been timed on about as much
 OVERDRAW = 1.5  # times the room in a batch, so that a gap left by a large sample can be filled by small ones
-FEWEST_SAMPLES = 2  # however long they take, since BatchNorm refuses one
 SMOOTHING = 0.05
 MIN_SCALE = 1 / 16
 

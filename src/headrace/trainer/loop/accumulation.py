@@ -1,7 +1,8 @@
 """`Trainer.accumulate`: one batch's gradient, computed in parts, and for only as long as the loop has said.
 
 Where compute times vary at random, a round waits for its unluckiest trainer. If all go through parts for the
-same time instead, a lucky one does more of them, and they finish within about one part of each other.
+same time instead, a lucky one does more of them. The last are cut to the time that is left, so that all
+finish well within a part's time of each other.
 
 The batch is still one gradient from one version. It is shortened to the parts that were computed, and is
 weighted by their samples (P5). The stager takes the rest back. The last part is known after its forward
@@ -20,21 +21,23 @@ import torch
 from torch import Tensor
 
 from headrace.core.errors import HeadraceError
+from headrace.protocol.replica.speed import FEWEST_SAMPLES, Cost
 from headrace.trainer.batch import Batch
 from headrace.trainer.loop.parts import Parts
 from headrace.trainer.optimizer.optimizing import parameters_of
 from headrace.trainer.team.tensors import number_in
 
 REMEMBERED = 31  # parts, whose median time the next is expected to take
-LAST_IF_LEFT = 0.5  # of a part's time. The end is then as often early as late.
+LEAST_PART = 0.25  # of a whole one
 
 
 class Accumulator:
     def __init__(self, parts: Parts, optimizer: Any, scaler: Any) -> None:
         self._driver, self._access, self._optimizer = parts.driver, parts.access, optimizer
         self._scale: Callable[[Tensor], Any] = (lambda loss: loss) if scaler is None else scaler.scale
-        self._times_s: deque[float] = deque(maxlen=REMEMBERED)
+        self._times_s: deque[float] = deque(maxlen=REMEMBERED)  # for a sample, as are the next
         self._backward_times_s: deque[float] = deque(maxlen=REMEMBERED)
+        self._cost = Cost()
 
     def run(
         self, batch: Batch, loss_of: Callable[[Batch], Tensor], size: int, seconds: float | None
@@ -50,24 +53,34 @@ class Accumulator:
             raise
 
     def _go_through(self, batch: Batch, loss_of: Callable[[Batch], Tensor], size: int, until: float) -> float:
-        whole, total = len(batch), 0.0
+        whole, done, samples, total = len(batch), 0, size, 0.0
         self._driver.hold_gradient()
-        for done in range(size, whole + 1, size):
-            began_at = monotonic()
-            part = batch._part(done - size, done)
+        while samples:
+            began_at, done = monotonic(), done + samples
+            part = batch._part(done - samples, done)
             loss = loss_of(part)
             part._require_mask()
-            total += number_in(loss)  # this waits for a GPU, so that the clock follows it
+            total += samples * number_in(loss)  # this waits for a GPU, so that the clock follows it
             forward_at = monotonic()
-            left_s = until - forward_at - median_low(self._backward_times_s or [0])
-            if is_last := done + size > whole or left_s < LAST_IF_LEFT * median_low(self._times_s or [0]):
+            left_s = until - forward_at - samples * median_low(self._backward_times_s or [0])
+            if not 0 < (following := self._next_size(size, left_s)) <= whole - done:
+                following = 0
                 self._end_with(batch, done)
-            self._scale(loss * (size / len(batch))).backward()
-            self._times_s.append(monotonic() - began_at)
-            self._backward_times_s.append(monotonic() - forward_at)
-            if is_last:
-                break
-        return total * size / len(batch)
+            self._scale(loss * (samples / len(batch))).backward()
+            ended_at = monotonic()
+            self._cost.observe(samples, 0, ended_at - began_at)
+            if samples == size:
+                self._times_s.append((ended_at - began_at) / size)
+                self._backward_times_s.append((ended_at - forward_at) / size)
+            samples = following
+        return total / done
+
+    def _next_size(self, size: int, left_s: float) -> int:
+        """Of those allowed, and 0, the one that would end nearest to the time."""
+        fitting = left_s / max(median_low(self._times_s or [0]), 1e-9)
+        may_cut = self._cost.can_shrink and not self._driver.machine.wants_exact
+        least = max(FEWEST_SAMPLES, round(LEAST_PART * size)) if may_cut else size
+        return round(min(size, max(least, fitting))) if 2 * fitting >= min(size, least) else 0
 
     def _end_with(self, batch: Batch, samples: int) -> None:
         """The parts so far were weighted as if the whole batch would be computed."""
