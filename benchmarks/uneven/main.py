@@ -67,14 +67,17 @@ AT_MOST = {
 }
 
 
-def run_case(case: str, workload: Workload, directory: Path, tuning: Tuning) -> dict[str, Any]:
+def run_case(
+    case: str, workload: Workload, directory: Path, tuning: Tuning, trace_to: Path | None = None
+) -> dict[str, Any]:
     if case == "rejoin":
         return rejoin.measure(workload, directory)
     if case.endswith("peer"):
         if not sst.INSTALLED:
             return {"skipped": "the `peers` extra is not installed", "failures": []}
         return peer.measure(workload, directory, tuning)
-    evidence = run_workload(workload, directory, drain_s=DRAIN_STEPS * workload.simulation.step_s)
+    drain_s = DRAIN_STEPS * workload.simulation.step_s
+    evidence = run_workload(workload, directory, drain_s=drain_s, trace_to=trace_to)
     for label, value in (harness_figures.diagnostics(evidence) | figures.diagnostics(evidence)).items():
         print(f"  {label:28}{value}")
     goodput = harness_figures.goodput_bytes_s(evidence)
@@ -164,6 +167,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     )
     parser.add_argument("--seconds", type=float, help="another length of window")
     parser.add_argument("--sst", nargs="+", default=[], metavar="KEY=VALUE", help="the peer's settings")
+    parser.add_argument("--trace", action="store_true", help="trace mid-window, into runs/uneven-CASE.json")
     parser.add_argument("--keep", action="store_true", help="keep the runs' directories even if all is well")
     options = parser.parse_args(argv)
 
@@ -177,7 +181,8 @@ def main(argv: list[str]) -> dict[str, Any]:
         tuning = Tuning.parse(options.sst, piece_kb=workload.peer.piece_kb)
         directory = Path(tempfile.mkdtemp(prefix=f"uneven-{case}-", dir=ROOT / "runs"))
         print(f"Running {case} in {directory}", flush=True)
-        results[case] = run_case(case, workload, directory, tuning)
+        trace_to = ROOT / "runs" / f"uneven-{case}.json" if options.trace else None
+        results[case] = run_case(case, workload, directory, tuning, trace_to)
         print(case, results[case], flush=True)
         if not results[case]["failures"] and not options.keep:
             shutil.rmtree(directory)
