@@ -106,3 +106,33 @@ Now such a slice's root is in another row, and each stand-in deals with only its
 | 512 | 46; 48; 50 | 46; 76; 77 | 2.07 | 2.07 |
 
 The price is 6% more bytes on the busiest link of a small grid with an empty place, as one member is then a root twice over.
+
+## An account of one version
+
+We timed the leader's parts with its thread's own clock, and counted their calls: 512 stagers in 32 rows, with only 256 feeders, at 3.6 versions a second on four busy Xeon cores. It is one stretch of 36 versions, and includes the timing's own cost.
+
+| | Calls a version | ms a version |
+|---|---|---|
+| Rows' reports: reading and taking them in | 159 | 28 |
+| Decoding messages of all kinds | 193 | 8 |
+| Surveys | 10 | 14 |
+| Assignments: making and sending | 108 | 10 |
+| Filing segments and the version | 3 | 9 |
+| **So far, which goes by versions** | | **69** |
+| What goes by time: unpacking, the keep rate, feeders' reports, speeds, sharing, metrics | | 27 |
+| The loop, etcd, the other keepers and the rest | | 23 |
+
+**The floor.** A message costs at least 45 µs to send here, and 110 to read and decode. A version needs three reports and two assignments for each row: 13 ms at 512 stagers, and 27 at 2,048, before anything is done for a member.
+Filing adds up to 18 µs a member, which makes 22 and about 60 ms. So the 50 ms are within reach of this design at 512, if surveys and the taking in of reports were nearly free, and not at 2,048.
+No line of a survey has over 6% of it. To get rid of it, the policy of waiting would have to go by rows and not by partial sums. That is not built.
+
+These changes leave the simulator's fingerprints as they were, on 30 seeds. Each is timed alone, as the best of 50 tries. **Together they come to a few percent of the thread, and we could not see them in the whole benchmark.**
+
+| | Before, µs | After |
+|---|---|---|
+| An event batch with no scores, ranks or outages builds no lists for them | 7.3 | 4.6 |
+| The collector does not track a status's parts: unpacking a row of 16 | 41 | 37 |
+| `operator.le`, to compare a row's numbers | 2.8 | 1.8 |
+
+Two more were tried and not kept. Passing over stagers with no late transit took `delays_by_stager` from 2.3 to 1.1 ms, which is 0.4% of the thread.
+A relay that holds back news of sums alone (`patches/quiet-sums.patch`) sent 126 packed reports a version, against 138 and 146, or 135 if it did not also hold back its second witness. Those single runs differed as much in their load, and the patch delays a round in which only one row can bear witness.

@@ -85,6 +85,24 @@ We guessed that a call of `memcpy` for each row of 80 bytes held 16^2 back, but 
 
 A feeder also lets go of a block as soon as its link has it, and not at the answer, so that `malloc` can give the next the same pages. That gain was not measured.
 
+### Fewer instructions for each row
+
+**Wrong guess:** that memory held 16^2 back. A bare loop in C over the same rows, in the same order, reaches 2.9 GB/s, and only reading them 3.3. That is the roofline, and the kernel had half of it.
+Each row misses the caches and the TLB, so what counts is how many rows the processor has in flight, and every instruction between two rows lowers that.
+GB/s for 16^2 with a halo of 2, on the Xeon at a load of about 80. Each is the median of three, in turn with the first row.
+
+| | The kernel | With its Python |
+|---|---|---|
+| Corners, as above | 1.45 | 1.15 |
+| Only: tiles that cross no edge share one table of rows | 1.61 | 1.25 |
+| Only: a loop for short rows, 16 bytes at a time | 1.79 | 1.38 |
+| Both | 1.93 | 1.46 |
+| **Both, with the number of moves a constant** | 2.31 | 1.65 |
+
+At a load of 30, the whole went from 1.54, 1.78 and 1.37 to **2.37, 2.11 and 2.03.** So the target of 2 is just met there, and missed on a crowded machine. 32^3 gained a sixth, Fortran tiles nothing, and no shape lost.
+
+These gained 4% or less, and were dropped: sorting a block's tiles by address, and asking two or four tiles ahead (both in the bare loop); prefetching the target; finding the corners axis by axis. Prefetching into the first cache lost a quarter.
+
 ## Large samples
 
 A block is at least one sample, and openPMD's meshes are by default one sample each. Indexing 256 MB in one call took 0.2 to 1.2 s

@@ -83,5 +83,27 @@ We guessed that the Python was a cost for each block, but a quarter as many bloc
 
 ## A slice of the full stream
 
-`benchmarks/workloads/slice.toml` and `slice-large.toml` are for `goodput --workload`, and need about 128 GB. **Neither has run at its size.** One try at the same rate, in bursts of a quarter of the size, had three cores of a machine with a load of up to 93.
+`benchmarks/workloads/slice.toml` and `slice-large.toml` are for `goodput --workload`, and need about 128 GB. **The second has not run at its size.** One try at the same rate, in bursts of a quarter of the size, had three cores of a machine with a load of up to 93.
 It made a version every 1.3 s where 0.92 would keep up, and was still draining when its 110 s ran out. So it gave no figures, and was not judged.
+
+### Why it trained on half
+
+A first run of `slice.toml` at its size gave 601 of 1,168 MB/s. These are single runs at 814f7303. The first two ran one after the other, in a new virtual machine of 32 EPYC cores.
+
+| | MB/s, of those offered | Kept of each step | A version's median, ms | Stagers' CPU-s a GB |
+|---|---|---|---|---|
+| `slice.toml`, as the machine's first work | **505** of 1,168 | 1, 0.44, 0.44 | 1,225 | About 6 |
+| Then the same rate, batches and model, in a step every 5 s, with `memory_mb = 20000` | **1,168** of 1,168 | All | 710 | 1.4 |
+| A quarter of the bytes and of the model, every 20 s, on four busy Xeon cores | 292 of 292 | All | 661 | 3.3 |
+| An eighth, likewise | 146 of 146 | All | 633 | 3.8 |
+
+**Wrong guesses.** We suspected the keep rate, and then the copying of batches of 1 GB. But every drop was at the ranks' deadline, and trainers have time to spare: 920 ms a version would keep up.
+
+**The cause is the first touch of memory.** In the first run, shared memory grew by a steady 0.45 GB/s while the kernel took three cores: about 6.5 CPU-s a GB, against 0.6 on a machine that has run for hours. Most likely the host backs each page only then.
+So the stagers took in 9 GB of a step's 23 before the next came. The ranks found their reserved room still in use, had to touch new pages themselves, and met their deadline.
+The second row differs in its bursts and buffers too, so it shows that the rate can be trained on, and not by itself that this cause is the only one.
+
+Our part was that one thread warmed a stager's memory. Now up to four do, one for each GB that is lacking. Where a touch is cheap, one, two and four threads warm 1.8, 2.7 and 3.4 GB/s, for 0.57, 0.70 and 0.70 CPU-s a GB (medians of three, on four busy cores).
+With it the quarter still uses every sample. **The full size has not run with it.** The margin there is thin: 32 ranks that reserved together touched only 1.5 GB/s, and 1.17 is needed.
+
+The workloads also let each of two stagers aim for half of the same machine. They now give each the default of a node of 64 GB.
