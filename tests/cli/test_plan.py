@@ -185,9 +185,9 @@ def test_checkpoints_cost_less_goodput_the_rarer_they_are_and_the_advice_holds()
             parse_config(b"training.checkpoint_every_s = %d" % seconds), replace(LARGE, batch=64), FAST
         )
 
-    often = every(30)
+    often = every(50)
     rare = every(int(re.search(r"checkpoint_every_s = (\d+)", often.advice[0])[1]))
     assert rare.checkpoint_share <= 0.03 < often.checkpoint_share
-    assert rare.goodput_mb_s > often.goodput_mb_s and rare.checkpoint_mb_s < often.checkpoint_mb_s == 400
+    assert rare.goodput_mb_s > often.goodput_mb_s and rare.checkpoint_mb_s < often.checkpoint_mb_s == 240
     assert not any("checkpoint" in text for text in rare.advice)
     assert often.checkpoint_s > 12e9 / FAST.link_bytes_s
