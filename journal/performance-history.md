@@ -32,7 +32,7 @@ The medians differ by 5%. The cores waited longer for their host in the older co
 | `real_25m` | 996 | 1,077 | 1,666 | 0.988 | 743, 763, 889 | 1.43 | 1.35 |
 | `shared_node_25m` | 639 | 639 | 648 | 1 | As for `general_25m` | 1.05 | 1.09 |
 
-The earlier ratios are from other machines of the same kind, so these alone do not show a regression. The stalls were not traced.
+The earlier ratios are from other machines of the same kind, so these alone do not show a regression. The stalls were [traced later](calm-stalls.md).
 So we ran the code from before the native step in turn with the new, on one machine and without DDP. A run at 25 M has about 16 versions.
 
 | | 1 M: mean | 25 M: mean | Median | Longest | Participation |
