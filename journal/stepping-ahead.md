@@ -72,3 +72,9 @@ nothing. Every later step of a shadow is checked for changes to the optimizer's 
 This is evidence and not proof. An optimizer that couples its parameters only from its thousandth step would be stepped otherwise than
 its author meant. One that begins to draw random numbers later would not get the seed that an ordinary step gets, so replicas would disagree.
 So only PyTorch's own classes are stepped ahead, and any other gets the ordinary step.
+
+## The shadows are deleted
+
+After [the early sweep](early-step.md), `step_ahead=True` had two implementations, and the shadows served only what the kernel cannot step. They were 650 lines, and needed a third trial, an exception in the replica's checks and
+nine refusals. One of those told the user that a fused SGD "does not step each parameter on its own". Now whatever the sweep cannot take gets the ordinary step, with a line in the log. The bits are the same.
+What is lost is speed for a large model under RMSprop, NAdam, `amsgrad` or float64, or on another processor than x86-64. We have not measured that; for Adam the shadows' gain is above. The code is in d9f578cf.

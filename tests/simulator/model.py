@@ -97,8 +97,8 @@ class Replica:
         self.non_finite = self.glitch = False  # each spoils the next gradient, or step
         self.bias = 0.0  # spoils every step alike, so that a repeat does not show it
         self.copy: Vector | None = None
-        self.steps_ahead, self.state_bytes = trainer % 2 == 0, 0
-        self.hears_means, self.exposes_mean = self.steps_ahead, not self.steps_ahead
+        self.hears_means, self.state_bytes = trainer % 2 == 0, 0
+        self.exposes_mean = not self.hears_means
         self._sink: GradientSink | None = None
         self._pattern: Vector | None = None  # the gradient, once any of it has been written
         self._written_from = self.spec.elements  # as in a backward pass, the end comes first

@@ -166,8 +166,7 @@ def test_so_does_a_hook_that_writes_and_was_not_declared():
 def test_hooks_are_checked_as_the_trainer_is_made():
     with pytest.raises(TypeError, match="take the optimizer"):
         StepHooks(after=[print])
-    with pytest.raises(HeadraceError, match="step_ahead=False"):
-        hooked(after=partial(print), step_ahead=True)
+    assert not hooked(after=partial(print), step_ahead=True)[2].hears_means
 
 
 @pytest.mark.parametrize("damaged", ["weight", "exp_avg"])

@@ -1,5 +1,6 @@
 """A replica that steps ahead must be, bit for bit and in all that the loop can see, an ordinary one."""
 
+import os
 import random
 import subprocess
 import sys
@@ -14,15 +15,15 @@ import torch
 from torch import nn, optim
 from torch.optim import lr_scheduler as schedules
 
-from headrace import HeadraceError
-from headrace.trainer import device
-from headrace.trainer.interfaces import StateChanged
-from headrace.trainer.optimizer import optimizing, shadow
+from headrace.trainer.optimizer import optimizing, rules, sweep
 from headrace.trainer.state.replica import TorchReplica
 from tests.needs import needs_pytorch
 from tests.trainer.test_replica import SCHEDULERS, Zoo
 
-pytestmark = pytest.mark.filterwarnings("error")
+pytestmark = [
+    pytest.mark.filterwarnings("error"),
+    pytest.mark.skipif(not rules.NATIVE, reason="the kernel is for x86-64 with AVX2"),
+]
 WIDTH = 131  # odd, and a square of it is a large tensor
 
 
@@ -36,12 +37,9 @@ def few_threads():
 
 
 @pytest.fixture(autouse=True)
-def odd_optimizers_step_ahead(monkeypatch):
-    """These two try the shadows harder than any of PyTorch's own."""
-    stock = optimizing.steps_each_alone
-    monkeypatch.setattr(
-        optimizing, "steps_each_alone", lambda o: type(o) in (KeepsAliases, Fussy) or stock(o)
-    )
+def small_models_step_ahead(monkeypatch):
+    needs_pytorch("2.7", "Stepping in pieces")
+    monkeypatch.setattr(sweep, "LEAST_BYTES", 0)
 
 
 def layers():
@@ -67,9 +65,8 @@ class Rig:
         self.optimizer = optimizer([{"params": [first], "lr": 0.02}, {"params": rest}], lr=0.01)
         self.scheduler = scheduler(self.optimizer)
         self.replica = TorchReplica(self.model, self.optimizer, self.scheduler, step_ahead=ahead, **options)
-        kind = type(self.optimizer)  # a replica that fell back unseen would only be compared with its like
-        if kind.__module__.startswith("torch.") or kind in (KeepsAliases, Fussy):
-            assert self.replica.steps_ahead == ahead
+        if (build, optimizer, options) == (layers, optim.Adam, {}):
+            assert self.replica.hears_means == ahead  # or it would only be compared with its like
         self.weight = self.optimizer.param_groups[0]["params"][0]
         self.replica.digest()
 
@@ -87,12 +84,9 @@ class Rig:
         self.rest()
 
     def rest(self):
-        """Returns once the background threads have done all that they were given."""
-        ahead = self.replica.ahead
-        for threads in (ahead._steppers, ahead._copier) if ahead else ():
-            together = threading.Barrier(threads._max_workers)
-            for call in [threads.submit(together.wait, 30) for _ in range(together.parties)]:
-                call.result()
+        """Returns once the background thread has done all that it was given."""
+        if self.replica.early:
+            self.replica.early._thread.submit(int).result()
 
     def step(self, seed, token=0, unused=()):
         self.replica.apply(self.mean(seed, unused), 0.5, token)
@@ -195,49 +189,7 @@ def test_every_version_is_that_of_an_ordinary_replica_however_the_mean_arrives(c
     assert replica.save() == plain.replica.save()
 
 
-@pytest.fixture
-def work(monkeypatch):
-    """The shadows that get stepped, and the large arrays that digests read."""
-    steps, read, step, hash_arrays = [], [], shadow.Shadow.step, device.hash_arrays
-
-    def counted_step(self, *arguments):
-        steps.append(self.parameter)
-        step(self, *arguments)
-
-    def counted_hashes(arrays):
-        read.extend(array.ctypes.data for array in arrays if array.nbytes > shadow.LARGE_BYTES)
-        return hash_arrays(arrays)
-
-    monkeypatch.setattr(shadow.Shadow, "step", counted_step)
-    monkeypatch.setattr(device, "hash_arrays", counted_hashes)
-    return steps, read
-
-
-def test_the_work_is_done_as_the_mean_arrives_and_not_again(work):
-    (plain, ahead), (steps, read) = pair(scheduler=SCHEDULERS[1]), work
-    mean, weights, expected = ahead.mean(1), [layer.weight for layer in ahead.model], plain.step(1)
-    ahead.model(torch.randn(2, WIDTH)).sum().backward()
-    steps.clear()
-    ahead.replica.mean_ready(7, mean, [(0, WIDTH**2 - 1)])
-    ahead.rest()
-    assert not steps
-    ahead.replica.mean_ready(7, mean, [(WIDTH**2 - 1, WIDTH**2)])
-    ahead.rest()
-    assert [*map(id, steps)] == [id(ahead.weight)]
-    ahead.arrive(7, mean)
-    read.clear()
-    ahead.replica.check_digest()
-    assert read == [weight.data_ptr() for weight in weights]
-    read.clear()
-    changes = ahead.weight._version
-    ahead.replica.discard()
-    assert ahead.step(1, token=7) == expected
-    assert len(steps) == 6 and not read and ahead.weight._version > changes
-    ahead.replica.digest()
-    assert len(read) == 9
-
-
-def test_views_that_the_loop_has_kept_follow_the_versions_and_see_no_shadow():
+def test_views_that_the_loop_has_kept_follow_the_versions_and_see_no_early_result():
     plain, ahead = pair()
     kept = [ahead.weight.detach().numpy(), ahead.model.state_dict()["1.weight"], ahead.moment]
     for version in (1, 2, 3):
@@ -261,12 +213,10 @@ def test_an_array_that_lent_a_parameter_its_memory_follows_the_versions(lend):
 
     rig = Rig(True, build)
     for version in range(1, 5):
-        own = rig.model[1].weight.data_ptr()
         rig.arrive(version, rig.mean(version))
         assert np.array_equal(array, rig.weight.detach().numpy())
         rig.step(version, token=version)
         assert np.array_equal(array, rig.weight.detach().numpy()) and (array != 1).any()
-        assert rig.model[1].weight.data_ptr() != own  # the others still exchange theirs
 
 
 class ClipsTogetherLater(optim.Adam):
@@ -281,7 +231,7 @@ def test_an_optimizer_that_couples_its_parameters_only_after_the_trial_gives_the
     for version in range(1, 15):
         ahead.arrive(version, ahead.mean(version))
         assert ahead.step(version, token=version) == plain.step(version)
-    assert Rig(True).replica.steps_ahead and not ahead.replica.steps_ahead
+    assert Rig(True).replica.hears_means and not ahead.replica.hears_means
 
 
 @pytest.mark.parametrize("what", ["weights", "rate"])
@@ -308,7 +258,7 @@ MEDDLING = {
 
 
 @pytest.mark.parametrize("meddle", MEDDLING.values(), ids=MEDDLING)
-def test_a_check_sees_meddling_after_the_shadow_was_stepped(meddle):
+def test_a_check_sees_meddling_after_the_early_step(meddle):
     plain, ahead = pair()
     before = ahead.replica.digest()
     ahead.arrive(1, ahead.mean(1))
@@ -316,35 +266,6 @@ def test_a_check_sees_meddling_after_the_shadow_was_stepped(meddle):
     meddle(plain)
     assert before != ahead.replica.check_digest() == plain.replica.digest()
     assert ahead.step(1, token=1) == plain.step(1)
-
-
-@pytest.mark.parametrize("then", ["flipped", "abandoned", "unused", "saved"])
-def test_a_change_that_a_check_misses_never_survives(then):
-    plain, ahead = pair()
-    before = ahead.replica.digest()
-    ahead.arrive(1, ahead.mean(1))
-    ahead.moment.data[3, 3] += 1
-    assert ahead.replica.check_digest() == before
-    if then == "flipped":
-        assert ahead.step(1, token=1) == plain.step(1) == ahead.replica.digest()
-    elif then == "saved":
-        assert ahead.replica.digest() != before
-    else:
-        saved = ahead.replica.save()
-        for _ in range(2):
-            with pytest.raises(StateChanged):
-                ahead.step(2) if then == "abandoned" else ahead.step(1, token=1, unused=[0])
-        assert ahead.replica.save() == saved
-        ahead.replica.load(plain.replica.save())
-        assert ahead.step(2) == plain.step(2)
-
-
-def test_a_load_voids_the_shadows():
-    plain, ahead = pair()
-    ahead.arrive(1, ahead.mean(8))
-    plain.step(1)
-    ahead.replica.load(plain.replica.save())
-    assert ahead.step(2, token=1) == plain.step(2)
 
 
 @pytest.mark.parametrize("through", ["data", "kept_view", "state_dict_hook"])
@@ -443,32 +364,55 @@ def sharing():
 
 
 @pytest.mark.parametrize(
-    ("options", "reason"),
+    "options",
     [
-        ({"clip_norm": 1.0}, "clip_norm"),
-        ({"optimizer": hooked}, "step hook"),
-        ({"optimizer": wrapped}, "wrapped step"),
-        ({"build": sharing}, "shares its memory"),
-        ({"build": lambda: layers().share_memory()}, "shares its memory"),
-        ({"optimizer": ClipsTogether}, "on its own"),
-        ({"optimizer": DecaysUnused}, "on its own"),
-        ({"optimizer": CountsInGroups}, "each parameter's own state"),
-        ({"optimizer": KeepsLists}, "dense tensors and numbers"),
+        {"clip_norm": 1.0},
+        {"build": sharing},
+        {"build": lambda: layers().share_memory()},
+        {"optimizer": with_options(optim.SGD, fused=True, momentum=0.9, nesterov=True)},
+        *(
+            {"optimizer": each}
+            for each in (hooked, wrapped, ClipsTogether, DecaysUnused, CountsInGroups, KeepsLists)
+        ),
     ],
 )
-def test_what_cannot_step_ahead_is_refused_with_its_reason(options, reason):
-    assert not Rig(False, **options).replica.steps_ahead
-    with pytest.raises(HeadraceError, match=f"step_ahead=True cannot be used, because .*{reason}"):
-        Rig(True, **options)
+def test_what_cannot_step_ahead_gets_the_ordinary_step(options):
+    plain, ahead = pair(**options)
+    for version in (1, 2):
+        ahead.arrive(version, ahead.mean(version))
+        assert ahead.step(version, token=version) == plain.step(version)
 
 
-def test_a_hook_that_is_added_later_is_refused_and_never_sees_a_shadow():
-    (_, ahead), calls = pair(), []
-    ahead.optimizer.register_step_pre_hook(lambda *_: calls.append(1))
-    ahead.arrive(1, ahead.mean(1))
-    with pytest.raises(HeadraceError, match="step hook"):
-        ahead.step(1, token=1)
-    assert not calls
+def test_weights_and_moments_may_go_to_shared_memory_while_they_are_stepped():
+    """The thread is held until they have gone. Their old memory would then be unmapped."""
+    script = """
+import resource, threading, numpy as np, torch
+from headrace.trainer.state.replica import TorchReplica
+
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+for shared_at in 1, 2, 3:
+    own, plain = (torch.nn.ParameterList([torch.ones(1 << 20)]) for _ in range(2))
+    ours, theirs = (torch.optim.Adam(each.parameters()) for each in (own, plain))
+    replica = TorchReplica(own, ours, step_ahead=True)
+    mean, plain[0].grad = np.ones(replica.spec.elements, "f4"), torch.ones(1 << 20)
+    for version in range(6):
+        replica.keep_copy()
+        replica.early._thread.submit((go := threading.Event()).wait, 120)
+        replica.mean_ready(1 + version, mean, [(0, len(mean))])
+        is_under_way = bool(replica.early._guess.pieces)
+        for tensor in (own[0], *ours.state[own[0]].values()) if version == shared_at else ():
+            tensor.share_memory_()
+        go.set()
+        assert is_under_way or version != shared_at
+        replica.check_digest()
+        replica.apply(mean, 1.0, 1 + version)
+        theirs.step()
+        assert torch.equal(own[0], plain[0])
+    replica.close()
+"""
+    env = os.environ | {"MALLOC_MMAP_THRESHOLD_": "65536", "OMP_NUM_THREADS": "1"}
+    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, env=env)
+    assert done.returncode == 0, done.stderr
 
 
 def test_the_threads_leave_pytorchs_count_alone_and_end_with_the_replica():
@@ -476,19 +420,19 @@ def test_the_threads_leave_pytorchs_count_alone_and_end_with_the_replica():
     plain, ahead = pair()
     (later := threading.Thread(target=lambda: counts.append(torch.get_num_threads()))).start()
     later.join()
-    stepping = ahead.replica.ahead._steppers.submit(torch.get_num_threads).result()
-    assert (counts, torch.get_num_threads(), stepping) == ([2], 2, 1)
+    assert (counts, torch.get_num_threads()) == ([2], 2)
     ahead.replica.close()
     assert set(threading.enumerate()) <= before and ahead.step(1) == plain.step(1)
 
 
-def test_a_process_can_exit_while_shadows_are_stepped_and_still_apply_at_exit():
+def test_a_process_can_exit_during_an_early_step_and_still_apply_at_exit():
     script = """
 import atexit, numpy as np, torch
 from headrace.trainer.state.replica import TorchReplica
 model = torch.nn.Sequential(*(torch.nn.Linear(400, 400) for _ in range(8)))
 replica = TorchReplica(model, torch.optim.Adam(model.parameters()), step_ahead=True)
-mean, before = np.ones(replica.spec.elements, np.float32), replica.digest()
+replica.apply(mean := np.ones(replica.spec.elements, np.float32), 0.0)
+before = replica.digest()
 atexit.register(lambda: print(replica.apply(mean, 0.0) or replica.digest() != before))
 replica.mean_ready(1, mean, [(0, len(mean))])
 """
@@ -499,11 +443,13 @@ replica.mean_ready(1, mean, [(0, len(mean))])
 def test_an_interrupt_at_any_call_of_a_step_leaves_no_lock_held():
     script = """
 import faulthandler, itertools, sys
-from tests.trainer.test_ahead import pair
+from tests.trainer.test_ahead import pair, sweep
+
+sweep.LEAST_BYTES = 0
 
 def interrupt_at(calls):
     def profile(frame, event, _):
-        is_near_locks = frame.f_code.co_filename.endswith(("/ahead.py", "/threading.py", "/thread.py"))
+        is_near_locks = frame.f_code.co_filename.endswith(("/early.py", "/threading.py", "/thread.py"))
         if is_near_locks and event in ("call", "c_return") and not next(calls):  # where handlers run
             raise KeyboardInterrupt
     sys.setprofile(profile)
@@ -513,6 +459,8 @@ views, saved, wanted = ahead.model.state_dict(), plain.replica.save(), plain.ste
 for token in itertools.count(1):
     faulthandler.dump_traceback_later(60, exit=True)
     mean, calls = ahead.mean(1), itertools.count(1 - token)
+    ahead.replica.early.prepare()
+    ahead.replica.check_digest()
     try:
         interrupt_at(calls)
         ahead.replica.mean_ready(token, mean, [(0, len(mean))])
@@ -537,4 +485,4 @@ print(token)
 
 def test_an_optimizer_of_pytorchs_is_still_known_for_one_after_something_was_compiled():
     torch.compile(lambda x: x + 1, backend="eager")(torch.ones(1))
-    assert Rig(True, build=CASES["sparse"][0], optimizer=optim.SparseAdam).replica.steps_ahead
+    assert optimizing.is_pytorchs_own(optim.SparseAdam(layers().parameters()))

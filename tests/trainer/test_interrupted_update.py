@@ -17,7 +17,7 @@ GOOD, SPOILED = 1, 2
 
 
 class Replica:
-    steps_ahead, hears_means, exposes_mean, state, state_bytes = False, False, True, 0, 0
+    hears_means, exposes_mean, state, state_bytes = False, True, 0, 0
     spec: ModelSpec = model_spec(4, "float32")
 
     def digest(self):

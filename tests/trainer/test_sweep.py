@@ -91,6 +91,7 @@ OPTIMIZERS = {
     "momentum": {"kind": optim.SGD, "momentum": 0.9, "dampening": 0.1},
 }
 LEFT_TO_PYTORCH = {
+    "fused SGD": {"kind": optim.SGD, "momentum": 0.9, "fused": True},
     "maximize": {"kind": optim.AdamW, "weight_decay": 0.1, "maximize": True, "fused": True},
     "AMSGrad": {"weight_decay": 0.1, "amsgrad": True, "dtype": torch.float64, "fused": True},
 }
@@ -104,7 +105,7 @@ def test_it_gives_plain_pytorchs_bits(name, ahead, pieces):
     for number, unused in enumerate([(), (0, 3), ()], 1):
         pieces.clear()
         pair.step(number, unused, partial(arrive, pair.replica, number))
-        assert bool(pieces) == (name in OPTIMIZERS and (name, ahead) != ("SGD", True))  # on shadows
+        assert bool(pieces) == (name in OPTIMIZERS)
     pair.replica.close()
 
 

@@ -23,7 +23,7 @@ PROCESS_BYTES = 64 * MB  # a stager or a feeder that holds nothing, with its lin
 STAGER_VECTORS, TRAINER_VECTORS = 4, 2
 # Copies of the weights and the optimizer's state. A snapshot is held by the stager, and by a trainer both as
 # bytes and as tensors while it is loaded. Its copy of the last agreed state is dropped first, so that shares
-# their room. A trainer that steps ahead also has its shadows.
+# their room. A trainer that steps ahead also has its spares.
 STAGER_STATES, TRAINER_STATES = 1, 2
 
 LEAST_UPDATES, MOST_UPDATES = 2, 256  # in the log

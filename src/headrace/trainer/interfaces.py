@@ -14,11 +14,7 @@ from headrace.core.records import Decision
 
 
 class StateChanged(HeadraceError):
-    """From `apply`, which has then changed nothing: the state is not what the last digest described.
-
-    Only a replica that steps ahead raises it there. From `repeat`, it says that the copy is not the update's
-    base. It means the same as a digest that differs from the version's.
-    """
+    """From `repeat`: the copy is not the update's base. It means the same as a digest that is wrong."""
 
     def __init__(self) -> None:
         super().__init__("The weights or the optimizer changed outside trainer.step: leave that to it.")
@@ -69,7 +65,6 @@ class Replica(Protocol):
     """Weights, buffers, optimizer and scheduler: all that a version is."""
 
     spec: ModelSpec
-    steps_ahead: bool  # on shadows, which take memory of their own, and check the moments as they are made
     hears_means: bool  # it has a use for `mean_ready`
     exposes_mean: bool  # `apply` may make its vector a `.grad`, to which the script's code could write
     state_bytes: int  # about the size of a snapshot, once the optimizer has stepped

@@ -160,11 +160,11 @@ def a_changed_gradient_is_not_sent_again():
 
 def a_shadow_is_stepped_with_half_the_mean():
     """Only while the round is open, so that the constructor's trial passes."""
-    from headrace.trainer.optimizer.ahead import AheadStepper
+    from headrace.trainer.optimizer.early import EarlySweep
 
     halves = {}  # by token: the stepper reads later ranges in the first vector that it was given
 
-    @around(AheadStepper, "mean_ready")
+    @around(EarlySweep, "mean_ready")
     def mean_ready(original, self, token, vector, ranges):
         if token not in halves:
             halves.clear()

@@ -60,14 +60,13 @@ class ReplicaMachine:
         name: str,
         state: int,
         *,
-        steps_ahead: bool = False,
         hears_means: bool = False,
         has_on_version: bool = False,
         evaluate_every: int = 0,
     ) -> None:
         """`state` is the untrained replica's digest. With `evaluate_every` at 0 it never evaluates."""
         self.id, self._name = trainer, name
-        self._steps_ahead, self._hears_means = steps_ahead, hears_means
+        self._hears_means = hears_means
         self.dismissed = False
         self.final: tuple[int, int] | None = None  # see Dismiss
         self.dismissed_for = ""  # its error
@@ -302,7 +301,6 @@ class ReplicaMachine:
             orphaned_gradient=self._gradients.number if isinstance(phase, AwaitingVerdict) else 0,
             furthest=self._held.furthest,
             pins=event.pins,
-            steps_ahead=self._steps_ahead,
             state_bytes=event.state_bytes,
             orphaned_base=phase.base if isinstance(phase, AwaitingVerdict) else -1,
             has_copy=self._moves.repeats.can_repeat(self.version),
@@ -338,8 +336,6 @@ class ReplicaMachine:
         # C1: a changed moment is neither saved nor silently replaced
         if _is_snapshot(event) or isinstance(event, Load):
             return True
-        if self._steps_ahead:  # its update checks them
-            return False
         if self._moves.repeats.involves_copy(event):  # I3: a repeat from a changed copy would confirm itself
             return True
         return self.version % WHOLE_CHECK_EVERY == 0

@@ -79,8 +79,7 @@ class Computing:
 class TrainerSession:
     def __init__(self, attach: Attach, random: Random, now: float, mark: int | None = None) -> None:
         self.trainer, self.name, self.model = attach.trainer, attach.name, attach.model
-        self.state_bytes, self.steps_ahead = attach.state_bytes, attach.steps_ahead
-        self.hears_means = attach.hears_means or attach.steps_ahead
+        self.state_bytes, self.hears_means = attach.state_bytes, attach.hears_means
         self.heard_at = now
         self.offer, self._newcomer = (attach.model, attach.weights), Newcomer(attach, now)
         self._is_probed = False  # until it is next heard

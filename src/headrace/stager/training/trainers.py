@@ -203,7 +203,7 @@ class Trainers(Receiver):
         if self._view.layout.model not in (None, session.model) and session not in self.candidates():
             return ""
         sessions = [other for other in self.sessions.values() if not other.dismissed]
-        stepping_ahead = sum(other.steps_ahead for other in sessions)
+        stepping_ahead = sum(other.hears_means for other in sessions)
         return self._view.make_room_for(
             Models(session.model.nbytes, session.state_bytes, len(sessions), stepping_ahead)
         )

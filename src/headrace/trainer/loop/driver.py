@@ -77,7 +77,6 @@ class ReplicaDriver(Generic[BatchT]):
             trainer,
             name,
             replica.digest(),
-            steps_ahead=replica.steps_ahead,
             hears_means=replica.hears_means,
             has_on_version=on_version is not None,
             evaluate_every=evaluator.every if evaluator else 0,
@@ -259,10 +258,7 @@ class ReplicaDriver(Generic[BatchT]):
                 return ev.ReplicaChecked(event, replica.digest() if whole else replica.check_digest())
             case ev.ApplyUpdate(update):
                 mean, decision = self._mean(update.offset), update.decision
-                try:
-                    replica.apply(mean, decision.loss, update.token, decision)
-                except StateChanged:
-                    return ev.UpdateApplied(update, replica.digest(), refused=True)
+                replica.apply(mean, decision.loss, update.token, decision)
                 return ev.UpdateApplied(update, replica.digest(), refused=False)
             case ev.KeepCopy():
                 replica.keep_copy()

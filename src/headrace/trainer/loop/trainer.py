@@ -38,7 +38,6 @@ from headrace.trainer.loop.own_weights import OwnWeights
 from headrace.trainer.loop.parts import Parts
 from headrace.trainer.loop.supply import BatchSupply, batch_limits
 from headrace.trainer.loop.tracing import Tracer, with_spans
-from headrace.trainer.optimizer.shadow import unfit
 from headrace.trainer.state.step_hooks import StepHook, StepHooks
 from headrace.trainer.team.alone import Team
 from headrace.trainer.team.tensors import number_in
@@ -73,7 +72,7 @@ class Trainer:
             and must change nothing else, since an update may be computed twice.
         scaler: A `torch.amp.GradScaler`, which `step` then owns too. A gradient that overflows is missed.
         step_ahead: Step the optimizer during the backward pass, into a hidden copy. It is faster for a large
-            model on a CPU, and takes more memory. Only PyTorch's own optimizers gain from it.
+            model on a CPU, and takes more memory. Only a stock Adam, AdamW or SGD gains from it.
         restart_schedule: On a resume, begin this script's schedule as it is built, with the run's weights and
             moments. That happens once, however often the script is run. Another number does it again.
         replace_weights: Make this script's weights, optimizer and scheduler the run's next version, in place
@@ -125,7 +124,7 @@ class Trainer:
         self._run, node = Run.open(run), node_name(node)
         check_settled(self._run)
         if step_ahead and mesh is not None:
-            raise unfit("a team steps its weights where they are")
+            raise HeadraceError("A team steps its weights where they are: pass step_ahead=False.")
         self._team = team = _team_on(mesh)
         self.id, model = team.agree(lambda: new_id(random.SystemRandom())), team.module_of(model)
         config = self._run.config

@@ -9,7 +9,9 @@ A result's weights are copied into place, so a weight never moves. Its moments c
 ones. Those are read once more during the next pass, since a write through `.data` that came after the early
 step would otherwise be undone in silence.
 
-As in ahead.py, the caller takes only plain locks, and only by `with`.
+The thread runs beside the script, so it reads only memory that the script cannot free (`storages.anchor`).
+A second Ctrl-C can interrupt the caller anywhere (signals.py). So it takes only plain locks, and only by
+`with`: a semaphore, a future or a bare `acquire` could be left locked for good.
 """
 
 import threading
@@ -31,8 +33,7 @@ from headrace.core.stretches import Stretches
 from headrace.trainer.device import as_array
 from headrace.trainer.gradients.gradients import Gradients, MeanReader
 from headrace.trainer.optimizer import optimizing, sweep
-from headrace.trainer.optimizer.ahead import start_threads
-from headrace.trainer.optimizer.shadow import has_no_other_view, note_allocated
+from headrace.trainer.optimizer.storages import anchor, can_move, is_anchored, note_allocated
 from headrace.trainer.optimizer.sweep import Pass, PassPiece, Swept
 from headrace.trainer.state.agreed_copy import TensorCopies
 from headrace.trainer.threads import copy_on_threads
@@ -60,13 +61,25 @@ class EarlySweep:
         self._replaced: list[tuple[Tensor, int]] = []  # moments that are spares now, and their hashes
         self._has_undone = False
         self._stepping, self._rereading = threading.Lock(), threading.Lock()
-        self._thread: ThreadPoolExecutor = start_threads(1, "headrace-step")
+        self._thread = ThreadPoolExecutor(1, "headrace-step")
+        self._thread.submit(int).result()
+        vars(self._thread)["_adjust_thread_count"] = lambda: (
+            None
+        )  # it has started, and that takes a semaphore
+
+    def prepare(self) -> None:
+        """Call it at the end of an update, when the tensors have the fewest views."""
+        for parameter in self._gradients.parameters:
+            for each in (parameter, *self._optimizer.state.get(parameter, {}).values()):
+                if _is_large(each) and not is_anchored(each) and sweep.are_plain([each]):
+                    anchor(each)
 
     def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
         guess, gradients = self._guess, self._gradients
         if guess is None or guess.token != token:
             self.void()
-            waiting = [(gradients.elements_of(each.number), each) for each in self._plan()]
+            safe = [each for each in self._plan() if all(map(is_anchored, each.written))]
+            waiting = [(gradients.elements_of(each.number), each) for each in safe]
             guess = self._guess = _Guess(token, gradients.piece_reader(vector, None), waiting)
         for start, stop in ranges:
             guess.arrived.add(start, stop)
@@ -105,7 +118,7 @@ class EarlySweep:
             copies.append((live[0], spares[0]))
             for place, old_hash in enumerate(each.hashes(of_result=False)[1:], 1):
                 moment, new = live[place], spares[place]
-                if not _can_move(moment):
+                if not can_move(moment):
                     if kept:
                         kept.copy_now(moment)
                     replaced.append((moment.clone(), old_hash))
@@ -153,7 +166,7 @@ class EarlySweep:
         if not optimizing.only_reads_gradients(self._optimizer):
             return []
         planned = sweep.plan(self._optimizer, self._gradients.parameters)
-        return [each for each in planned if each.written[1:] and each.written[0].nbytes >= LEAST_TENSOR_BYTES]
+        return [each for each in planned if each.written[1:] and _is_large(each.written[0])]
 
     def _spares_for(self, swept: Swept) -> list[Tensor]:
         spares, weights = self._spares.get(swept.number, []), swept.written[0]
@@ -189,8 +202,8 @@ def step_into_copy(planned: list[Swept], mean: MeanReader, kept: TensorCopies) -
     moves: list[tuple[Tensor, Tensor]] = []
     for swept in planned:
         weights, *moments = swept.written
-        rooms = [room for each in moments if _can_move(each) and (room := kept.room_of(each)) is not None]
-        if moments and len(rooms) == len(moments) and weights.nbytes >= LEAST_TENSOR_BYTES:
+        rooms = [room for each in moments if can_move(each) and (room := kept.room_of(each)) is not None]
+        if moments and len(rooms) == len(moments) and _is_large(weights):
             passes.append(Pass(swept, [weights, *rooms]))
             moves += zip(moments, rooms, strict=True)
     sweep.work_off_together(deque(piece for each in passes for piece in each.pieces()), mean)
@@ -199,8 +212,8 @@ def step_into_copy(planned: list[Swept], mean: MeanReader, kept: TensorCopies) -
     return passes
 
 
-def _can_move(moment: Tensor) -> bool:
-    return has_no_other_view(moment) and not moment.is_shared()  # type: ignore[no-untyped-call]
+def _is_large(value: Any) -> bool:
+    return isinstance(value, Tensor) and value.layout is torch.strided and value.nbytes >= LEAST_TENSOR_BYTES
 
 
 def _bytes_of(tensor: Tensor) -> NDArray[Any]:

@@ -121,16 +121,15 @@ class Hyperparameters:
             scheduling.load(saved)
         self.note(optimizer, scheduling)
 
-    def adopt(self, optimizer: Optimizer, scheduling: Scheduling) -> bool:
+    def adopt(self, optimizer: Optimizer, scheduling: Scheduling) -> None:
         """Put this script's settings in force. The moments are kept.
 
         Only what the scripts differ in is set, and what another schedule may have moved, since optimizers
         other than PyTorch's can keep running values in their groups.
-        Returns whether the new settings needed more moments.
         """
         if self.are_in_force:
-            return False
-        is_stock, is_scheduled = optimizing.steps_each_alone(optimizer), scheduling.scheduler is not None
+            return
+        is_stock, is_scheduled = optimizing.is_pytorchs_own(optimizer), scheduling.scheduler is not None
         digests = zip(self._record["in_force"]["groups"], self.own["groups"], strict=True)
         for group, values, (was, now) in zip(optimizer.param_groups, self._groups, digests, strict=True):
             for key in was.keys() - now.keys():
@@ -145,7 +144,7 @@ class Hyperparameters:
             scheduling.load(self._built(scheduling))
         self._record = {"in_force": self.own, "scheduler_steps": self._record["scheduler_steps"]}
         self._restarts, self._ended_schedule = False, None
-        return optimizing.add_missing_moments(optimizer)
+        optimizing.add_missing_moments(optimizer)
 
     def _built(self, scheduling: Scheduling) -> Any:
         return snapshot.loads(self._schedule, like=scheduling.state())

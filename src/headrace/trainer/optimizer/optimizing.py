@@ -105,8 +105,8 @@ def shaped_like_weights(optimizer: Optimizer) -> list[Tensor]:
     return alike
 
 
-def add_missing_moments(optimizer: Optimizer) -> bool:
-    """For settings that were switched on after the first step. Returns whether there were any."""
+def add_missing_moments(optimizer: Optimizer) -> None:
+    """For settings that were switched on after the first step."""
     missing = [
         (state, name, parameter)
         for each in optimizers_in(optimizer)
@@ -120,7 +120,6 @@ def add_missing_moments(optimizer: Optimizer) -> bool:
     ]
     for state, name, parameter in missing:
         state[name] = torch.zeros_like(parameter)
-    return bool(missing)
 
 
 def is_thread_proof(optimizer: Optimizer) -> bool:
@@ -173,7 +172,7 @@ def step_stand_ins(optimizer: Optimizer, stand_ins: dict[Tensor, Tensor]) -> Non
         optimizer.state.update({p: state[each] for p, each in stand_ins.items() if each in state})
 
 
-def steps_each_alone(optimizer: Optimizer) -> bool:
+def is_pytorchs_own(optimizer: Optimizer) -> bool:
     """Whether every step is known to treat each parameter on its own, as those of PyTorch's own classes do.
 
     No trial can show that of another class, which may do otherwise from any later step on.

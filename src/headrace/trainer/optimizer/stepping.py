@@ -106,9 +106,9 @@ class Stepping:
         for parameter in self.parameters:
             parameter.grad = None
 
-    def adopt(self) -> bool:
+    def adopt(self) -> None:
         """See `Hyperparameters.adopt`."""
-        return self.hyperparameters.adopt(self.optimizer, self.scheduling)
+        self.hyperparameters.adopt(self.optimizer, self.scheduling)
 
     def state(self) -> dict[str, Any]:
         optimizer = dict(self.optimizer.state_dict())

@@ -47,7 +47,7 @@ def plan(optimizer: Optimizer, trained: list[Tensor]) -> list[Swept]:
         for parameter in group["params"]:
             state = optimizer.state.get(parameter, {})
             written, steps = [parameter, *map(state.get, names)], state.get("step")
-            if id(parameter) in numbers and _are_plain(written) and (len(names) > 1) == _is_count(steps):
+            if id(parameter) in numbers and are_plain(written) and (len(names) > 1) == _is_count(steps):
                 kind = parameter.is_complex(), 0 if steps is None else steps.item() + 1
                 if kind not in known:
                     known[kind] = rules.rule_for(type(optimizer), group, *kind)
@@ -66,7 +66,7 @@ def takes_most_moments(optimizer: Optimizer, trained: list[Tensor]) -> bool:
         each
         for group in filter(rules.moments_of, optimizer.param_groups)
         for each in group["params"]
-        if each.requires_grad and _are_plain([each])
+        if each.requires_grad and are_plain([each])
         if rules.rule_for(type(optimizer), group, each.is_complex(), count=1)
     ]
     return 2 * sum(each.nbytes for each in taken) > sum(each.nbytes for each in trained)
@@ -151,7 +151,7 @@ def _is_count(steps: Any) -> bool:
     return type(steps) is Tensor and steps.is_cpu and not steps.dim() and 0 <= steps.item() < 1 << 24
 
 
-def _are_plain(written: list[Any]) -> bool:
+def are_plain(written: list[Any]) -> bool:
     dtype, shape = written[0].dtype, written[0].shape
     if dtype not in DTYPES or (written[0].nbytes // 4 - 1) % PIECE_VALUES + 1 < LEAST_VALUES or 0 in shape:
         return False

@@ -2,8 +2,6 @@
 
 Replicas run the optimizer themselves, so it must be a function of the saved state and the gradient alone:
 the steps must give the same bits twice, once through a save and a load.
-A replica that steps ahead (`ahead.py`) must get those bits a third time, tensor by tensor.
-That says nothing of later steps, so only PyTorch's own optimizers are then stepped that way.
 """
 
 import mmap
@@ -22,15 +20,12 @@ from headrace.core.errors import HeadraceError
 from headrace.trainer.device import Device
 from headrace.trainer.gradients.gradients import as_real
 from headrace.trainer.optimizer import optimizing
-from headrace.trainer.optimizer.ahead import AheadStepper
-from headrace.trainer.optimizer.shadow import unfit
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.optimizer.unsaved_state import UnsavedState
 from headrace.trainer.state.whole_state import WholeState
 from headrace.trainer.team.tensors import local
 
 TRIAL_STEPS = 3
-LOUD = 1 << 16  # times a known value, this still fits in half precision
 NO_CLOSURE = (
     "use an optimizer and a scheduler whose step() needs no closure, since a version has only one averaged "
     "gradient."
@@ -49,7 +44,6 @@ class Tried(Protocol):
     device: Device
     state: WholeState
     state_bytes: int
-    ahead: AheadStepper | None
 
     def save(self) -> Bytes | bytes: ...
 
@@ -75,9 +69,6 @@ class Trial:
                 self._replica.load(original)
                 reloaded = self._trial(reload=True)
                 unsaved.check_second_trial()
-                if self._replica.ahead and direct == reloaded:
-                    self._replica.load(original)
-                    self._try_ahead(self._replica.ahead, direct)
             except HeadraceError:
                 raise
             except Exception as error:
@@ -118,7 +109,7 @@ class Trial:
             warnings.simplefilter("ignore")
             yield
 
-    def _trial(self, reload: bool, ahead: AheadStepper | None = None) -> int:
+    def _trial(self, reload: bool) -> int:
         """The digest after known steps from known weights."""
         trained = self._gradients.parameters
         for parameter in trained:
@@ -131,38 +122,13 @@ class Trial:
                 self._replica.state_bytes = len(saved := self._replica.save())
                 self._replica.load(saved)
                 del saved
-            if ahead:
-                ahead.finish(self._known_mean(step), token=0)
-                ahead.flip(user_code_follows=True)
-            else:
-                self._stepping.step_optimizer(self._known_mean(step))
+            self._stepping.step_optimizer(self._known_mean(step))
             # A schedule may be shorter than the trial.
             with suppress(ValueError, LookupError, ArithmeticError):
                 self._stepping.scheduling.step(1.0)
             self._replica.state.check_code()
             self._replica.state.settle()  # the scheduler may have written to a buffer
         return self._replica.device.digest([*self._replica.state.setting(), trained, self._stepping.state()])
-
-    def _try_ahead(self, ahead: AheadStepper, expected: int) -> None:
-        """Raises unless stepping tensor by tensor gives the bits of the whole step."""
-        refusal = unfit(f"{type(self._optimizer).__name__} does not step each parameter on its own")
-        try:
-            if self._trial(reload=False, ahead=ahead) != expected:
-                raise refusal
-            # The known gradients are small, so they may not have set off a clipping of all together.
-            mean = self._known_mean(first_times=LOUD)
-            ahead.finish(mean, token=0)
-        except HeadraceError:
-            raise
-        except Exception as error:
-            raise refusal from error
-        self._stepping.step_optimizer(mean)
-        whole = self._replica.device.digest(self._replica.state.digested())
-        ahead.flip(user_code_follows=True)  # writes over that result with its own
-        self._gradients.flags_in(mean)[:] = 0
-        self._stepping.step_optimizer(mean)  # with no gradients, which must change nothing
-        if self._replica.device.digest(self._replica.state.digested()) != whole:
-            raise refusal
 
     def _known_values(self) -> NDArray[Any]:
         length = self._gradients.elements + self._gradients.pairs + TRIAL_STEPS
@@ -174,19 +140,16 @@ class Trial:
             part[:] = np.resize(np.roll(_PATTERN, -read.start), len(part))
         return known
 
-    def _known_mean(self, shift: int = 0, first_times: int = 1) -> NDArray[Any]:
+    def _known_mean(self, shift: int = 0) -> NDArray[Any]:
         """The pattern is a mean as it stands, except on an int8 wire."""
         gradients = self._gradients
         if not gradients.blocks:
-            mean = self._known_values()[shift:]
-            first = gradients.elements_of(0)
-            mean[first.start : first.stop] *= first_times
-            return mean
+            return self._known_values()[shift:]
         mean = np.zeros(gradients.elements, gradients.dtype)
         gradients.flags_in(mean)[:] = 1
-        for number, place in enumerate(gradients.places):
+        for place in gradients.places:
             values = np.resize(np.roll(_PATTERN, -place.start - shift), len(place))
-            gradients.write(values, 1 if number else first_times, mean, place.start, seed=0)
+            gradients.write(values, 1, mean, place.start, seed=0)
         return mean
 
 

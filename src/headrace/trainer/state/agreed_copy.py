@@ -16,8 +16,8 @@ from torch import Tensor
 from headrace.core.columns import Bytes
 from headrace.storage import snapshot
 from headrace.trainer.optimizer import optimizing
-from headrace.trainer.optimizer.shadow import note_allocated
 from headrace.trainer.optimizer.stepping import Stepping
+from headrace.trainer.optimizer.storages import note_allocated
 from headrace.trainer.state.average import WeightAverage
 from headrace.trainer.state.extra_state import ExtraStates
 from headrace.trainer.state.model_buffers import ModelBuffers
@@ -199,7 +199,7 @@ class AgreedCopy:
     def _plain_moments(self) -> dict[Tensor, dict[str, Any]] | None:
         """The optimizer's own tensors, if its `state_dict` is known to be just those and its groups."""
         optimizer = self._optimizer
-        if not optimizing.steps_each_alone(optimizer) or any(
+        if not optimizing.is_pytorchs_own(optimizer) or any(
             hooks for name, hooks in vars(optimizer).items() if "state_dict" in name
         ):
             return None

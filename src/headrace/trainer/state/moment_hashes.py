@@ -5,17 +5,32 @@ is then outvoted. `ReplicaMachine` says when that is not enough, and has them re
 """
 
 import weakref
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
 
 from headrace.trainer.device import digest, hash_tensors
 from headrace.trainer.optimizer.schedulers import parts_of
-from headrace.trainer.optimizer.shadow import Hashed, note_allocated
 from headrace.trainer.optimizer.stepping import Stepping
+from headrace.trainer.optimizer.storages import note_allocated
 
 LEAST_BYTES = 1 << 12  # counts and other small tensors are always read
+
+
+class Hashed(NamedTuple):
+    """A tensor's hash, with two things that most changes to the tensor would alter."""
+
+    hash: int
+    address: int
+    changes: int  # PyTorch's count of in-place operations, which misses those made through `.data` or NumPy
+
+    @classmethod
+    def of(cls, tensor: Tensor, value: int) -> "Hashed":
+        return cls(value, tensor.data_ptr(), tensor._version)
+
+    def seems_to_hold(self, tensor: Tensor) -> bool:
+        return self.address == tensor.data_ptr() and self.changes == tensor._version
 
 
 class MomentHashes:

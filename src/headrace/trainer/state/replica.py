@@ -33,11 +33,9 @@ from headrace.trainer.gradients.gradients import MeanReader
 from headrace.trainer.gradients.streaming import GradientStream
 from headrace.trainer.interfaces import GradientSink, Saving, StateChanged
 from headrace.trainer.optimizer import optimizing, sweep
-from headrace.trainer.optimizer.ahead import AheadStepper, check_fitness
 from headrace.trainer.optimizer.early import EarlySweep, step_into_copy
 from headrace.trainer.optimizer.progress import applying
 from headrace.trainer.optimizer.settings import ScriptSettings
-from headrace.trainer.optimizer.shadow import unfit
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.state import unsaved_buffers
 from headrace.trainer.state.agreed_copy import AgreedCopy
@@ -51,6 +49,10 @@ from headrace.trainer.state.whole_state import MOST_READS, WholeState
 log = logging.getLogger(__name__)
 
 SEED_ELEMENTS = 256
+NOT_AHEAD = (
+    "step_ahead=True gains nothing here. It needs at least 2 MB of float32 weights on an x86-64 CPU, and a "
+    "stock Adam, AdamW or unfused SGD with momentum: no amsgrad, maximize, nesterov, step hook or clip_norm."
+)
 CHANGED = (
     "The weights, a buffer or the optimizer's state changed outside trainer.step, which cannot take effect. "
     "If the script did that, make the change before the loop (under Lightning, in `setup`) or in "
@@ -74,10 +76,6 @@ class TorchReplica:
         hooks: StepHooks = NO_HOOKS,
     ) -> None:
         check_arguments(model, optimizer, scheduler, clip_norm)
-        if step_ahead and hooks:
-            raise unfit("a step hook, such as before_step or after_step, would not see the real step")
-        if step_ahead:
-            check_fitness(optimizer, [*model.parameters(), *model.buffers()], clip_norm)
         self._model, self._optimizer, self._scheduler, self._hooks = model, optimizer, scheduler, hooks
         optimized, inside = optimizing.parameters_of(optimizer), dict.fromkeys(model.parameters())
         self._parameters = [*inside, *(p for p in optimized if p not in inside)]
@@ -101,20 +99,13 @@ class TorchReplica:
         self.early: EarlySweep | None = None
         may_sweep = self._moments is not None and self._stepping.may_sweep and not hooks
         self._sweeps_moments = may_sweep and sweep.takes_most_moments(optimizer, trained)
-        may_step_early = self._sweeps_moments and step_ahead and clip_norm is None
-        self.ahead = AheadStepper(optimizer, gradients) if step_ahead and not may_step_early else None
         self._settings = ScriptSettings(self, self._stepping)
         self._settings.take()
-        if self.ahead and not optimizing.steps_each_alone(optimizer):
-            log.warning(
-                "%s is not PyTorch's own, so it is stepped whole, not ahead", type(optimizer).__name__
-            )
-            self.ahead.close()
-            self.ahead = None
-        if may_step_early:
+        if step_ahead and self._sweeps_moments and clip_norm is None:
             self.early = EarlySweep(optimizer, gradients)
-        self.steps_ahead = self.ahead is not None
-        self.hears_means = self.steps_ahead or self.early is not None
+        elif step_ahead:
+            log.warning(NOT_AHEAD)
+        self.hears_means = self.early is not None
         self.spec = ModelSpec(
             self.state.buffers.end,
             "float64" if gradients.dtype == np.float64 else "float32",
@@ -129,18 +120,13 @@ class TorchReplica:
 
     def digest(self) -> int:
         """The first one after `apply` may use hashes from the step, so take it before the loop runs again."""
-        if self.ahead:
-            return self._named(self.ahead.digest(self.state.digested, trusting=False))
         return self._named((self._moments or self.device).digest(self.state.digested()))
 
     def check_digest(self) -> int:
         """Good enough to submit a gradient or to `apply`, but not to save.
 
-        It reads every weight. It may miss a change to the optimizer's moments. In a replica that steps
-        ahead, that change is then either undone by `apply`, or makes it raise `StateChanged`.
+        It reads every weight. It may miss a change to the optimizer's moments.
         """
-        if self.ahead:
-            return self._named(self.ahead.digest(self.state.digested, trusting=True))
         if self.early and self.early.has_undone_a_change():
             return self.digest() ^ 1 or 2  # any other digest has the change refused, if a version late
         if self._moments:
@@ -228,8 +214,8 @@ class TorchReplica:
     def close(self) -> None:
         self._stream.close()
         self.drop_copy()
-        if stepper := self.ahead or self.early:
-            stepper.close()
+        if self.early:
+            self.early.close()
 
     @contextmanager
     def sparing_graphs(self) -> Iterator[None]:
@@ -247,8 +233,8 @@ class TorchReplica:
 
     def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
         """These ranges of the mean's elements are in place. A new token voids all work under the last."""
-        if stepper := self.ahead or self.early:
-            stepper.mean_ready(token, vector, ranges)
+        if self.early:
+            self.early.mean_ready(token, vector, ranges)
 
     def apply(
         self, vector: NDArray[Any], loss: float, token: int = 0, decision: Decision | None = None
@@ -268,25 +254,19 @@ class TorchReplica:
         step_first = partial(self._step_first, token, self._moments.checked if self._moments else {})
         if self._moments:
             self._moments.forget()
-        has_grown = self._stepping.adopt()
-        if self.ahead:
-            if has_grown:
-                self.ahead.void()
-            self.ahead.finish(vector, token)
+        self._stepping.adopt()
         state.buffers.advance(vector, decision.maxima if decision else ())
         self.discard()
         # The trial sees neither hooks nor later steps, so what they draw must be alike on every replica.
         seed = checksum(vector[:: len(vector) // SEED_ELEMENTS + 1].tobytes(), float(loss).hex().encode())
         with optimizing.random_numbers_from(seed), applying(decision):
-            if self.ahead:
-                self.ahead.flip(user_code_follows=self._scheduler is not None or bool(state.extras.settled))
-            else:
-                hashed = self._stepping.step_optimizer(vector, self._hooks, step_first)
-                if hashed and self._moments and not state.extras.settled:
-                    self._moments.note_step(hashed)
-                self._clear_gradients()
-            with self.ahead.watching() if self.ahead else nullcontext():
-                self._stepping.step_scheduler(loss)
+            hashed = self._stepping.step_optimizer(vector, self._hooks, step_first)
+            if hashed and self._moments and not state.extras.settled:
+                self._moments.note_step(hashed)
+            self._clear_gradients()
+            self._stepping.step_scheduler(loss)
+        if self.early:
+            self.early.prepare()
         state.form.note_strides()  # a step hook may assign to a weight's `.data`
         state.check_code()
         self._settings.refuse_unsaved_state()
@@ -313,7 +293,7 @@ class TorchReplica:
 
     def keep_copy(self) -> None:
         self._copy = self._copy or self.state.new_copy()
-        self._copy.renew(self._has_submitted, owes_moments=self._sweeps_moments and not self.ahead)
+        self._copy.renew(self._has_submitted, owes_moments=self._sweeps_moments)
 
     def drop_copy(self) -> None:
         self._copy = None
@@ -345,8 +325,6 @@ class TorchReplica:
         """Before any version: keep what was set, loaded or fitted, but not a warm-up's gradient."""
         self.state.form.check_entries()
         self.state.form.check_strides()
-        if self.ahead:
-            self.ahead.void()
         self.state.settle()
         self.discard()
         self._settings.start()
@@ -395,8 +373,8 @@ class TorchReplica:
 
     def _before_change(self) -> None:
         """Drops all that was worked out from the present state."""
-        if stepper := self.ahead or self.early:
-            stepper.void()
+        if self.early:
+            self.early.void()
         if self._moments:
             self._moments.forget()
         self._stream.discard()

@@ -59,7 +59,7 @@ def load_file(replica: TorchReplica, optimizer: Optimizer, path: Path) -> None:
     if "optimizer" in saved:
         kinds = optimizing.optimizers_in(optimizer)
         innermost = [each for each in kinds if len(optimizing.optimizers_in(each)) == 1]
-        is_stock = all(map(optimizing.steps_each_alone, innermost))
+        is_stock = all(map(optimizing.is_pytorchs_own, innermost))
         settings = {key for each in innermost for key in each.defaults} if is_stock else {*SCHEDULED}
         parts["optimizer"] = _with_moments(own["optimizer"], saved["optimizer"], settings, path)
     else:
