@@ -55,7 +55,7 @@ def test_bugs_that_do_not_meet_are_each_caught_in_one_run(tmp_path):
         ("unstored commit", "C7", "export failed", {}),
         ("partial sum added twice", "G3", "of version", {}),
         ("stale gradient", "G7", "what nobody stepped", STREAMED),
-        ("wrong shadow", "V1", "and on trainer", STREAMED),
+        ("wrong shadow", "V1", "and on trainer", STREAMED | {"rows": 48}),
     ],
 )
 def test_a_planted_bug_is_caught(tmp_path, plant, promise, words, mix):
