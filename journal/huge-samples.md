@@ -109,6 +109,17 @@ These are the share of such batches, and the share of the time for which trainer
 We chose the whole batch over the speed. With a kind for each shape, a run has both.
 With no replays, a sample often has no partner in stock, shortlist or not: 0.07 to 0.09 of batches had one sample with three shapes, and 0.34 with eight and no shortlist.
 
+So a sample that has no partner now waits while more are drawn, and the first two that fit and differ are served (`_pair_first`). It goes alone after 64 batches, or when nothing more can be drawn, so that a rare shape keeps its share.
+These are the shares of batches of one, in 3,600 batches from one real buffer with eight samples in stock.
+
+| | Three shapes | Eight shapes | Eight, with a `replay_share` of 0.5 |
+|---|---|---|---|
+| Before | 0.141 | 0.362 | 0.003 |
+| Now | 0 | 0.009 | 0 |
+
+In the last column, replays rose from 0.53 to 0.54 of what is served. Under overload, shapes with shares from 1/2 to 1/256 were still kept alike, within the noise.
+A larger batch that is cut can still have a replay twice. That is a fair draw, and to leave one out could make a batch of one.
+
 ## Wrong guesses
 
 - **"Evicting until the rest fit counts against large blocks, so judge each as if it were the largest."** In the reservoir this replayed large samples at 0.22 for a share of 0.125: one that holds a large block holds

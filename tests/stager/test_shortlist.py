@@ -125,15 +125,36 @@ def test_trainers_that_only_replay_finish_together_too(size):
     assert all(node.buffer.ready == 0 for node in nodes)
 
 
-def test_a_kind_whose_ranks_have_unlike_shapes_still_gets_batches_of_two():
-    node, counts = Node(0, 2), Counter()
-    for _ in range(300):
-        while node.buffer.ready < STOCK:
-            node.offer(kind="mesh")
-        before = node.buffer.used + node.replays.total()
+@pytest.mark.parametrize("replay_share", [0.0, 0.5])
+@pytest.mark.parametrize("shapes", [3, 8])
+def test_a_kind_whose_ranks_have_unlike_shapes_still_gets_batches_of_two(shapes, replay_share, monkeypatch):
+    node, batches = Node(0, 2, 40_000_000, replay_share), []
+    mark_used = node.buffer.mark_used
+    monkeypatch.setattr(node.buffer, "mark_used", lambda *used: (batches.append(used[0]), mark_used(*used)))
+    for _ in range(1200):
+        while node.buffer.ready <= STOCK:
+            node.offer(SIZES[0] * node.random.randint(1, shapes), "mesh")
         node.train((min(SIZES) + max(SIZES)) * BYTE_S)
-        counts[node.buffer.used + node.replays.total() - before] += 1
-    assert counts[2] >= 290
+    assert Counter(len({draw.span for draw in batch}) for batch in batches) == {2: 1200}
+    assert node.replays.total() / 2400 == pytest.approx(replay_share, abs=0.05)
+
+
+def test_a_replay_that_waited_for_a_partner_is_not_paired_with_itself():
+    (node := Node(0, 2)).offer(SIZES[0], "mesh")
+    node.train(0.0)
+    node.offer(SIZES[0], "mesh")
+    node.batcher._carried = [node.buffer.reservoir.pick() for _ in range(2)]
+    assert sorted(draw.span.put.step for draw in node.batcher.draw(node.session)[0]) == [1, 2]
+
+
+@pytest.mark.parametrize("replay_share", [0.0, 0.5])
+def test_a_sample_whose_shape_no_other_has_is_served_alone_in_the_end(replay_share):
+    (node := Node(0, 2, replay_share=replay_share)).offer(SIZES[0] + 1, "mesh")
+    for _ in range(2 * MOST_PASSED_OVER):
+        while node.buffer.ready < STOCK:
+            node.offer(SIZES[0], "mesh")
+        node.train(0.0)
+    assert node.fates[1] == ["used"]
 
 
 def test_no_thinning_takes_a_sample_that_is_on_the_shortlist():

@@ -12,7 +12,7 @@ from headrace.protocol.replica.session import TrainerSession
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, fits
 from headrace.stager.samples.replay_buffer import ReplayBuffer
-from headrace.stager.samples.shortlist import LENGTH, Shortlist
+from headrace.stager.samples.shortlist import LENGTH, MOST_PASSED_OVER, Shortlist
 from headrace.stager.view import View
 
 log = logging.getLogger(__name__)
@@ -66,10 +66,11 @@ class Batcher:
         # A shortlist pairs samples by size alone, but two shapes of one kind cannot share a batch.
         most = 1 if buffer.reservoir.reshaped_kinds else FEWEST_SAMPLES
         if size <= most and self.shortlist.is_worthwhile(size, session.speed.cost, grace_s):
-            draws = self._keep_apart(self._pick_like_the_others(session, fill))
+            draws = self._pick_like_the_others(session, fill)
         else:
             self.shortlist.close()
-            draws = self._keep_apart(self._draw_enough(session, fill))
+            draws = self._draw_enough(session, fill)
+        draws = self._keep_apart(self._pair_first(draws, fill) if size == FEWEST_SAMPLES else draws)
 
         least_bytes = MIN_SCALE * self._full_samples(session) * self._sample_bytes
 
@@ -140,6 +141,18 @@ class Batcher:
             draws += more
         return draws
 
+    def _pair_first(self, draws: list[Draw], fill: bool) -> list[Draw]:
+        """Where a kind has several shapes, a sample that has no partner yet waits for one, within limits."""
+        while not (pair := _first_pair(draws)) and self._buffer.ready and len(draws) < LENGTH:
+            if not (more := self._draw_more(FEWEST_SAMPLES, fill, self._view.host.random)):
+                break
+            draws += more
+        if not pair or (pair[0] and draws[0].passed_over > MOST_PASSED_OVER):
+            return draws
+        for waiting in draws[: pair[0]]:
+            waiting.passed_over += 1
+        return [draws[at] for at in sorted(range(len(draws)), key=lambda at: at not in pair)]
+
     def _keep_apart(self, draws: list[Draw]) -> list[Draw]:
         """Leaves one of the samples that two trainers have died with, and draws others for the rest."""
         kept, apart = _set_apart(draws)
@@ -195,6 +208,20 @@ class Batcher:
         return max(
             MIN_SCALE, float((assignment.round.batch_s / full_s) ** (1 / session.speed.cost.elasticity))
         )
+
+
+def _first_pair(draws: list[Draw]) -> tuple[int, ...]:
+    """The places of the first two different samples that can share a batch."""
+    for at, first in enumerate(draws):
+        if first.hi - first.lo > 1:
+            return (at,)
+        for then, second in enumerate(draws[at + 1 :], at + 1):
+            if (
+                fits(second.block, dict([first.block.shape]))
+                and first.span != replace(second, hi=second.lo + 1).span
+            ):
+                return at, then
+    return ()
 
 
 def _set_apart(draws: list[Draw]) -> tuple[list[Draw], list[Draw]]:
