@@ -16,6 +16,7 @@ from headrace import HeadraceError, ProgressLR, RunningNorm
 from headrace.core.measures import Measures, pool
 from headrace.core.records import Decision
 from headrace.trainer.loop.metrics import measures_of
+from headrace.trainer.optimizer.schedulers import parts_of
 from headrace.trainer.state.replica import TorchReplica
 
 
@@ -157,6 +158,48 @@ def test_other_hyperparameters_take_effect_with_the_next_update(before, after):
     assert json.loads(new.spec.hyperparameters)["lr"][1] == pytest.approx(
         0.3 / (3 if "warm" in str(after) else 1)
     )
+
+
+def as_in_another_release(make, optimizer):
+    """PyTorch 2.6 saves `verbose`. Later ones save `_is_initial` instead."""
+    scheduler, is_old = make(optimizer), torch.__version__ < "2.7"
+    for part in parts_of(scheduler):
+        if not is_old:
+            vars(part).pop("_is_initial", None)
+            part.verbose = False
+        elif vars(part).pop("verbose") is False and not isinstance(part, schedules.ReduceLROnPlateau):
+            part._is_initial = False
+    return scheduler
+
+
+@pytest.mark.parametrize("make", [COSINE, CYCLE, warm_then_by_progress, schedules.ReduceLROnPlateau])
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_schedule_goes_on_under_another_release_of_pytorch(make, order):
+    first, second = [make, partial(as_in_another_release, make)][::order]
+    (reference, old), (optimizer, new) = build(schedule=first), build(schedule=second)
+    for version in range(1, 6):
+        update(old, version)
+    new.load(old.save())
+    assert new.digest() == old.digest()
+    for version in range(6, 9):
+        update(old, version)
+        update(new, version)
+    torch.testing.assert_close(new.trained_parameters, old.trained_parameters, rtol=0, atol=0)
+    assert optimizer.state_dict()["param_groups"] == reference.state_dict()["param_groups"]
+
+
+def test_a_setting_that_pytorch_has_gained_since_a_checkpoint_comes_only_with_the_next_update():
+    def as_in_2_6(optimizer):
+        for group in optimizer.param_groups:
+            group.pop("decoupled_weight_decay", None)
+
+    (_, old), (optimizer, new) = build(schedule=as_in_2_6), build()
+    built = optimizer.state_dict()["param_groups"]
+    update(old, 1)
+    new.load(old.save())
+    assert new.digest() == old.digest() and "decoupled_weight_decay" not in optimizer.param_groups[0]
+    update(new, 2)
+    assert optimizer.state_dict()["param_groups"] == built
 
 
 @pytest.mark.parametrize(("dtype", "unit"), [(torch.bfloat16, 1), (torch.float16, 1), (torch.float32, 1e20)])

@@ -31,8 +31,7 @@ SCHEDULED = ("lr", "betas", "momentum", "weight_decay")  # what schedulers commo
 OTHER_SCHEDULE = (
     "This script's scheduler or learning rate is not the one that the run was trained with: pass "
     "restart_schedule=True to the Trainer to begin the new schedule with the run's weights and moments. To "
-    "go on with the run's schedule, build it as before, with the same PyTorch, and load no state into it or "
-    "the optimizer."
+    "go on with the run's schedule, build it as before, and load no state into it or the optimizer."
 )
 
 
@@ -48,10 +47,9 @@ class Hyperparameters:
         self._groups = copy.deepcopy(_settings_of(optimizer))
         scheduler, schedule = scheduling.scheduler, scheduling.state()
         self._schedule = snapshot.dumps(schedule)
-        named = [type(scheduler).__name__, _without_rates(schedule)]
         self.own: dict[str, Any] = {
             "groups": [{key: snapshot.digest(v) for key, v in group.items()} for group in self._groups],
-            "schedule": None if scheduler is None else snapshot.digest(named),
+            "schedule": _schedule_digest(scheduler, schedule),
             "restart": request_number("restart_schedule", restart),
             "needs_eval": optimizing.needs_eval(optimizer),
         }
@@ -98,7 +96,9 @@ class Hyperparameters:
         if is_older:
             is_same = migration.has_same_scheduler(state, built, scheduling)
         else:
-            is_same = in_force["schedule"] == self.own["schedule"]
+            forms = migration.as_each_release_saves(built)
+            known = [self.own["schedule"], *(_schedule_digest(scheduling.scheduler, each) for each in forms)]
+            is_same = in_force["schedule"] in known
         if scheduling.scheduler is None:
             return not is_same
         if is_same and _rates(in_force, scheduling) == _rates(self.own, scheduling):
@@ -177,6 +177,10 @@ def _rates(settings: dict[str, Any], scheduling: Scheduling) -> list[dict[str, i
         }
         for group in settings["groups"]
     ]
+
+
+def _schedule_digest(scheduler: Any, built: Any) -> int | None:
+    return None if scheduler is None else snapshot.digest([type(scheduler).__name__, _without_rates(built)])
 
 
 def _without_rates(schedule: Any) -> Any:

@@ -10,6 +10,7 @@ from typing import Any
 
 from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
+from headrace.trainer.optimizer.optimizing import RELEASE_FLAGS
 from headrace.trainer.optimizer.schedulers import Scheduling, annealed_in_place, parts_of
 
 FORMER_NAMES = {"Schedules": "_Schedules"}
@@ -20,11 +21,30 @@ NO_CONSTANTS = {"last_epoch", "schedulers"}
 def has_same_scheduler(state: dict[str, Any], built: Any, scheduling: Scheduling) -> bool:
     """`built` is the scheduler's state as the script made it."""
     name, noted = type(scheduling.scheduler).__name__, state["hyperparameters"]["in_force"]["scheduler"]
-    if noted in (snapshot.digest([each, built]) for each in (name, FORMER_NAMES.get(name, name))):
+    names, forms = (name, FORMER_NAMES.get(name, name)), as_each_release_saves(built)
+    if noted in (snapshot.digest([each, form]) for each in names for form in forms):
         return True
     parts = parts_of(scheduling.scheduler)
     arguments = OUR_ARGUMENTS.union(*(inspect.signature(type(part)).parameters for part in parts))
-    return scheduling.has_function and _agree(state["scheduler"], built, arguments - NO_CONSTANTS)
+    return scheduling.has_function and any(
+        _agree(state["scheduler"], form, arguments - NO_CONSTANTS) for form in forms
+    )
+
+
+def as_each_release_saves(state: Any) -> list[Any]:
+    """A scheduler's state as it is, as PyTorch 2.6 has it, and as later releases do."""
+    return [state, *(_with_flags(state, kept) for kept in ("verbose", "", "_is_initial"))]
+
+
+def _with_flags(state: Any, kept: str) -> Any:
+    if type(state) in (list, tuple):
+        return type(state)(_with_flags(each, kept) for each in state)
+    if type(state) is not dict:
+        return state
+    # The first key is in the state of each of PyTorch's schedulers but the plateau's, which has the second.
+    flags = RELEASE_FLAGS if "_get_lr_called_within_step" in state else ("verbose",) * ("mode_worse" in state)
+    rest = {key: _with_flags(each, kept) for key, each in state.items() if key not in flags}
+    return rest | {kept: False} if kept in flags else rest
 
 
 def from_unnumbered(saved: dict[str, Any], own: dict[str, Any]) -> dict[str, Any]:

@@ -36,6 +36,9 @@ OPTIONAL_MOMENTS: dict[type, dict[str, str]] = {
     AdamW: {"amsgrad": "max_exp_avg_sq"},
     RMSprop: {"momentum": "momentum_buffer", "centered": "grad_avg"},
 }
+# What only some releases of PyTorch save of a scheduler, though it has no part in the schedule.
+RELEASE_FLAGS = ("verbose", "_is_initial")
+NEWER_SETTINGS = {"decoupled_weight_decay"}  # than PyTorch 2.6, in Adam's groups
 NEEDS_CLOSURE = (
     "An optimizer that needs a closure, such as L-BFGS, cannot work, since it evaluates the loss again at "
     "weights of its own and a version has only one averaged gradient: use one that needs only that gradient."
@@ -275,6 +278,10 @@ def load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:
     """As `load_state_dict`, which alone would round the state to its parameter's dtype."""
     with keeping_groups(optimizer):
         optimizer.load_state_dict(saved)
+    # A later PyTorch adds its new settings as it loads. They are adopted with the next update instead.
+    for group, was in zip(optimizer.param_groups, saved.get("param_groups", ()), strict=False):
+        for key in NEWER_SETTINGS - was.keys() if isinstance(was, dict) else ():
+            group.pop(key, None)
     for inner in optimizers_in(optimizer)[1:]:  # only the wrapper knows where their state is in `saved`
         for parameter in parameters_of(inner):
             if not parameter.is_contiguous() and (state := getattr(inner, "state", {}).get(parameter)):

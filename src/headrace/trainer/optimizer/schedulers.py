@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor
-from torch.optim.lr_scheduler import ReduceLROnPlateau
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
@@ -91,6 +91,12 @@ class Scheduling:
 
         before = [dict(vars(each)) for each in self._users]
         optimizing.load_scheduler(self.scheduler, saved)
+        for name in _flags_in(self.state()) - _flags_in(
+            saved
+        ):  # a loaded state must have the saved one's bits
+            for part in parts_of(self.scheduler):
+                if isinstance(part, LRScheduler):
+                    vars(part).pop(name, None)
         for each, old in zip(self._users, before, strict=True):
             now = vars(each)
             now.update({k: linked(old[k], v) for k, v in now.items() if old.get(k, v) is not v})
@@ -116,6 +122,11 @@ class Scheduling:
             for name, value in found
             if id(value) in saved and apart.isdisjoint(map(_place, optimizing.contents(value)))
         ]
+
+
+def _flags_in(state: Any) -> set[str]:
+    tables = [each for each in optimizing.contents(state) if isinstance(each, dict)]
+    return {name for name in optimizing.RELEASE_FLAGS if any(name in each for each in tables)}
 
 
 def _place(value: object) -> int:
