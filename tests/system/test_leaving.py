@@ -3,12 +3,14 @@
 import contextlib
 import operator
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -225,6 +227,27 @@ def test_a_process_that_exits_without_its_commit_fails(tmp_path, how):
         os.kill(keeper, signal.SIGCONT)
     assert ended.returncode == 1 and "the last exit handler" in ended.stdout
     assert "without a commit of version 3" in ended.stderr
+
+
+def test_a_trainer_that_sees_no_keepers_directory_gets_the_final_version_after_all_have_exited(tmp_path):
+    directory, afar = tmp_path / "run", tmp_path / "afar"
+    with launch(directory, update_log_mb=1e-6) as run:
+        afar.mkdir(mode=0o700)
+        for name in "run.toml", "secret":
+            shutil.copy(directory / name, afar)
+        model, _, main = Site(run).join()
+        late_model, _, late = Site(SimpleNamespace(directory=afar)).join()
+        late.skip(next(late.batches(4)))
+        train(model, main, 40)  # more versions than their stager keeps
+        headrace.stop(directory, patience_s=0, wait=False)
+        for batch in main.batches(4):
+            main.step(backward(model, batch))
+        run.wait(PATIENCE_S)
+
+    assert late.version < main.version and list(late.batches(4)) == []
+    assert late.version == main.version and torch.equal(late_model.weight, model.weight)
+    main.close()
+    late.close()
 
 
 def test_a_trainer_that_is_far_behind_at_the_close_gets_the_final_version_or_raises(tmp_path):

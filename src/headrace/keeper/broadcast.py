@@ -233,7 +233,7 @@ class Broadcaster(Receiver):
                 recovery=RecoveryOrders(
                     committed=commit.file.number if commit else -1,
                     checkpoint=latest.file
-                    if latest and any(status.catch_up.blank for status in heard)
+                    if latest and (trains_no_more or any(status.catch_up.blank for status in heard))
                     else None,
                     restore=self._restore,
                     is_final=trains_no_more and commit_log.pointer.is_saved,

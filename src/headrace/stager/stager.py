@@ -163,7 +163,7 @@ class Stager(Receiver):
             self._carry_over.save()
             # The ledger takes nothing after the close, which waits for this.
             is_scoring = any(map(self._shuffler.eval_buffer.awaits_score, self.trainers.sessions.values()))
-            if self._carry_over.may_sign_off and not is_scoring:
+            if self._carry_over.may_sign_off and not (is_scoring or self.trainers.last_checkpoint.is_coming):
                 view.event_buffer.sign_off()
         if assignment.phase is Phase.CLOSED:
             self._carry_over.tidy()

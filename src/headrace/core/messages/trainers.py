@@ -39,6 +39,7 @@ class Attach(Message):
     weights: FirstWeights = FirstWeights()
     joins: bool = False  # the user has said that it is to load the run's weights, whatever its own
     hears_means: bool = False  # it wants to hear of the mean as that arrives
+    sees_keepers: bool = True  # their directories, so it can read the last checkpoint when they have gone
 
 
 class WantBatch(Message):
@@ -271,3 +272,4 @@ class Dismiss(Message):
     error: str = ""
     # Once the run has closed: its final version and that version's state. None if the stager cannot know.
     final: tuple[int, int] | None = (-1, 0)
+    file: tuple[Natural, Natural] | None = None  # that state's offset and size in the shared memory, if there

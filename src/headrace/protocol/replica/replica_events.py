@@ -36,6 +36,7 @@ class Attached:
     state_bytes: int
     weights: FirstWeights = field(default_factory=FirstWeights)
     joins: bool = False
+    sees_keepers: bool = True
 
 
 @dataclass(slots=True)

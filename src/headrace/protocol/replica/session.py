@@ -80,7 +80,7 @@ class TrainerSession:
     def __init__(self, attach: Attach, random: Random, now: float, mark: int | None = None) -> None:
         self.trainer, self.name, self.model = attach.trainer, attach.name, attach.model
         self.state_bytes, self.hears_means = attach.state_bytes, attach.hears_means
-        self.heard_at = now
+        self.heard_at, self.sees_keepers = now, attach.sees_keepers
         self.offer, self._newcomer = (attach.model, attach.weights), Newcomer(attach, now)
         self._is_probed = False  # until it is next heard
         self._longest_probe_s = 0.0  # that it has taken to answer one
@@ -226,7 +226,7 @@ class TrainerSession:
                     return self._dismiss(NO_VERDICT)
                 if not self._newcomer.fits(run):
                     return self._refuse(WRONG_MODEL)
-                return self.replica.tell_committed(run) + self._dismiss(final=_final(run))
+                return self.replica.tell_committed(run) + self._dismiss("", _final(run), event.file)
             case ev.LinkLost(copying):
                 return self._on_link_lost(copying)
         return []
@@ -450,10 +450,12 @@ class TrainerSession:
     def _refuse(self, error: str) -> Effects:
         return [self._record("refused"), *self._dismiss(error)]
 
-    def _dismiss(self, error: str = "", final: tuple[int, int] | None = None) -> Effects:
+    def _dismiss(
+        self, error: str = "", final: tuple[int, int] | None = None, file: tuple[int, int] | None = None
+    ) -> Effects:
         """With no error, this also tells the trainer that a gradient with no verdict is in no version."""
         self.dismissed = True
-        return [Dismiss(error, final), *self.supply.revoke()]
+        return [Dismiss(error, final, file), *self.supply.revoke()]
 
     def _on_link_lost(self, copying: int) -> Effects:
         effects: Effects = []

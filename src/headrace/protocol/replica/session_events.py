@@ -159,6 +159,7 @@ class RunClosed:
     """The stager is about to end, and can tell the trainer nothing more."""
 
     in_doubt: bool  # a gradient of this trainer's is in a sealed partial sum that has had no verdict
+    file: tuple[int, int] | None = None  # see Dismiss
 
 
 @dataclass(slots=True)

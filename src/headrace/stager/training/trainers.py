@@ -44,6 +44,7 @@ from headrace.protocol.round.submissions import (
 )
 from headrace.stager.samples.serving import BatchServer
 from headrace.stager.samples.shuffle import Shuffler
+from headrace.stager.training.last_checkpoint import LastCheckpoint
 from headrace.stager.training.marks import CopyMarks
 from headrace.stager.training.reducer import Result
 from headrace.stager.view import View
@@ -73,6 +74,7 @@ class Trainers(Receiver):
         self._buffer, self._eval_buffer, self._gate = shuffler.buffer, shuffler.eval_buffer, shuffler.gate
         self._to_allreduce, self._report = to_allreduce, report
         self._on_saved, self._on_update_sent, self._on_trace = on_saved, on_update_sent, on_trace
+        self.last_checkpoint = LastCheckpoint(view)
         self.sessions: dict[Link, TrainerSession] = {}
         self._links: dict[TrainerSession, Link] = {}
         self.submissions = Submissions(max(0, new_id(view.host.random) - MOST_IDS))
@@ -221,6 +223,9 @@ class Trainers(Receiver):
         self.serve_batches()
         if view.closing:
             self._step_all(ev.RunClosing())
+            self.last_checkpoint.follow(
+                not all(s.dismissed or s.sees_keepers for s in self.sessions.values())
+            )
         if view.assignment and view.assignment.phase is Phase.CLOSED:
             self.dismiss_all()
 
@@ -267,7 +272,7 @@ class Trainers(Receiver):
 
     def dismiss_all(self) -> None:
         for session in self.sessions.values():
-            self.step(session, ev.RunClosed(in_doubt=self.submissions.has_sealed(session)))
+            self.step(session, ev.RunClosed(self.submissions.has_sealed(session), self.last_checkpoint.place))
 
     # Effects.
 

@@ -15,7 +15,18 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.measures import Means, Measures
-from headrace.core.messages import Abandon, BatchRef, Load, Message, Save, Saved, SavedSoFar, Slot, Written
+from headrace.core.messages import (
+    Abandon,
+    BatchRef,
+    Dismiss,
+    Load,
+    Message,
+    Save,
+    Saved,
+    SavedSoFar,
+    Slot,
+    Written,
+)
 from headrace.core.records import FileRef, FirstWeights
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
@@ -85,7 +96,8 @@ class ReplicaDriver(Generic[BatchT]):
         self._memory = NOTHING
         self._private: Callable[[int, int], Bytes] | None = None
         self.hands_off = False  # another thread may be computing on the model, so it is only read
-        self.weights, self.joins = FirstWeights(), False  # see Attach
+        self.weights, self.joins, self.sees_keepers = FirstWeights(), False, True  # see Attach
+        self.final_file: Bytes | None = None  # see Dismiss
         # Called before first weights are saved, with the checkpoint that they are to be made of, if any.
         self.prepare_offer: Callable[[FileRef | None], None] = lambda source: None
         self.goes_by: Callable[[int], bool] = lambda digest: False  # see state/other_digests.py
@@ -132,7 +144,16 @@ class ReplicaDriver(Generic[BatchT]):
         """`private(offset, nbytes)` gives that part of the memory such that no write to it is shared."""
         self._send, self._memory = send, memory
         self._private = private if self._replica.exposes_mean else None
-        self._step(ev.Attached(self._replica.spec, pins, self._replica.state_bytes, self.weights, self.joins))
+        self._step(
+            ev.Attached(
+                self._replica.spec,
+                pins,
+                self._replica.state_bytes,
+                self.weights,
+                self.joins,
+                self.sees_keepers,
+            )
+        )
 
     def disconnected(self) -> None:
         """Call it before hanging up: the stager may live on, and then reuses the memory that it had lent.
@@ -147,6 +168,8 @@ class ReplicaDriver(Generic[BatchT]):
         self._step(ev.Detached())
 
     def on_message(self, message: Message, payload: Bytes) -> None:
+        if isinstance(message, Dismiss) and message.file:
+            self.final_file = self._memory[message.file[0] : sum(message.file)]
         self._step(message)
 
     def use_early(self, slot: Slot) -> None:

@@ -14,6 +14,7 @@ from contextlib import contextmanager, nullcontext, suppress
 from torch.optim import Optimizer
 
 from headrace.client.client import close_before_stop
+from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.messages import Committed, Keep, LeaveAnswer
@@ -121,9 +122,7 @@ class Closer:
             return
         with parts.outstanding.sparing_graphs():
             if final is None or final[1] != parts.replica.digest():
-                version, state, data = ending.final_checkpoint(
-                    parts.run, parts.version, final, driver.machine.may_be_undone
-                )
+                version, state, data = self._final_checkpoint()
                 parts.replica.load(data)
                 if parts.replica.digest() != state:
                     parts.replica.goes_by(state)
@@ -143,6 +142,15 @@ class Closer:
             if not self._driver.machine.departure.is_under_way:
                 why = "end the `on_version`, `evaluate` or step hook that another thread is stuck in."
                 raise ending.uncommitted(self._parts.version, self._driver.committed, why)
+
+    def _final_checkpoint(self) -> tuple[int, int, Bytes | bytes]:
+        """Only the ledger can tell whether loading would destroy training that was undone."""
+        machine, file = self._driver.machine, self._driver.final_file
+        if machine.final and file is not None and not machine.may_be_undone:
+            return *machine.final, file
+        return ending.final_checkpoint(
+            self._parts.run, self._parts.version, machine.final, machine.may_be_undone
+        )
 
     def _close_at_exit(self) -> None:
         self._finalizer.cancel()

@@ -4,6 +4,7 @@ It has no thread, so messages are read only within the loop's calls, and by hook
 """
 
 import logging
+import os
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -148,6 +149,9 @@ class StagerLink:
         memory = ArenaView(connection.shared_fd).data
         self._device.share(memory)
         private = partial(private_view, connection.shared_fd)
+        self._driver.sees_keepers = all(
+            os.path.exists(run.keeper_lock(n)) for n in range(len(run.config.run.keepers))
+        )
         self._driver.connected(self._send, memory, self._device.pins, private)
         return True
 
