@@ -25,6 +25,7 @@ from headrace.core import int8, sums
 from headrace.core.hashing import usable_threads
 from headrace.trainer.threads import side_by_side
 
+ALIGNED_VALUES = 16  # PyTorch aligns a new tensor to 64 bytes
 VALUES_PER_THREAD = 1 << 20  # for fewer, starting a thread costs more than it saves
 COLD_BYTES = 16 << 20  # a vector of this size does not stay in the cache from one round to the next
 HOST = torch.device("cpu")
@@ -182,6 +183,22 @@ class Gradients:
         elif not self.is_narrow and not read_only:
             values = self._copy_of(mean)
         return _as_tensor(values)
+
+    def reader(self, mean: NDArray[Any], read_only: bool) -> Callable[[int], Tensor]:
+        """A function that makes one parameter's gradient as `install` would, unclipped, on any thread."""
+        flat = _as_tensor(self.values_in(mean)) if read_only and not self.is_narrow else None
+
+        def read(number: int) -> Tensor:
+            shape, strides, start = self._placings[number]
+            if flat is not None:
+                return self._fitted(number, flat.as_strided(shape, strides, start))
+            # It is aligned as it would be in a copy of the whole mean, since BLAS may round by alignment.
+            place, padding = self.padded(self.places[number]), start % ALIGNED_VALUES
+            room = torch.empty(padding + len(place), dtype=self.torch_dtype, device=HOST)
+            self._read(mean, place, room.numpy()[padding:])
+            return self._fitted(number, room.as_strided(shape, strides, padding))
+
+        return read
 
     def release_copy(self) -> None:
         """Free the room for a private copy. It is allocated again when it is next needed."""
