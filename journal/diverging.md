@@ -96,6 +96,21 @@ A test with that linear model found an older false alarm. If it learnt slowly, t
 From seed 5000: 89 of 99, and 39 of the 49, for 35. The false alarms are as before. In one run of the 99, the last good version was too late.
 Seven of the ten that are missed train by SGD, three of them with no change of rate. **Bug 860 stays open.**
 
+**What is left.** Of 14 misses in 480 runs with seeds under 800, five are likelihoods that SGD throws off in the first 64 versions, while the loss stays below its first value. In six the rate and the samples rise together, and in the other three the loss rises late or little.
+Each rule below was also put to 18 sound runs of a model with one weight, whose target leaps, or is reached from near 0 and then changes its sign.
+
+| | Found in 50 versions, of 117 | False alarms, of 227 | If begun trained | With one weight |
+|---|---|---|---|---|
+| (as it is) | 103 | 0 | 1 | 6 |
+| The samples explain a surge only by the root of their growth | 106 | 0 | 1 | 9 |
+| They explain no surge | 109 | 1 | 2 | 13 |
+| In the first 64 versions, weights are explained only up to 1 or their first size | 106 | 0 | 1 | 7 |
+| Weights that grow tenfold in those versions get the verdict | 108 | 0 | 1 | 9 |
+| There is no floor once the loss has fallen tenfold | 105 | 2 | 2 | 6 |
+
+Each adds false alarms, and none finds all, so none was taken. The six that are there already are a weight that passes through 0, which looks like a surge; a model's weights would all have to do that at once.
+We think that the rest needs another signal, such as the loss on replays alone, or the sign of the gradient's product with the weights. Neither was tried.
+
 At every eighth version a trainer reads 256 values of up to 32 tensors, and sends their root mean square with its gradient. That takes at most about 0.9 ms of processor time on a busy core, and has not run on a GPU.
 
 ## The share that is shed

@@ -15,6 +15,7 @@ from torch.optim import lr_scheduler as schedules
 from headrace import HeadraceError, ProgressLR, RunningNorm
 from headrace.core.measures import Measures, pool
 from headrace.core.records import Decision
+from headrace.storage import snapshot
 from headrace.trainer.loop.metrics import measures_of
 from headrace.trainer.optimizer.schedulers import parts_of
 from headrace.trainer.state.replica import TorchReplica
@@ -189,15 +190,14 @@ def test_a_schedule_goes_on_under_another_release_of_pytorch(make, order):
 
 
 def test_a_setting_that_pytorch_has_gained_since_a_checkpoint_comes_only_with_the_next_update():
-    def as_in_2_6(optimizer):
-        for group in optimizer.param_groups:
-            group.pop("decoupled_weight_decay", None)
-
-    (_, old), (optimizer, new) = build(schedule=as_in_2_6), build()
+    (_, old), (optimizer, new) = build(), build()
     built = optimizer.state_dict()["param_groups"]
     update(old, 1)
-    new.load(old.save())
-    assert new.digest() == old.digest() and "decoupled_weight_decay" not in optimizer.param_groups[0]
+    state = snapshot.loads(old.save(), old.state.tree())
+    for group in state["optimizer"]["param_groups"] + state["hyperparameters"]["in_force"]["groups"]:
+        group.pop("decoupled_weight_decay", None)  # as in 2.6
+    new.load(saved := snapshot.dumps(state))
+    assert bytes(new.save()) == bytes(saved)
     update(new, 2)
     assert optimizer.state_dict()["param_groups"] == built
 
