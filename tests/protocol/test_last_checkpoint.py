@@ -1,4 +1,4 @@
-"""A trainer that is behind at the close, and sees no keeper's directory, is left the last checkpoint (I16)."""
+"""A trainer that is behind at the close and sees no keeper's directory, is left the last checkpoint (I16)."""
 
 import pytest
 
