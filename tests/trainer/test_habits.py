@@ -17,7 +17,6 @@ from headrace.core.measures import Measures, pool
 from headrace.core.records import Decision
 from headrace.storage import snapshot
 from headrace.trainer.loop.metrics import measures_of
-from headrace.trainer.optimizer.schedulers import parts_of
 from headrace.trainer.state.replica import TorchReplica
 
 
@@ -164,7 +163,7 @@ def test_other_hyperparameters_take_effect_with_the_next_update(before, after):
 def as_in_another_release(make, optimizer):
     """PyTorch 2.6 saves `verbose`. Later ones save `_is_initial` instead."""
     scheduler, is_old = make(optimizer), torch.__version__ < "2.7"
-    for part in parts_of(scheduler):
+    for part in getattr(scheduler, "_schedulers", [scheduler]):
         if not is_old:
             vars(part).pop("_is_initial", None)
             part.verbose = False
