@@ -116,3 +116,10 @@ It is `patches/late-blocks-face-overflows.patch`, for 1233ecd2. The runs at e339
 
 One number explains most of the error: the exchange gets about 0.7 of a link's nominal speed. That was the better of two values tried on these rows. On the first visit's four calm rows, which had no part in the choice, it is off by -6%, -3%, -1% and +12%.
 `plan` itself is unchanged, since it takes a measured speed, and these caps are a tunnel's.
+
+## The third visit's questions, written before the machines were borrowed
+
+5. Calm fell from 0.94 to 0.97 on the first visit to 0.82 on the second. Was that the code or the machines? Only the two commits, in turn on the same machines, can say.
+6. On these links the lossy node was found late, and healthy ones were relieved. Namespaces show the first but not the second, and the model of links has no TCP. What do the transits of healthy, busy and lossy nodes look like here, and does a rule that weighs the load tell them apart?
+
+That needs 64 training machines of 2 cores, as on the second visit, three keepers and one simulation machine.

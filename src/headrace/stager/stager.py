@@ -336,6 +336,8 @@ class Stager(Receiver):
                 waiting=waiting,
                 arriving=tuple(view.slices_from.recent()) if waiting[1] else (),
                 transits=self._reducer.links.transits.slowest(version),
+                load=view.load.nbytes,
+                steps_down=view.steps_down,
             ),
             catch_up=CatchUpStatus(
                 log=self._log.newest_run,

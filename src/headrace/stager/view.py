@@ -23,6 +23,7 @@ from headrace.core.messages import Assignment, Hello, Lane
 from headrace.core.records import Phase
 from headrace.core.trace import Recorder
 from headrace.protocol.replica.session_events import RunFacts
+from headrace.protocol.round.transits import LinkLoad
 
 TICK_S = 0.1
 THREADS_FROM_BYTES = 512 << 10  # a smaller slice is sent or summed in less time than waking a thread takes
@@ -49,6 +50,8 @@ class View:
         self.clock = AwakeClock(host, 2 * TICK_S)
         self.slices_from = Arrivals(self.clock, 3 * TICK_S)
         self.catch_up_from = Arrivals(self.clock, 10 * TICK_S)  # long enough to span a lost packet or two
+        self.load = LinkLoad()
+        self.steps_down = 0  # see SumStatus
         self.event_buffer = EventBuffer(me)
         self._node_bytes, self._models = node_bytes, Models()
         self._divide_memory(self._models)
@@ -121,6 +124,10 @@ class View:
             # A stager sums and keeps a log even if it has no trainer.
             self._divide_memory(self._models._replace(vector_bytes=layout.model.nbytes))
         left_out, before = (assignment.round.suspected, assignment.round.relieved), self.assignment
+        if before and before.term != assignment.term:
+            self.steps_down = (
+                2 if self.me in before.round.sidelined else int(self.me in before.round.relieved)
+            )
         if layout.model and (
             moved or before is None or left_out != (before.round.suspected, before.round.relieved)
         ):

@@ -102,6 +102,8 @@ class SumStatus(Struct, array_like=True):
     waiting: tuple[int, list[int]] = field(default_factory=lambda: (0, []))
     arriving: tuple[int, ...] = ()  # while it is `waiting`: the peers whose slices are coming in all the same
     transits: tuple[tuple[int, Amount], ...] = ()  # the peers whose slices took longest in this round
+    load: Natural = 0  # bytes: see protocol/round/transits.py
+    steps_down: Natural = 0  # under the last leader: 1 if it was relieved, and 2 if it was sidelined too
 
 
 class CatchUpStatus(Struct, array_like=True):

@@ -245,6 +245,7 @@ class Coordinator:
         match event:
             case Reported(statuses):
                 self._rows.hear(statuses)
+                self.slow_nodes.inherit(statuses, self._membership.seen, now)
                 sealed = (s.stager for s in statuses if s.gradients.partials and s.version == self.version)
                 self.slow_nodes.note_sealed(sealed, now)
                 return self._step_round(event, now)

@@ -11,6 +11,8 @@ Each time that the debt reaches its limit, the stager goes down a step.
 A sidelined stager still sends its slices and is sent the mean. So it is seen to mend at no cost to the rest,
 and stays out for as long as it runs up debt. Whether it could own slices again shows only by trying. Each
 step lasts twice as long as the last time, so those trials grow ever rarer.
+
+None of this is on record. A new leader hears from each stager how far down the last one had put it.
 """
 
 import heapq
@@ -34,6 +36,7 @@ WAKING_ROUNDS = 2  # after a silence, in which slices that it held up are not he
 
 LATE_SLICES = "its slices are slow to arrive"
 SILENCES = "it keeps falling silent"
+SLOW_BEFORE = "the last leader found it slow"
 
 
 @dataclass(slots=True)
@@ -87,6 +90,7 @@ class SlowNodes:
         self._sealed_at: dict[int, float] = {}  # in the open round
         self._waited_s: dict[int, float] = {}  # by that round, for relieved stagers alone
         self._counted: set[float] = set()  # the transits that were last judged
+        self._inherited: set[int] = set()
         self._rounds, self._judged_at, self._decided_at = 0, now, now
 
     def why(self, stager: int) -> str | None:
@@ -113,8 +117,16 @@ class SlowNodes:
         """These have brought a whole attempt to a standstill, so they go down both steps at once."""
         for stager in stagers:
             self._records.setdefault(stager, _Record()).step_down(LATE_SLICES, True, round_s, now)
-        self._records = {stager: record for stager, record in self._records.items() if stager in members}
-        self._choose(len(members), now)
+        self._choose(members, now)
+
+    def inherit(self, statuses: list[Status], members: Collection[int], now: float) -> None:
+        """Each begins its step again. No round has been timed yet, so its own gradients give the measure."""
+        if slow := [s for s in statuses if s.sums.steps_down and s.stager not in self._inherited]:
+            for status in slow:
+                self._inherited.add(status.stager)
+                record = self._records.setdefault(status.stager, _Record())
+                record.step_down(SLOW_BEFORE, status.sums.steps_down > 1, 2 * status.gradients.compute_s, now)
+            self._choose(members, now)
 
     def is_due(self, round_s: float, now: float) -> bool:
         """Whether to judge a round that is still being summed. A delay of under half a round can wait."""
@@ -140,12 +152,12 @@ class SlowNodes:
         }
         debts_s = {stager: record.debt_s for stager, record in self._records.items()}
         compute_s = median_low([s.gradients.compute_s for s in statuses if s.gradients.compute_s] or [0.0])
-        late_s = delays_by_stager(reports, self.sidelined, debts_s, compute_s, self._counted)
+        loads = {status.stager: status.sums.load for status in statuses}
+        late_s = delays_by_stager(reports, loads, self.sidelined, debts_s, compute_s, self._counted)
         self._counted = {seconds for status in statuses for _, seconds in status.sums.transits}
         lost_s, waited_s, self._lost_s, self._waited_s = self._lost_s, self._waited_s, {}, {}
         for stager in late_s.keys() | lost_s.keys():
             self._records.setdefault(stager, _Record())
-        self._records = {stager: record for stager, record in self._records.items() if stager in members}
 
         limit_s, share = _limit_s(round_s), max(ALLOWANCE, 1 / max(1, len(members)))
         few = max(1, int(FEW * len(members)))
@@ -168,17 +180,17 @@ class SlowNodes:
                 why = SILENCES if stager in self._silent_in else LATE_SLICES
                 record.step_down(why, stager in self.relieved or is_held_up, round_s, now)
         before = self.relieved
-        self._choose(len(members), now)
+        self._choose(members, now)
         for stager in (before - self.relieved) & self._records.keys():  # so that one bad round ends its trial
             self._records[stager].debt_s = limit_s * MOST_AT_ONCE
         self._sealed_at = self._sealed_at if is_held_up else {}
         self._rounds, self._decided_at = self._rounds + 1, self._decided_at if is_held_up else now
         self._silent_in = {s: at for s, at in self._silent_in.items() if self._rounds - at <= WAKING_ROUNDS}
 
-    def _choose(self, members: int, now: float) -> None:
+    def _choose(self, members: Collection[int], now: float) -> None:
         """Slow means slower than most, so only a minority can be. The sidelined have the first claim."""
-        records = self._records
+        self._records = records = {s: record for s, record in self._records.items() if s in members}
         serving = [stager for stager, record in records.items() if now < record.relieved.until]
         serving.sort(key=lambda s: (now >= records[s].sidelined.until, -records[s].relieved.began_at))
-        self.relieved = set(serving[: (members - 1) // 2])
+        self.relieved = set(serving[: (len(members) - 1) // 2])
         self.sidelined = {stager for stager in self.relieved if now < records[stager].sidelined.until}

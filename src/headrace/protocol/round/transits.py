@@ -3,19 +3,25 @@
 A *transit* runs from when the sender queues a slice until the receiver has read its last byte. So it grows
 with a thin link, lost packets and a stopped process, and not with a late trainer or with a sum that waits for
 somebody else. Each stager times what it receives (`Transits`), and the leader compares (`delays_by_stager`).
+
+Where links are crowded, a transit also grows with the queue that it joins. So each stager counts its *load*
+too (`LinkLoad`), which tells a link that is busy from one that is slow.
 """
 
 import heapq
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Container, Mapping
 from operator import itemgetter
 from statistics import median_low
+from typing import Literal
 
 MOST_REPORTED = 3  # peers
 CLOCK_DRIFT = 2e-4  # the most that two nodes' clocks part by, in seconds a second
 LATE = 2.0  # times the usual transit
-# If even that takes this share of a gradient's time, all links have queues, and those differ by design.
-CROWDED_SHARE, LATE_IF_CROWDED = 0.25, 8.0
+# If even that takes this share of a gradient's time, all links have queues, and those grow with the load.
+CROWDED_SHARE = 0.25
+LATE_IF_CROWDED, LATE_IF_BUSY = 3.0, 8.0  # with the usual load; and with this much of it, or more:
+BUSY_LOAD = 1.5
 LEAST_SHARE = 0.05  # of a stager's longest transit, or jitter would bear witness for one bad peer
 
 Slowest = tuple[tuple[int, float], ...]  # peers, each with its longest transit
@@ -50,8 +56,31 @@ class Transits:
         return tuple(sorted(self._longest_s.items(), key=itemgetter(1))[-MOST_REPORTED:])
 
 
+class LinkLoad:
+    """The bytes of slices, updates and snapshots that a stager has moved lately."""
+
+    def __init__(self) -> None:
+        self._version, self._now, self._before = -1, Counter[str](), Counter[str]()
+
+    def note(self, way: Literal["in", "out"], nbytes: int, version: int) -> None:
+        if version != self._version:
+            self._version, self._now, self._before = version, Counter(), self._now
+        self._now[way] += nbytes
+
+    @property
+    def nbytes(self) -> int:
+        """The busier way's. The last round counts too, as its queues may still stand."""
+        return max(self._now["in"] + self._before["in"], self._now["out"] + self._before["out"])
+
+
+def _late_if_crowded(load: int, usual_load: int) -> float:
+    busyness = (load / usual_load - 1) / (BUSY_LOAD - 1) if usual_load else 1.0
+    return LATE_IF_CROWDED + (LATE_IF_BUSY - LATE_IF_CROWDED) * min(max(busyness, 0.0), 1.0)
+
+
 def delays_by_stager(
     reports: Mapping[int, Slowest],
+    loads: Mapping[int, int],
     known: Container[int],
     debts_s: Mapping[int, float],
     compute_s: float,
@@ -75,11 +104,12 @@ def delays_by_stager(
         return {}
     # Each stager's second slowest, which one bad peer does not change.
     usual_s = median_low(heapq.nlargest(2, peers.values())[-1] for peers in pairs.values())
-    limit_s = usual_s * (LATE_IF_CROWDED if usual_s > CROWDED_SHARE * compute_s else LATE)
+    is_crowded, usual_load = usual_s > CROWDED_SHARE * compute_s, median_low(loads.values())
+    limits_s = {s: usual_s * (_late_if_crowded(loads[s], usual_load) if is_crowded else LATE) for s in pairs}
     late = {}
     for stager, peers in pairs.items():
-        least_s = max(limit_s, LEAST_SHARE * max(peers.values()))
-        late[stager] = {peer for peer, seconds in peers.items() if seconds > least_s}
+        least_s = max(limits_s[stager], LEAST_SHARE * max(peers.values()))
+        late[stager] = {peer for peer, seconds in peers.items() if seconds > max(least_s, limits_s[peer])}
     guilt = {
         stager: (stager in known, len(peers), len(pairs[stager]) == 1, debts_s.get(stager, 0.0))
         for stager, peers in late.items()

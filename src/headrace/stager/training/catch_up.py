@@ -66,6 +66,7 @@ class UpdateLinks(Receiver):
         model = self._view.layout.model
         if self._fetch and isinstance(message, LoggedUpdate) and model and len(payload) == model.nbytes:
             self._view.catch_up_from.note(self._fetch[1])
+            self._view.load.note("in", len(payload), self._view.version)
             self._step(catch_up.UpdateFetched())
             self.add(message.decision, payload.view(model.dtype))
         else:
@@ -125,6 +126,7 @@ class DonorLinks(Receiver):
                 case donor.SendChunk(link, file, offset, data, start):
                     chunk = data[start : start + chunk_at(file.nbytes, offset)]
                     link.send(FileChunk(checksum(chunk), file, offset), chunk)
+                    view.load.note("out", len(chunk), view.version)
                 case donor.AnswerReader(link, message):
                     link.send(message)
                 case donor.DropReader(link):
@@ -153,6 +155,7 @@ class DonorLinks(Receiver):
             decision, vector, _ = entries[version]
             link.send(LoggedUpdate(checksum(vector), decision), vector)
             version, nbytes = version + 1, nbytes + vector.nbytes
+        self._view.load.note("out", nbytes, self._view.version)
         link.send(Unavailable())
 
 
@@ -221,6 +224,7 @@ class JoinerLinks(Receiver):
         assert self._fetch is not None
         self._data[self._filled : self._filled + len(chunk)] = chunk
         self._filled += len(chunk)
+        self._view.load.note("in", len(chunk), self._view.version)
         self._giver.step(donor.ArrivalGrew(self._filled))
         self._fetch.taken()
 

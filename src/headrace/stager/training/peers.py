@@ -47,6 +47,8 @@ class GradientLinks(Receiver):
         self._busy.add(peer)
         if isinstance(message, Slice):
             message = replace(message, sent_at=self._view.host.now())
+        if payload is not None:
+            self._view.load.note("out", payload.nbytes, self._view.version)
         self._current[peer].send(message, *(() if payload is None else (payload,)))
 
     def cancel(self, keep: Callable[[Message], bool]) -> None:
@@ -119,6 +121,7 @@ class GradientLinks(Receiver):
         peer = self._peers[link]
         if isinstance(message, Slice):
             self.transits.note_slice(peer, message.sent_at, self._view.version, self._view.host.now())
+            self._view.load.note("in", len(payload), self._view.version)
         if isinstance(message, Slice | WantSlices | Withdrawn):
             self._busy.add(peer)
             return self._on_message(peer, message, payload)
