@@ -169,7 +169,7 @@ class Broadcaster(Receiver):
                 answering = {status.stager: status for status in membership.answering(now)}
         silent, suspected = membership.silent(now), sorted(rounds.suspected)
         returning, relieved = rounds.returning(now), tuple(sorted(rounds.relieved))
-        sidelined = tuple(sorted(rounds.slow_nodes.sidelined))
+        steps_down = rounds.slow_nodes.steps_down()
         donors = Donors(answering, commit_log.pointer)
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
@@ -218,7 +218,7 @@ class Broadcaster(Receiver):
                 round=RoundOrders(
                     suspected=suspected,
                     relieved=relieved,
-                    sidelined=sidelined,
+                    steps_down=steps_down,
                     returning=tuple(filter(returning.__contains__, members)),
                     plan=rounds.plan_for(g),
                     cutoff=rounds.cutoff,

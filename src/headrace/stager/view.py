@@ -125,9 +125,7 @@ class View:
             self._divide_memory(self._models._replace(vector_bytes=layout.model.nbytes))
         left_out, before = (assignment.round.suspected, assignment.round.relieved), self.assignment
         if before and before.term != assignment.term:
-            self.steps_down = (
-                2 if self.me in before.round.sidelined else int(self.me in before.round.relieved)
-            )
+            self.steps_down = before.round.steps_down.get(self.me, 0)
         if layout.model and (
             moved or before is None or left_out != (before.round.suspected, before.round.relieved)
         ):

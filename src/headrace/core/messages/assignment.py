@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from headrace.core.bounds import Amount, Seconds
+from headrace.core.bounds import Amount, Natural, Seconds
 from headrace.core.eras import Past
 from headrace.core.messages.base import Message
 from headrace.core.messages.samples import Stocking
@@ -35,7 +35,7 @@ class RoundOrders(Struct, array_like=True):
     # For each orphan asked about: its gradient, and that one's version, 0 or FORGOTTEN.
     verdicts: dict[int, tuple[int, int]] = {}
     like_s: Seconds = 0.0  # how long the batches should take that are now picked from shortlists; 0 for any
-    sidelined: tuple[int, ...] = ()  # of the relieved. They only pass this on to the next leader.
+    steps_down: dict[int, Natural] = {}  # of slow members, who only pass it on to the next leader
 
 
 class VoteTerms(Struct, frozen=True, array_like=True):

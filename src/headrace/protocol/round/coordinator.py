@@ -35,7 +35,7 @@ from headrace.protocol.round.round import (
     RoundPhase,
 )
 from headrace.protocol.round.rows import Rows
-from headrace.protocol.round.slow_nodes import SlowNodes
+from headrace.protocol.round.slow_nodes import FEW, SlowNodes
 from headrace.protocol.round.stalls import earliest_stage, gaps_in, slow_ends
 from headrace.protocol.round.survey import Planned, Surveyed
 from headrace.protocol.round.times import RoundTimes
@@ -170,6 +170,9 @@ class Coordinator:
         self._rows = Rows(self.layout, self._status_of)
         self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
+        self._catching_up: set[int] = (
+            set()
+        )  # relieved for one round, as their links are full of the last mean
         self.decided_at = self._judge_at = now
         self.times = RoundTimes(now)
         self._quarantine = Quarantine(random)
@@ -434,7 +437,7 @@ class Coordinator:
         membership = self._membership
         lost_s = membership.patience_s + membership.heartbeat_s
         self.slow_nodes.note_silent(
-            membership.fallen_silent(now, membership.patience_s), len(membership.seen), lost_s
+            membership.fallen_silent(now, membership.patience_s), len(membership.seen), lost_s, now
         )
         if planned := self.round.planned:
             effects = self._fail_plan("frozen", now) if frozen else self._check_plan(planned, now)
@@ -484,12 +487,14 @@ class Coordinator:
         """The silent stagers that stay in the plan: all, once their part of the sum is done.
 
         Until then it waits for them as long as the round has already wasted. Where pauses come faster than a
-        sum can be made, giving up for each would never end the round.
+        sum can be made, giving up for each would never end the round. Nor does it give up before a slice
+        would be late, since on crowded links a healthy stager's answers stand in the same queues.
         """
         if not (planned := self.round.planned):
             return set()
         membership, longest_s = self._membership, self._config.run.lost_after_s / 2
-        silent, wasted_s = planned.needs & membership.silent(now), self.round.wasted_s
+        silent = planned.needs & membership.silent(now)
+        wasted_s = max(self.round.wasted_s, self.slow_nodes.queue_s)
         # I18: a pause after the sums does not begin them again, or frequent ones would end no round.
         if silent and self.round.phase is RoundPhase.SUMMING and planned.copies.can_do_without(silent):
             return silent
@@ -510,7 +515,7 @@ class Coordinator:
         membership, layout = self._membership, self._newer_layout()
         self._quarantined = self._quarantine.at(now, self.version, membership)
         suspected = membership.suspected(now) | self._quarantined
-        relieved = self.slow_nodes.relieved
+        relieved = self.slow_nodes.relieved | self._catching_up
         if layout is None and (suspected, relieved) == (self.suspected, self.relieved):
             return []
         self.layout, self.suspected, self.relieved = layout or self.layout, suspected, relieved
@@ -534,7 +539,10 @@ class Coordinator:
         self.times.note_cycle(now - self.decided_at)
         if is_due := self.is_pacing_due(now):
             self.times.pace_batches(self.statuses(), now)
-        self.decided_at = now
+        self.decided_at, membership = now, self._membership
+        is_crowded = self.slow_nodes.queue_s > membership.patience_s
+        are_few = len(self.suspected) <= max(1, FEW * len(membership.seen))
+        self._catching_up = self.suspected if is_crowded and are_few else set()
         self._open()
         effects: list[CoordinatorEffect] = [TraceMark("swapped", base=self.version - 1)]
         effects += [TracePhase(self.round.phase.name), *(self._judge_speeds(now) if is_due else ())]

@@ -21,7 +21,7 @@ from dataclasses import dataclass, field
 from statistics import median_low
 
 from headrace.core.messages import Status
-from headrace.protocol.round.transits import delays_by_stager
+from headrace.protocol.round.transits import LATE, Slowest, delays_by_stager
 
 ALLOWANCE = 0.03  # of the time. To be sidelined, one must also cost more than its share of the gradients.
 LEAST_LIMIT_S, LIMIT_ROUNDS = 0.2, 0.25
@@ -33,6 +33,7 @@ FEW = 1 / 8  # of the stagers. So many may be slow at once, and not excuse each 
 MOST_DOUBLINGS = 6
 FORGIVEN_AFTER = 4  # times the last term
 WAKING_ROUNDS = 2  # after a silence, in which slices that it held up are not held against anybody again
+HELD_UP = 3  # times a silence: a longer transit has another cause
 
 LATE_SLICES = "its slices are slow to arrive"
 SILENCES = "it keeps falling silent"
@@ -83,10 +84,12 @@ class SlowNodes:
     def __init__(self, now: float) -> None:
         self.relieved: set[int] = set()  # the sidelined among them
         self.sidelined: set[int] = set()
+        self.queue_s = 0.0  # how long a healthy link may hold a message up
         self._records: dict[int, _Record] = {}
         self._lost_s: dict[int, float] = {}  # to the silences that began in this round
         self._silent_in: dict[int, int] = {}  # by stager: the last round, while that is recent
-        self._silent: set[int] = set()
+        self._silences_s: dict[int, float] = {}  # the longest of each of those
+        self._silent: dict[int, float] = {}  # since when
         self._sealed_at: dict[int, float] = {}  # in the open round
         self._waited_s: dict[int, float] = {}  # by that round, for relieved stagers alone
         self._counted: set[float] = set()  # the transits that were last judged
@@ -97,12 +100,17 @@ class SlowNodes:
         """For people: why it owns nothing."""
         return self._records[stager].why if stager in self.relieved else None
 
-    def note_silent(self, silent: set[int], stagers: int, lost_s: float) -> None:
+    def steps_down(self) -> dict[int, int]:
+        return {stager: 1 + (stager in self.sidelined) for stager in sorted(self.relieved)}
+
+    def note_silent(self, silent: set[int], stagers: int, lost_s: float, now: float) -> None:
         """If many fall silent together, the fault is more likely a relay's, or the leader's own."""
-        if len(newly := silent - self._silent) <= max(1, stagers // 8):
+        if len(newly := silent - self._silent.keys()) <= max(1, stagers // 8):
             self._lost_s.update(dict.fromkeys(newly, lost_s))
-        self._silent = silent
-        self._silent_in.update(dict.fromkeys(silent, self._rounds))
+        self._silent = {stager: self._silent.get(stager, now - lost_s) for stager in silent}
+        for stager, since in self._silent.items():
+            self._silent_in[stager] = self._rounds
+            self._silences_s[stager] = max(now - since, self._silences_s.get(stager, 0.0))
 
     def note_sealed(self, stagers: Iterable[int], now: float) -> None:
         for stager in stagers:
@@ -147,9 +155,9 @@ class SlowNodes:
         """
         judged_before, self._judged_at = self._judged_at, now
         elapsed_s = now - judged_before
-        reports = {
-            status.stager: status.sums.transits for status in statuses if status.stager not in self._silent_in
-        }
+        reports = {status.stager: self._unexplained(status) for status in statuses}
+        # By the second slowest, which one bad peer does not change.
+        self.queue_s = LATE * median_low([own[-2:][0][1] for own in reports.values() if own] or [0.0])
         debts_s = {stager: record.debt_s for stager, record in self._records.items()}
         compute_s = median_low([s.gradients.compute_s for s in statuses if s.gradients.compute_s] or [0.0])
         loads = {status.stager: status.sums.load for status in statuses}
@@ -186,6 +194,16 @@ class SlowNodes:
         self._sealed_at = self._sealed_at if is_held_up else {}
         self._rounds, self._decided_at = self._rounds + 1, self._decided_at if is_held_up else now
         self._silent_in = {s: at for s, at in self._silent_in.items() if self._rounds - at <= WAKING_ROUNDS}
+        self._silences_s = {stager: self._silences_s[stager] for stager in self._silent_in}
+
+    def _unexplained(self, status: Status) -> Slowest:
+        """Its transits, less those that a silence of either end may have held up."""
+        silences_s = self._silences_s
+        return tuple(
+            (peer, seconds)
+            for peer, seconds in status.sums.transits
+            if seconds >= HELD_UP * max(silences_s.get(peer, 0.0), silences_s.get(status.stager, 0.0))
+        )
 
     def _choose(self, members: Collection[int], now: float) -> None:
         """Slow means slower than most, so only a minority can be. The sidelined have the first claim."""

@@ -19,7 +19,7 @@ MOST_REPORTED = 3  # peers
 CLOCK_DRIFT = 2e-4  # the most that two nodes' clocks part by, in seconds a second
 LATE = 2.0  # times the usual transit
 # If even that takes this share of a gradient's time, all links have queues, and those grow with the load.
-CROWDED_SHARE = 0.25
+CROWDED_SHARE = 0.1
 LATE_IF_CROWDED, LATE_IF_BUSY = 3.0, 8.0  # with the usual load; and with this much of it, or more:
 BUSY_LOAD = 1.5
 LEAST_SHARE = 0.05  # of a stager's longest transit, or jitter would bear witness for one bad peer
