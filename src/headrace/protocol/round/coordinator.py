@@ -458,8 +458,8 @@ class Coordinator:
             return []
         bystanders = self.relieved - planned.needs  # what these still lack holds nobody up
         statuses = [status for status in self.statuses() if status.stager not in bystanders]
-        if not gaps_in(planned.attempt, statuses):  # unless only they can make the second copy
-            statuses = self.statuses()
+        if planned.copies.has_whole and not gaps_in(planned.attempt, statuses):
+            statuses = self.statuses()  # only they can make the second copy
         is_stuck = self._waiting.is_stuck(
             planned, statuses, membership.patience_s + membership.heartbeat_s, now
         )

@@ -20,8 +20,7 @@ CLOCK_DRIFT = 2e-4  # the most that two nodes' clocks part by, in seconds a seco
 LATE = 2.0  # times the usual transit
 # If even that takes this share of a gradient's time, all links have queues, and those grow with the load.
 CROWDED_SHARE = 0.1
-LATE_IF_CROWDED, LATE_IF_BUSY = 3.0, 8.0  # with the usual load; and with this much of it, or more:
-BUSY_LOAD = 1.5
+BUSY_LOAD, LATE_IF_BUSY = 1.5, 8.0  # times the usual load, or more; and what is late then
 LEAST_SHARE = 0.05  # of a stager's longest transit, or jitter would bear witness for one bad peer
 
 Slowest = tuple[tuple[int, float], ...]  # peers, each with its longest transit
@@ -75,7 +74,7 @@ class LinkLoad:
 
 def _late_if_crowded(load: int, usual_load: int) -> float:
     busyness = (load / usual_load - 1) / (BUSY_LOAD - 1) if usual_load else 1.0
-    return LATE_IF_CROWDED + (LATE_IF_BUSY - LATE_IF_CROWDED) * min(max(busyness, 0.0), 1.0)
+    return LATE + (LATE_IF_BUSY - LATE) * min(max(busyness, 0.0), 1.0)
 
 
 def delays_by_stager(
