@@ -12,7 +12,7 @@ from tests.protocol.rig import status
 ROUND_S, WIDTH = 0.1, 4
 
 
-def rounds(stagers, transit_s, count):
+def rounds(stagers, transit_s, count, load=lambda me: 0):
     """Yields the verdicts after each round of a grid. `transit_s` takes both ends of a link, and those."""
     slow, members = SlowNodes(0.0), range(1, stagers + 1)
     for number in range(1, count + 1):
@@ -27,7 +27,7 @@ def rounds(stagers, transit_s, count):
                 ((peer, transit_s({peer, me}, slow) + 1e-9 * number) for peer in peers),
                 key=lambda each: each[1],
             )
-            statuses.append(status(me, transits=tuple(slowest[-3:])))
+            statuses.append(status(me, transits=tuple(slowest[-3:]), load=load(me)))
         slow.judge(statuses, members, ROUND_S, number * ROUND_S)
         yield slow
 
@@ -99,3 +99,25 @@ def test_a_restore_can_be_decided_with_no_stager_left():
     assert slow.relieved == {1}
     slow.judge([], (), ROUND_S, 11 * ROUND_S)
     assert slow.relieved == set()
+
+
+@pytest.mark.parametrize(("load", "relieved"), [(100, {1}), (140, set())])
+def test_on_crowded_links_only_a_greater_load_excuses_long_transits(load, relieved):
+    *_, slow = rounds(16, lambda ends, _: 2.0 if 1 in ends else 0.5, 3, lambda me: load if me == 1 else 100)
+    assert slow.relieved == relieved
+
+
+@pytest.mark.parametrize(("silent_s", "relieved"), [(0.001, {1}), (1.0, set())])
+def test_a_silence_excuses_only_the_transits_that_it_can_explain(silent_s, relieved):
+    for slow in rounds(16, lambda ends, _: 1.5 if 1 in ends else 0.002, 3):
+        slow.note_silent({1, 2, 3}, 16, silent_s, 0.0)  # so many at once run up no debt for that
+    assert slow.relieved == relieved
+
+
+def test_one_that_is_relieved_for_its_slices_is_not_sidelined_for_one_pause():
+    late_s = [0.2]
+    for slow in rounds(8, lambda ends, _: late_s[0] if 1 in ends else 0.002, 10):
+        slow.note_silent({1} if slow.relieved and late_s[0] > 0.1 else set(), 8, 0.4, 0.0)
+        late_s[0] = 0.002 if slow.relieved else 0.2
+        assert not slow.sidelined
+    assert slow.relieved == {1}

@@ -12,6 +12,7 @@ from tests.simulator.test_strikes import await_version
 from tests.simulator.world import World
 
 THIN = Case(8, 25e6, compute_s=1.0, gbit_s=1.6)
+CROWDED = Case(8, 25e6, compute_s=1.0, gbit_s=0.8)
 
 
 def test_connections_share_a_wire_evenly():
@@ -57,3 +58,32 @@ def test_a_node_that_pauses_once_its_part_is_summed_costs_no_second_attempt():
             assert (
                 site.posts[node.replace("node", "trainer")].program.driver.version == version.decision.version
             )
+
+
+def pause_while_summing(site, seconds):
+    """Returns the attempt that was under way, and the stager."""
+    await_version(site)
+    rounds = leader_of(site)._rounds
+    site.world.run(5, lambda: rounds.round.phase is RoundPhase.SUMMING)
+    site.world.after(seconds, grey.stop(site, "node-3"))
+    return rounds.round.planned.attempt, site.posts["stager-3"].program.view.me
+
+
+def test_a_silence_that_is_no_longer_than_the_links_queues_costs_no_second_attempt():
+    with capped(CROWDED) as (site, _):
+        attempt, stager = pause_while_summing(site, 0.6)
+        site.world.run(0.5)
+        assert stager in leader_of(site)._membership.silent(leader_of(site)._clock())
+        assert await_version(site).decision.attempt == attempt
+
+
+def test_a_node_that_missed_a_mean_owns_nothing_for_one_round():
+    with capped(CROWDED) as (site, _):
+        _, stager = pause_while_summing(site, 2)
+        rounds = leader_of(site)._rounds
+        await_version(site)
+        site.world.run(0.2)
+        assert (rounds.suspected, rounds.relieved) == (set(), {stager})
+        await_version(site)
+        site.world.run(0.2)
+        assert stager in rounds.routes.owners

@@ -4,6 +4,7 @@ from itertools import cycle
 
 import pytest
 
+from headrace.protocol.round.slow_nodes import SLOW_BEFORE
 from tests.simulator import grey
 from tests.simulator.grid import grid, watch
 from tests.simulator.test_cuts import mend_and_check
@@ -47,6 +48,20 @@ def test_a_slow_node_owns_nothing_until_it_has_mended(fault):
         site.world.run(20, lambda: not owning_nothing(site) and trainer.contributed_at > mended_at)
         assert not owning_nothing(site) and trainer.contributed_at > mended_at
         mend_and_check(site, 0)
+
+
+def test_a_new_leader_knows_who_is_slow_before_its_first_version():
+    with grid(8, compute_s=0.05) as site:
+        grey.thin_link(site, SLOW, 0.4)
+        site.world.run(3)
+        slow, term = site.posts["stager-3"].program.view.me, site.truth.pointer.term
+        assert leader_of(site)._rounds.sidelined() == {slow}
+        site.posts[f"keeper-{site.truth.pointer.keeper}"].process.exit()
+        site.world.run(10, lambda: site.truth.pointer.term > term)
+        known = len(site.truth.decided)
+        site.world.run(10, lambda: len(site.truth.decided) > known)
+        rounds = leader_of(site)._rounds
+        assert (rounds.sidelined(), rounds.slow_nodes.why(slow)) == ({slow}, SLOW_BEFORE)
 
 
 def test_a_node_that_is_a_little_slow_owns_nothing_and_still_counts():

@@ -1,13 +1,11 @@
 """For one round: whose gradients are worth planning for, and when to stop waiting. See waiting.py."""
 
 import statistics
-from collections import deque
 from collections.abc import Container
 from dataclasses import dataclass, field
 from itertools import chain
 from typing import NamedTuple
 
-from headrace.core.layout import Routes
 from headrace.core.messages import Announcement, Status
 from headrace.protocol.round.heavy import HeavyBatches
 from headrace.protocol.round.pacing import Extensions, LastChances, Lateness, Straggler
@@ -34,12 +32,10 @@ class RoundHistory:
     last_chances: LastChances = field(default_factory=LastChances)
     lateness: Lateness = field(default_factory=Lateness)
     timed_redo_s: float = 0.0
-    # From a round's close to its proposal. The lesser counts, so that one pause does not.
-    summings_s: deque[float] = field(default_factory=lambda: deque([0.0], maxlen=2))
 
-    def redo_s(self, routes: Routes) -> float:
-        """What summing again costs, once every slice is with its owner. No less than a sum's end does."""
-        return max(self.timed_redo_s or routes.model.nbytes / GUESSED_BYTES_PER_S, min(self.summings_s))
+    def redo_s(self, survey: Surveyed) -> float:
+        """What summing again costs, once every slice is with its owner."""
+        return self.timed_redo_s or survey.routes.model.nbytes / GUESSED_BYTES_PER_S
 
 
 class RoundDeadline:
@@ -89,7 +85,7 @@ class RoundDeadline:
     def end(self, survey: Surveyed, planned: Planned, now: float) -> None:
         history = self._history
         if planned.is_redo:  # one that met a pause must not make every later round wait
-            history.timed_redo_s = min(now - planned.at, 2 * history.redo_s(survey.routes))
+            history.timed_redo_s = min(now - planned.at, 2 * history.redo_s(survey))
         history.extensions.note_used(self._base, self._extended_s.keys(), now)
 
     def _estimate(self, survey: Surveyed, candidates: Candidates, now: float) -> None:
@@ -97,9 +93,7 @@ class RoundDeadline:
             [*chain.from_iterable(row.computes_s for row in survey.rows)] or [0.0]
         )
         # Leaving a straggler out means summing again, so waiting is cheaper for at least that long.
-        least_s = max(
-            self._least_grace_s, survey.answer_s, min(self._history.redo_s(survey.routes), self.compute_s)
-        )
+        least_s = max(self._least_grace_s, survey.answer_s, min(self._history.redo_s(survey), self.compute_s))
         self._grace_s = max(least_s, GRACE_SHARE * self.compute_s)
         self._missing_rounds = [status for row in survey.rows for status in row.missing_rounds]
         for gradients in (status.gradients for status in self._missing_rounds):
@@ -154,7 +148,7 @@ class RoundDeadline:
             return planned.partials.keys() - struck
         gain_s = self.compute_s * candidates.trainers_in(newcomers) / candidates.trainers_in(planned.partials)
         # Adding one wastes the sums made so far.
-        worth = planned.progress * self._history.redo_s(survey.routes) <= max(gain_s, self._least_grace_s)
+        worth = planned.progress * self._history.redo_s(survey) <= max(gain_s, self._least_grace_s)
         worth |= not struck.isdisjoint(planned.partials)  # they are wasted anyway
         worth |= not self._owed.isdisjoint(newcomers)  # I11: one that has just missed is added at any cost
         return planned.partials.keys() - struck | (newcomers if worth else set())
@@ -170,7 +164,7 @@ class RoundDeadline:
         # If most have slipped, nobody is late.
         usual_at = statistics.median_high([*comes_at.values(), *[now] * len(candidates.sealed)])
         ends_at = max(self._usual_due_at, usual_at) + self._spread_s
-        redone_at = now + (planned.progress * self._history.redo_s(survey.routes) if planned else 0.0)
+        redone_at = now + (planned.progress * self._history.redo_s(survey) if planned else 0.0)
         free_until = max(ends_at, redone_at)
         spared = self._owed.union(p for p, until in self._heavy.awaited_until.items() if now < until)
         late = {
@@ -223,7 +217,7 @@ class RoundDeadline:
             max(least_s, STEP_SHARE * self.compute_s, 1e-3),
             self.compute_s + now - self._first_at,
         )
-        redo_s = self._history.redo_s(survey.routes)
+        redo_s = self._history.redo_s(survey)
         if self._history.lateness.is_worth_waiting(stragglers, self.submitted, round_s, redo_s, step_s):
             return min(now + step_s / 2, latest_at)
         return now

@@ -186,7 +186,10 @@ class SlowNodes:
             record.is_holding_up = is_held_up and (record.is_holding_up or cost_s > 0)
             if record.debt_s >= limit_s and is_proven:
                 why = SILENCES if stager in self._silent_in else LATE_SLICES
-                record.step_down(why, stager in self.relieved or is_held_up, round_s, now)
+                is_one_pause = stager in lost_s and stager not in late_s and record.why != SILENCES
+                record.step_down(
+                    why, (stager in self.relieved and not is_one_pause) or is_held_up, round_s, now
+                )
         before = self.relieved
         self._choose(members, now)
         for stager in (before - self.relieved) & self._records.keys():  # so that one bad round ends its trial

@@ -9,6 +9,7 @@ The round (round.py) and the coordinator ask, and stay safe whatever the answers
 """
 
 import math
+from collections import deque
 
 from headrace.core.messages import Status
 from headrace.protocol.round.deadline import PlanChoice, RoundDeadline, RoundHistory
@@ -25,13 +26,14 @@ class Waiting:
     def __init__(self, least_grace_s: float) -> None:
         self._least_grace_s, self._history, self._stalls = least_grace_s, RoundHistory(), Stalls()
         self._gradients_seen: dict[int, int] = {}  # by stager, so that each is counted once
+        self._summings_s = deque([0.0], maxlen=2)  # the lesser counts, so that one pause does not
         self._closed_at = 0.0
 
     # What happens.
 
     def open(self, base: int) -> None:
         self._deadline = RoundDeadline(base, self._history, self._least_grace_s)
-        self._majority = Majority(min(self._history.summings_s))
+        self._majority = Majority(min(self._summings_s))
         self._stalls.note_decision()
 
     def hear(self, statuses: list[Status], planned: Planned | None) -> bool:
@@ -55,7 +57,7 @@ class Waiting:
 
     def note_proposal(self, survey: Surveyed, planned: Planned, now: float) -> None:
         self._gradients_seen = {s: count for s, count in self._gradients_seen.items() if s in survey.members}
-        self._history.summings_s.append(now - self._closed_at)
+        self._summings_s.append(now - self._closed_at)
         self._deadline.end(survey, planned, now)
 
     # What to do.
