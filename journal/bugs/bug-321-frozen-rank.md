@@ -13,9 +13,19 @@ Code that could sleep says so with `may_sleep`, and is excused only its waits fo
 **It came back.** An outside check (seed 38) stopped a rank for 7.5 s, 3 ms into a step's first put, and the audit failed the run. There a rank counts its neighbours in `/proc/net/unix`, which had been marked `may_sleep`.
 That is most of a small put's time, and the kernel only computes in it. The mark is gone, in Python and C. The test has inotify send SIGSTOP as the file is opened.
 
-**What is left.** A freeze that lands in such code (opening, connecting to a feeder, converting a foreign argument) is in doubt, and still counts against the rank. A handler of the simulation's that sleeps inside a copy, or a minor fault that the kernel holds up for over 50 ms, passes for a freeze.
+**The rest.** A freeze in opening, closing or offering the ring still counted against the rank. Only the last of these was built.
+
+| Option | Why, or why not |
+|---|---|
+| Take the mark off calls that should not block | The audit would excuse them if they ever did, and opening really can sleep. |
+| Look for a SIGCONT | It gives no length, so a short stop would excuse a long sleep. It misses cgroups and paused machines. |
+| Read the files on a thread, and nap meanwhile | The rank would wait for that thread's core, which nothing excuses. |
+| **A witness:** a thread that naps while such code runs | A sleep stops one thread, and a freeze both, so it gives the length. The call never waits for it, and it ends within 10 ms. A put beside a feeder starts none. |
+
+**What is left.** A foreign argument's code and `madvise` may keep Python's interpreter as they sleep, which would stop the witness too. A freeze there is in doubt, and still counts against the rank.
+So does one where no thread can be started. A witness that gets no core for over 50 ms while the call sleeps passes for frozen. A handler of the simulation's that sleeps inside a copy, or a minor fault that the kernel holds up for over 50 ms, passes for a freeze.
 
 **Cost.** A rank that shares its core now copies for 400 ms of its own time, so under overload its raw block is longer. Three counts are read once a millisecond during a call, where one was read at its ends. `excused_ms` in the ring and the ledger now includes freezes.
 
-**Test.** In `tests/producer/test_stopwatch.py`: `test_a_rank_that_is_frozen_in_a_put_drops_nothing_and_passes_the_audit`, `test_a_freeze_is_excused_and_a_sleep_is_not` and `test_a_call_that_sleeps_fails_the_audit`.
+**Test.** In `tests/producer/test_stopwatch.py`: `test_a_rank_that_is_frozen_in_a_put_drops_nothing_and_passes_the_audit`, `test_a_freeze_is_excused_and_a_sleep_is_not` and `test_a_call_that_sleeps_fails_the_audit`; for the witness, `test_a_freeze_is_excused_where_the_call_could_have_slept_too` and `test_a_freeze_does_not_excuse_the_sleep_that_it_falls_in`.
 The observer requires a clean audit again, and the documents' examples must use every sample.

@@ -1,5 +1,6 @@
 """Freezes and waits for a core are excused, and nothing else is."""
 
+import fcntl
 import math
 import mmap
 import os
@@ -182,6 +183,12 @@ def finished(world):
     return [said for said in map(str, ledger.audit()) if "blocked" in said], ledger.max_block_ms()
 
 
+def keep_frozen(world, rank):
+    world.until(lambda: Path(f"/proc/{rank.pid}/stat").read_text().split()[2] == "T")
+    world.run_for(0.7)
+    rank.send_signal(signal.SIGCONT)
+
+
 # It stops when the copy reaches a page that cannot be read, so always inside the put, and inside C too.
 FROZEN_RANK = """
 import ctypes, mmap, os, signal, sys, numpy as np
@@ -225,12 +232,64 @@ assert not receipt.dropped, receipt
 def test_a_rank_that_is_frozen_in_a_put_drops_nothing_and_passes_the_audit(world, program):
     world.feeder()
     rank = world.spawn_rank(program)
-    world.until(lambda: Path(f"/proc/{rank.pid}/stat").read_text().split()[2] == "T")
-    world.run_for(0.7)
-    rank.send_signal(signal.SIGCONT)
+    keep_frozen(world, rank)
     world.until(lambda: rank.poll() is not None)
     complaints, raw_ms = finished(world)
     assert (rank.returncode, complaints) == (0, []) and raw_ms > 700
+
+
+# The kernel stops it at an event on a descriptor, so always inside the call, and inside C too.
+STOPPING = """
+import ctypes, fcntl, os, signal, socket, sys, numpy as np
+from headrace.core.run import Run
+from headrace.ring.handover import list_signs, socket_address
+run, libc, IN_OPEN, IN_ONESHOT = Run.open(sys.argv[1]), ctypes.CDLL(None), 0x20, 1 << 31
+
+def stop_at_news_of(descriptor):
+    fcntl.fcntl(descriptor, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGSTOP)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
+
+if WHERE == "opening":
+    stop_at_news_of(watch := libc.inotify_init())
+    libc.inotify_add_watch(watch, bytes(run.directory / "run.toml"), IN_OPEN | IN_ONESHOT)
+out = Producer(sys.argv[1], node="node")
+if WHERE == "offering":  # to a feeder that never accepts
+    (feeder := socket.socket(socket.AF_UNIX)).bind(socket_address(run, "node"))
+    feeder.listen()
+    stop_at_news_of(feeder)
+out.put(0, x=np.ones(4))
+if WHERE == "closing":  # as it breaks its sign's pipe
+    while not (signs := list_signs(run, "node", 60)[0]):
+        pass
+    stop_at_news_of(os.open(f"/proc/self/fd/{signs.pop().split('-')[2]}", os.O_RDONLY))
+out.close()
+"""
+
+
+@each_client
+@pytest.mark.parametrize("where", ["opening", "offering", "closing"])
+def test_a_freeze_is_excused_where_the_call_could_have_slept_too(make_world, where):
+    world = make_world("[simulation]\ndeadline_ms = 30")  # for which a close looks for its feeder
+    rank = world.spawn_rank(f"WHERE = {where!r}" + STOPPING)
+    freeze(world, rank)
+    world.until(lambda: rank.poll() is not None)
+    assert (rank.returncode, read_overruns(world.directory)) == (0, [])
+
+
+@each_client
+def test_a_freeze_does_not_excuse_the_sleep_that_it_falls_in(world):
+    """A lease on run.toml holds up whoever opens it, as a slow file system would."""
+    with (world.directory / "run.toml").open("r+") as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # which is ignored
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        rank = world.spawn_rank("import sys\nProducer(sys.argv[1], node='node').close()")
+        world.until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        rank.send_signal(signal.SIGSTOP)
+        freeze(world, rank)
+        world.run_for(1.5)
+    world.until(lambda: rank.poll() is not None)
+    assert (rank.returncode, len(read_overruns(world.directory))) == (0, 1)
 
 
 TRAPPING_RANK = """

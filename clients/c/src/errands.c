@@ -60,6 +60,18 @@ static void *carry_out(void *argument) {
     return NULL;
 }
 
+bool hr_start_thread(void *(*work)(void *), void *argument) {
+    pthread_t thread;
+    sigset_t all, before;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before); /* the simulation's signals are for its own threads */
+    bool has_thread =
+        hr_address_space_left() >= LEAST_ADDRESS_BYTES && !pthread_create(&thread, NULL, work, argument);
+    pthread_sigmask(SIG_SETMASK, &before, NULL);
+    if (has_thread) pthread_detach(thread);
+    return has_thread;
+}
+
 static Errand *start(const char *directory, const char *name, const char *line) {
     Errand *errand = calloc(1, sizeof *errand + strlen(line) + 1);
     if (!errand || snprintf(errand->path, PATH_MAX, "%s/logs/%s", directory, name) >= PATH_MAX)
@@ -68,15 +80,7 @@ static Errand *start(const char *directory, const char *name, const char *line) 
     strcpy(errand->line, line);
     errand->owners = 2;
     unfinished++;
-    pthread_t thread;
-    sigset_t all, before;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before); /* the simulation's signals are for its own threads */
-    bool has_thread =
-        hr_address_space_left() >= LEAST_ADDRESS_BYTES && !pthread_create(&thread, NULL, carry_out, errand);
-    pthread_sigmask(SIG_SETMASK, &before, NULL);
-    if (has_thread) pthread_detach(thread);
-    else carry_out(errand);
+    if (!hr_start_thread(carry_out, errand)) carry_out(errand);
     return errand;
 }
 

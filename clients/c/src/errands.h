@@ -17,3 +17,6 @@ void hr_release_errand(Errand *errand);
 void hr_await_errands(double most_s);
 void hr_await_errands_at_exit(void);
 void hr_forget_errands(void); /* in the child of a fork, which has none of their threads */
+
+/* One that is detached, and takes no signal. False if there is no room for it. */
+bool hr_start_thread(void *(*work)(void *), void *argument);

@@ -202,9 +202,12 @@ Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings
 
 bool hr_ring_doorbell(Handover *handover) {
     if (send_byte(handover)) return true;
-    hr_may_sleep(true); /* it should not, but then the audit must see it */
+    if (handover->file < 0) return false; /* it has hung up */
+    bool was = hr_may_sleep(true); /* it should not, but then the audit must see it */
     close_descriptor(&handover->socket);
-    return handover->file >= 0 && offer(handover);
+    bool is_offered = offer(handover);
+    hr_may_sleep(was);
+    return is_offered;
 }
 
 static const char *name_notes(char name[static 64], const Settings *settings, const char *suffix) {

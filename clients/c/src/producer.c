@@ -11,6 +11,7 @@
 #include "rank.h"
 #include "status.h"
 #include "whole.h"
+#include "witness.h"
 
 #ifndef MADV_POPULATE_WRITE
 #define MADV_POPULATE_WRITE 23 /* Linux 5.14 and later */
@@ -47,6 +48,7 @@ static void disown_in_child(void) {
         hr_hang_up(&out->handover);
     }
     hr_forget_errands();
+    hr_forget_witness();
     unlock();
 }
 
@@ -172,7 +174,6 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
                                          int64_t rank, const char *node) {
     Stopwatch stopwatch = {0};
     hr_start(&stopwatch);
-    hr_may_sleep(true); /* it reads files */
     if (!opened) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give the address of a `headrace *`, not NULL.");
     *opened = NULL;
     if (abi != HEADRACE_ABI)
@@ -181,12 +182,14 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
                        "runs with %d.",
                        abi, HEADRACE_ABI);
     pthread_once(&fork_watch, watch_forks);
-    unmap_closed_rings();
     headrace *out = calloc(1, sizeof *out);
     if (!out) return hr_no_memory();
+    hr_may_sleep(true); /* it reads files */
+    unmap_closed_rings();
     out->rank.stopwatch = stopwatch;
     headrace_status status = start(out, run, member, rank, node);
     if (status) {
+        hr_may_sleep(false);
         destroy(out);
         return status;
     }
@@ -199,6 +202,7 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
         hr_leave_note(settings, out->rank.writer.incarnation);
     hr_read_notes(&out->rank.share, settings);
     hr_await_errands(ERRAND_S);
+    hr_may_sleep(false);
     spend(&out->rank);
     return HEADRACE_OK;
 }
@@ -265,6 +269,7 @@ headrace_status headrace_put_at(headrace *out, int64_t step, const char *kind, c
     if (idle.bytes) {
         hr_may_sleep(true);
         madvise(out->rank.writer.ring->data + idle.offset, (size_t)idle.bytes, MADV_REMOVE);
+        hr_may_sleep(false);
     }
     spend(&out->rank);
     return HEADRACE_OK;
@@ -304,16 +309,16 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
         if (has_feeder && out->rank.settings.ranks_per_member) hr_leave_bytes(&out->rank.settings, &out->handover);
         hr_await_errands(MIN(ERRAND_S, last_wait_at - now_s()));
     }
-    while (!(out->has_feeder = hr_ring_doorbell(&out->handover)) && now_s() < give_up_at) {
-        hr_may_sleep(false); /* so short a nap is never taken for a freeze */
+    hr_may_sleep(false); /* so short a nap is never taken for a freeze */
+    while (!(out->has_feeder = hr_ring_doorbell(&out->handover)) && now_s() < give_up_at)
         nanosleep(&(struct timespec){.tv_nsec = (long)(RETRY_S * 1e9)}, NULL);
-    }
     spend(&out->rank);
     hr_may_sleep(true);
     /* The memory stays mapped until a later open: unmapping gigabytes would break the deadline.
      * The feeder empties it. */
     out->refusal = "This producer is closed: put before closing it, or open a new one.";
     hr_hang_up(&out->handover);
+    hr_may_sleep(false);
     spend(&out->rank);
     note_overrun(&out->rank);
     out->is_closed = true;

@@ -6,10 +6,10 @@
 #include <unistd.h>
 
 #include "common.h"
+#include "witness.h"
 
 #define MOST_READINGS 3
 #define BRIEF_S 1e-3
-#define GRACE_S 0.05
 #define UNKNOWN (-1.0) /* not NaN: to compare that kills a simulation that traps invalid operations */
 
 typedef struct {
@@ -21,6 +21,7 @@ static _Thread_local struct {
     Reading last;
     double judged_to, excused_s;
     bool may_sleep;
+    double witnessed_s; /* `hr_frozen_s`, as far as it has been judged */
 } thread;
 
 /* Of this thread, since it began. */
@@ -57,15 +58,19 @@ static double look(void) {
     double elapsed_s = now - thread.judged_to, in_doubt_s = thread.judged_to - before.at;
     double waits_s = before.waited_s < 0 ? 0 : MAX(0, after->waited_s - before.waited_s);
     double excused_s = MAX(0, waits_s - in_doubt_s);
-    if (!thread.may_sleep && after->faults == before.faults)
-        excused_s += MAX(0, elapsed_s - waits_s - (after->worked_s - before.worked_s) - GRACE_S);
+    double frozen_s = MAX(0, elapsed_s - waits_s - (after->worked_s - before.worked_s) - GRACE_S);
+    if (thread.may_sleep) {
+        double earlier_s = thread.witnessed_s;
+        thread.witnessed_s = hr_frozen_s();
+        frozen_s = MIN(frozen_s, thread.witnessed_s - earlier_s);
+    }
+    if (after->faults == before.faults) excused_s += frozen_s;
     thread.excused_s += MIN(excused_s, elapsed_s);
     return thread.judged_to = now;
 }
 
 double hr_start(Stopwatch *watch) {
     *watch = (Stopwatch){thread.judged_to = now_s(), thread.excused_s};
-    thread.may_sleep = false;
     if (watch->since - thread.last.at <= BRIEF_S) return watch->since;
     read_counts(watch->since);
     /* A wait that began before this reading is in no difference of two. But a reading is no work. */
@@ -82,16 +87,18 @@ double hr_own_now_s(void) {
     return now - thread.excused_s;
 }
 
-void hr_may_sleep(bool may) {
-    if (may != thread.may_sleep) look();
-    thread.may_sleep = may;
+bool hr_may_sleep(bool may) {
+    if (may == thread.may_sleep) return may;
+    look();
+    if ((thread.may_sleep = may)) thread.witnessed_s = hr_begin_witness();
+    else hr_end_witness();
+    return !may;
 }
 
 double hr_lap(Stopwatch *watch, double *excused_s) {
     double now = look(), lap_excused_s = thread.excused_s - watch->excused_s;
     double own_s = MAX(0, now - watch->since - lap_excused_s);
     *watch = (Stopwatch){now, thread.excused_s};
-    thread.may_sleep = false;
     *excused_s += lap_excused_s;
     return own_s;
 }

@@ -14,8 +14,9 @@ double hr_start(Stopwatch *watch);
 /* For deadlines within one call: a clock that stands still while the thread is excused. */
 double hr_own_now_s(void);
 
-/* While the call may sleep, no time is taken for a freeze. That holds to the end of the lap. */
-void hr_may_sleep(bool may);
+/* While the call may sleep, only what witness.h bears out is taken for a freeze. Set it back before the
+ * call ends. Returns what it was. */
+bool hr_may_sleep(bool may);
 
 /* Returns our own seconds since the start or the last lap, and adds the rest to `excused_s`. */
 double hr_lap(Stopwatch *watch, double *excused_s);

@@ -5,14 +5,16 @@ import resource
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from itertools import accumulate
 from random import Random
 
+from headrace.producer.witness import GRACE_S, Witness
+
 BRIEF_S = 1e-3
 MOST_READINGS = 3
-GRACE_S = 0.05  # longer than the naps that a call takes unasked, as for a lock in the kernel
 
 MARGIN = 1.25  # on a need that must be met in full
 PUT_S = 20e-6  # about what a put takes that copies nothing, until that has been measured. It cannot be cut.
@@ -36,7 +38,7 @@ class Stopwatch:
 
     The kernel counts the waits. It does not tell a freeze from a sleep, so we go by what the call was doing.
     Most of a put only computes. If time passes there in which the process did not run, wait for a core or
-    read a page from a disk, it was frozen. Whatever could sleep must call `may_sleep` first.
+    read a page from a disk, it was frozen. Whatever could sleep must be `watched`, or call `may_sleep`.
 
     The counts take system calls, so they are read about once a millisecond. Whatever is in doubt is not
     excused: the time since the last reading, and the first GRACE_S of each freeze.
@@ -53,7 +55,8 @@ class Stopwatch:
         self.since = self._read_at = self._judged_to = -math.inf
         self._waited_s, self._worked_s, self._faults, self._thread = math.nan, 0.0, 0, 0
         self._excused_s = 0.0  # in this lap
-        self._may_sleep = False
+        self._may_sleep = self._is_watched = False
+        self._witness = Witness()
 
     def start(self) -> float:
         self.since = self._judged_to = self._now()
@@ -73,8 +76,24 @@ class Stopwatch:
             now = self._judge(now)
         return now - self._excused_s
 
+    @contextmanager
+    def watched(self) -> Iterator[None]:
+        """For calls on files and sockets. Only what the witness bears out is taken for a freeze."""
+        self.own_now()
+        try:
+            self._is_watched = True
+            self._witness.begin()
+            yield
+            self.own_now()
+        finally:
+            self._is_watched = False
+            self._witness.end()
+
     def may_sleep(self, may: bool = True) -> None:
-        """While the call may sleep, no time is taken for a freeze. That holds to the end of the lap."""
+        """For code that could keep the interpreter as it sleeps, and so would stop a witness too.
+
+        No time is taken for a freeze, up to the end of the lap.
+        """
         if self._work and may != self._may_sleep:
             self.own_now()
             self._may_sleep = may
@@ -103,8 +122,11 @@ class Stopwatch:
         # To compare a NaN would kill a simulation that traps invalid operations.
         waits_s = 0.0 if math.isnan(waits_s) else max(0.0, waits_s)
         excused_s = max(0.0, waits_s - in_doubt_s)
+        frozen_s = max(0.0, elapsed_s - waits_s - (self._worked_s - worked_s) - GRACE_S)
+        if self._is_watched:
+            frozen_s = min(frozen_s, self._witness.take_frozen_s())
         if self._work and not self._may_sleep and self._faults == faults:
-            excused_s += max(0.0, elapsed_s - waits_s - (self._worked_s - worked_s) - GRACE_S)
+            excused_s += frozen_s
         self._excused_s += min(excused_s, elapsed_s)
         return now
 

@@ -21,8 +21,12 @@ LEAST_ADDRESS_BYTES = 1 << 30
 _threads: list["weakref.ref[threading.Thread]"] = []
 
 
+def has_room_for_thread() -> bool:
+    return (left := address_space_left()) is None or left >= LEAST_ADDRESS_BYTES
+
+
 def start_errand(work: Callable[[], object]) -> None:
-    if (left := address_space_left()) is not None and left < LEAST_ADDRESS_BYTES:
+    if not has_room_for_thread():
         work()
         return
     thread = threading.Thread(target=work, name="headrace-note", daemon=True)

@@ -103,9 +103,15 @@ class Producer:
         node: str | None = None,
         member: int | None = None,
     ) -> None:
-        self._stopwatch = stopwatch = Stopwatch(time.monotonic, core_waits_s, work_done)
-        stopwatch.start()
-        stopwatch.may_sleep()  # it reads files
+        self._stopwatch = Stopwatch(time.monotonic, core_waits_s, work_done)
+        self._stopwatch.start()
+        with self._stopwatch.watched():
+            self._open(run, rank, node, member)
+        self._rank.spend()
+
+    def _open(
+        self, run: str | os.PathLike[str] | None, rank: int | None, node: str | None, member: int | None
+    ) -> None:
         require_ordering()
         opened = Run.for_rank(run)
         rank = (_number_in(*RANK_VARIABLES) or 0) if rank is None else operator.index(rank)
@@ -145,7 +151,7 @@ class Producer:
         share = RingShare(opened, node, doorbell, geometry.attached_at)
         # Not SystemRandom: each of its draws lets go of the interpreter, and a step may make thousands.
         self._rank = Rank(
-            opened.config, rank, self._memory, geometry, stopwatch, Random(), remind, share.most_bytes
+            opened.config, rank, self._memory, geometry, self._stopwatch, Random(), remind, share.most_bytes
         )
         self._rank.writer.note_time(OPENED_NS, time.monotonic())
         self._rank.writer.note_start(start)
@@ -161,7 +167,6 @@ class Producer:
         if is_member and doorbell.is_connected:
             start_errand(share.read_notes)
         await_errands()
-        self._rank.spend()
 
     @property
     def rank(self) -> int:
@@ -286,7 +291,7 @@ class Producer:
 
     def _after_put(self) -> float:
         if (puts := self._rank.budget.puts + 1) < RINGING_PUTS or not puts % RINGING_PUTS:
-            self._doorbell.ring(self._stopwatch.may_sleep)
+            self._doorbell.ring(self._stopwatch.watched)
         writer = self._rank.writer
         self._footprint.note(
             self._rank.step or 0, writer.extents.top, self._stopwatch.since, writer.warmed_bytes
@@ -337,21 +342,20 @@ class Producer:
             give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
             last_wait_at = began + LAST_ANSWER_S - self._rank.budget.spent_s
             answer_by = min(began + ANSWER_S, last_wait_at)
-            has_feeder = self._doorbell.ring(self._stopwatch.may_sleep)
-            self._stopwatch.may_sleep()
-            # The note comes before the last offer, so that a feeder that starts now gets one or the other.
-            if not self._doorbell.is_answered(answer_by) and not writer.refused:
-                start_errand(partial(self._leave_ending, writer.last_words))
-                if has_feeder and self._leave_bytes:
-                    start_errand(partial(self._leave_bytes, self._doorbell.resident_bytes))
-                await_errands(min(ERRAND_S, last_wait_at - time.monotonic()))
-            while not self._doorbell.ring(self._stopwatch.may_sleep) and time.monotonic() < give_up_at:
-                self._stopwatch.may_sleep(False)  # so short a nap is never taken for a freeze
-                time.sleep(RETRY_S)
+            with self._stopwatch.watched():
+                has_feeder = self._doorbell.ring()
+                # The note comes before the last offer, so a feeder that starts now gets one or the other.
+                if not self._doorbell.is_answered(answer_by) and not writer.refused:
+                    start_errand(partial(self._leave_ending, writer.last_words))
+                    if has_feeder and self._leave_bytes:
+                        start_errand(partial(self._leave_bytes, self._doorbell.resident_bytes))
+                    await_errands(min(ERRAND_S, last_wait_at - time.monotonic()))
+            while not self._doorbell.ring(self._stopwatch.watched) and time.monotonic() < give_up_at:
+                time.sleep(RETRY_S)  # so short a nap is never taken for a freeze
             self._rank.spend()
-            self._stopwatch.may_sleep()
             # The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it.
-            self._disown("This Producer is closed: put before closing it, or open a new one.")
+            with self._stopwatch.watched():
+                self._disown("This Producer is closed: put before closing it, or open a new one.")
             self._rank.spend()
             step, unexcused_us = writer.longest_unexcused
             if unexcused_us > LIMIT_US:

@@ -97,16 +97,18 @@ class Doorbell:
     def resident_bytes(self) -> int:
         return 512 * os.fstat(self._file.fileno()).st_blocks
 
-    def ring(self, may_sleep: Callable[[], None] = lambda: None) -> bool:
+    def ring(
+        self, watched: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext
+    ) -> bool:
         """Wake the feeder, first offering it the ring if none has it. Returns whether one has it now.
 
-        It calls `may_sleep` before it does more than send a byte, so that the audit would see it block.
+        Whatever is more than sending a byte is `watched`, so that the audit would see it block.
         """
         if self._send_byte():
             return True
-        may_sleep()
-        self._hang_up()
-        return not self._file.closed and self._offer()
+        with watched():
+            self._hang_up()
+            return not self._file.closed and self._offer()
 
     def is_answered(self, give_up_at: float) -> bool:
         """Whether a feeder has looked at the ring since this call began. It is the one call that waits.
