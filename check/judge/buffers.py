@@ -1,7 +1,7 @@
-"""`buffer_full` needs a buffer at its stated limit, and a fault elsewhere costs a live stager nothing.
+"""A stager sheds only from a buffer at its stated limit, and a fault elsewhere costs it nothing.
 
-One limit is `unseen_mb`. The other, under overload and with `stock = "steps"`, is a few steps'
-worth of training, and a thinning to it leaves enough to train on until the next step.
+For `buffer_full` that is `unseen_mb`. For `thinned`, under overload and with `stock = "steps"`, it is a few
+steps' worth of training, and a thinning to it leaves enough to train on until the next step.
 
 The ledger gives a drop no time, so we take the times when the count rose in `status`. At each, the *stock*
 is worked out from the records: what had reached a stager, less what trainers had taken and what had
@@ -18,6 +18,7 @@ from check.clients.data import GIANT_KB
 from check.judge.evidence import NEVER, Evidence, samples_of
 from check.records import Event
 
+SHED = ("buffer_full", "thinned")
 FULL = 0.7  # a stager's fill, as last seen. Its samples come in blocks, and are being drawn meanwhile.
 REPORTED_WITHIN_S = 3.0
 LEAST_PERIOD_S = 2.0  # for which a stock is held, however short the steps are
@@ -32,15 +33,16 @@ class Rise(NamedTuple):
     since: float
     until: float
     samples: int
+    has_buffer_full: bool
 
 
 def judge(ev: Evidence) -> None:
-    if not any(fate.reason == "buffer_full" for fate in ev.fates.values()):
+    if not any(fate.reason in SHED for fate in ev.fates.values()):
         return
     stock, excusable, at_limit = Stock(ev), 0, -NEVER
     unread = any(began < e["t"] < ended for began, ended in _drains(ev) for e in ev.events["fault"])
-    shown = any(e["samples"]["dropped"].get("buffer_full") for e in ev.events["status"] if e["live"])
-    ev.check("D13", shown or unread, "samples were dropped as buffer_full, and status never showed any")
+    shown = any(_shed_in(e) for e in ev.events["status"] if e["live"])
+    ev.check("D13", shown or unread, "stagers shed samples, and status never showed any")
     for rise in stock.rises:
         if not (complaint := _complaint(ev, stock, rise)):
             excusable, at_limit = OUTSTANDING * sum(batch for *_, batch in ev.mix["trainers"]), rise.until
@@ -49,8 +51,12 @@ def judge(ev: Evidence) -> None:
         ev.check(
             "D13",
             not complaint,
-            f"{rise.samples} samples were dropped as buffer_full at {rise.until:.1f}, {complaint}",
+            f"{rise.samples} samples were shed by stagers at {rise.until:.1f}, {complaint}",
         )
+
+
+def _shed_in(status: Event) -> int:
+    return sum(status["samples"]["dropped"].get(reason, 0) for reason in SHED)
 
 
 def _drains(ev: Evidence) -> Iterator[tuple[float, float]]:
@@ -65,7 +71,7 @@ class Stock:
         arrivals, departures = [], []
         for key, fate in ev.fates.items():
             if (put := ev.put_of.get(key)) and key not in ev.dropped_by_rank:
-                if fate.reason == "buffer_full":
+                if fate.reason in SHED:
                     arrivals.append(put["t"])
                 elif (
                     key in taken
@@ -81,15 +87,19 @@ class Stock:
 
     def _rises(self, ev: Evidence) -> Iterator[Rise]:
         """A crash can set the running count back. What it never showed was dropped after the last reading."""
-        seen_at, seen, total = ev.events["spawn"][0]["t"], 0, 0
+        seen_at, seen, total, seen_full = ev.events["spawn"][0]["t"], 0, 0, 0
         for e in ev.events["status"]:
             if e["live"]:
-                if (count := e["samples"]["dropped"].get("buffer_full", 0)) > seen:
+                full = e["samples"]["dropped"].get("buffer_full", 0)
+                if (count := _shed_in(e)) > seen:
                     total += count - seen
-                    yield Rise(seen_at - REPORTED_WITHIN_S, e["t"], count - seen)
-                seen_at, seen = e["asked"], count
+                    yield Rise(seen_at - REPORTED_WITHIN_S, e["t"], count - seen, full > seen_full)
+                seen_at, seen, seen_full = e["asked"], count, full
         if self._dropped > total:
-            yield Rise(seen_at - REPORTED_WITHIN_S, ev.final["t"], self._dropped - total)
+            full = sum(fate.reason == "buffer_full" for fate in ev.fates.values())
+            yield Rise(
+                seen_at - REPORTED_WITHIN_S, ev.final["t"], self._dropped - total, full > 0 == seen_full
+            )
 
     def at(self, moment: float) -> int:
         to_come = self._risen[-1] - self._risen[bisect(self.rises, moment, key=attrgetter("until"))]
@@ -107,7 +117,7 @@ class Stock:
 
 
 def _complaint(ev: Evidence, stock: Stock, rise: Rise) -> str:
-    mix, (since, until, _) = ev.mix, rise
+    mix, (since, until, *_) = ev.mix, rise
     staging, unsettled = mix["settings"]["staging"], _is_unsettled(ev, since, until)
     if unsettled:  # a stager that was out of touch reports late
         since -= OUTSTANDING_S + UNSETTLED_S
@@ -118,6 +128,8 @@ def _complaint(ev: Evidence, stock: Stock, rise: Rise) -> str:
     most_mb = most * (SAMPLE_KB + max(mix["pad_kb"], GIANT_KB * giants)) / 1000
     if most_mb >= FULL * staging["unseen_mb"] and (fill >= FULL or unsettled):
         return ""
+    if rise.has_buffer_full and most_mb < MARGIN * staging["unseen_mb"]:
+        return f"some as buffer_full, which has no limit but memory, from at most {most_mb:.1f} MB"
     overloaded = any(e["keep_rate"] < 1 or e["phase"] != "running" for e in readings) or not readings
     if staging.get("stock") == "memory" or not overloaded:
         return f"with no limit but memory, a stock of {most}, and no stager over {fill:.0%} full"

@@ -7,7 +7,7 @@ from itertools import combinations
 from check.clients.data import PAIRED, target_steps
 from check.judge.evidence import UNKNOWN, Evidence
 
-FOR_TRAINING = ("used", "buffer_full", "too_old", "skipped", "non_finite", "fatal", "rolled_back")
+FOR_TRAINING = ("used", "buffer_full", "thinned", "too_old", "skipped", "non_finite", "fatal", "rolled_back")
 FAIR_TRIAL = 400  # versions, within which some must have been evaluated
 
 

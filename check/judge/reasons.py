@@ -1,10 +1,11 @@
-"""Each sample's final fate is what happened to it. buffers.py judges the reason `buffer_full`."""
+"""Each sample's final fate is what happened to it. buffers.py judges `buffer_full` and `thinned`."""
 
 from bisect import bisect
 from collections import Counter
 from functools import cached_property
 
 from check.clients.data import PAIRED, RULES
+from check.judge.buffers import SHED
 from check.judge.evidence import UNKNOWN, Evidence, Fate, Sample, fresh_of, process_of, samples_of
 from check.judge.samples import CRAMPED, perhaps_put
 from check.records import Event
@@ -156,4 +157,4 @@ class Causes:
                 return _is_near(self.struck_at, put)
             case "fatal":
                 return self.deaths[key] >= FATAL_DEATHS
-        return reason == "buffer_full" or (reason is not None and not put)  # with no receipt, a rank's own
+        return reason in SHED or (reason is not None and not put)  # with no receipt, a rank's own

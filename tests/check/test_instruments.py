@@ -74,7 +74,8 @@ def test_a_rank_is_excused_its_freezes_once_and_its_waits_for_a_core(frozen_s, w
         (300, 100, 1.0, 0.9, "k0", "no limit but memory"),
     ],
 )
-def test_buffer_full_needs_a_buffer_at_its_limit(burst, dropped, keep_rate, fill, struck, words):
+@pytest.mark.parametrize("reason", ["thinned", "buffer_full"])
+def test_shedding_needs_a_buffer_at_its_limit(burst, dropped, keep_rate, fill, struck, words, reason):
     """Steps come every 8 s, trainers take 100 samples a second, and a node dies just after step 1."""
     sizes, rank, trainer, fates = [800, burst, 0], [], [], []
     for step, n in enumerate(sizes):
@@ -84,9 +85,7 @@ def test_buffer_full_needs_a_buffer_at_its_limit(burst, dropped, keep_rate, fill
         trainer += [
             {"e": "took", "t": 8 * step + i / 100, "samples": [[0, 1, step, "rows", i]]} for i in range(used)
         ]
-        fates.append(
-            [[0, 1, step, "rows"], [[["used"], range(used)], [["dropped", "buffer_full"], range(used, n)]]]
-        )
+        fates.append([[0, 1, step, "rows"], [[["used"], range(used)], [["dropped", reason], range(used, n)]]])
     status = {
         "e": "status",
         "live": True,
@@ -95,7 +94,7 @@ def test_buffer_full_needs_a_buffer_at_its_limit(burst, dropped, keep_rate, fill
         "groups": [[{"fill": fill}]],
     }
     watch = [
-        status | {"t": t, "asked": t, "samples": {"dropped": {"buffer_full": dropped * (t > 8.5)}}}
+        status | {"t": t, "asked": t, "samples": {"dropped": {reason: dropped * (t > 8.5)}}}
         for t in (8.4, 8.6)
     ]
     cluster = [
@@ -105,4 +104,6 @@ def test_buffer_full_needs_a_buffer_at_its_limit(burst, dropped, keep_rate, fill
     lives = {"rank-0.1": rank, "trainer-0.1": trainer, "watch": watch, "cluster": cluster}
     buffers.judge(ev := evidence(lives, draw_mix(5, {}), closed=True, fates=fates))
     assert ev.checked["D13"]
+    if reason == "buffer_full" and burst < 9000:
+        words = "some as buffer_full"
     assert words in ev.found["D13"][0] if words else not ev.found

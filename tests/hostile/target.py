@@ -64,7 +64,7 @@ class Target:
         assert self.local.pids() == self.pids
         ledger = self.rig.finish(self.local, doubted=[0] if false_feeders else [])
         assert set(self.local.exit_codes().values()) == {0}
-        assert set(ledger.totals()["dropped"]) <= {"keep_rate", "buffer_full"}
+        assert set(ledger.totals()["dropped"]) <= {"keep_rate", "thinned", "buffer_full"}
         assert all(version.survives for version in ledger.versions())
 
 

@@ -109,7 +109,7 @@ def test_overload_is_shed_by_priority_from_every_part_of_the_mesh(rig):
     assert {reason for put in puts for reason in put.dropped} == {"keep_rate"}
     assert set(samples(ledger, "keep_rate")) == shed
     assert set(samples(ledger, "no_target")) == kept_too_late_for_a_target(rig)
-    assert set(ledger.totals()["dropped"]) <= {"keep_rate", "no_target", "buffer_full"}
+    assert set(ledger.totals()["dropped"]) <= {"keep_rate", "no_target", "thinned", "buffer_full"}
     used = [sample for sample in samples(ledger, "used") if sample[2] > settled]
     for kind, tiles in (("fields", 27), ("state", 12)):
         thirds = Counter(3 * index // tiles for _, _, _, its_kind, index in used if its_kind == kind)

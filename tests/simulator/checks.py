@@ -170,6 +170,8 @@ class Checks:
             )
         if reason == "too_old":
             return bool(self._config.drops.max_age_s)
+        if reason == "thinned":
+            return self._config.staging.stock == "steps"
         return reason in ("buffer_full", "run_ended", *NEED_A_FAULT)
 
     def _sides(self, put_id: PutId) -> set[bool]:

@@ -58,6 +58,7 @@ class Run:
         assert not list(checks.violations())
         self.ledger = checks.ledger
         self.dropped = checks.ledger.totals()["dropped"]
+        assert "buffer_full" not in self.dropped  # none comes near its 4 GB
         puts = {put_id: put for put_id, put in truth.puts.items() if since <= put.at < began}
         first = {rank: min(put_id.step for put_id in puts if put_id.rank == rank) for rank in range(RANKS)}
         steps = 1 + max(put_id.step - first[put_id.rank] for put_id in puts)
@@ -74,10 +75,10 @@ class Run:
                     self.corrected[put_id.step - first[put_id.rank]] += len(part.span) / part.chance
                     self.waits_s += [at - puts[put_id].at] * len(part.span)
 
-    def reasons_since(self, since: float) -> Counter[str]:
+    def reasons_since(self, since: float, until: float = np.inf) -> Counter[str]:
         reasons: Counter[str] = Counter()
         for put_id, put in self.site.truth.puts.items():
-            for fate, indices in self.ledger.fates(put_id) if put.at >= since else ():
+            for fate, indices in self.ledger.fates(put_id) if since <= put.at < until else ():
                 reasons[fate.reason] += len(indices)
         return reasons
 
@@ -159,9 +160,11 @@ def test_under_overload_every_step_has_its_share_and_no_sample_waits_long(load, 
     assert np.percentile(run.waits_s, 99) <= 4 * 2
     assert run.drain_s <= 3 * 2
     assert run.used.sum() > 0.75 * CAPACITY * 60
+    assert set(run.reasons_since(0, until=began + LEAST_PATIENCE_S)) == {None, "thinned"}
+    assert set(run.reasons_since(0, until=began + 60)) == {None, "thinned", "keep_rate"}
     reasons = run.reasons_since(began + SHEDS_AFTER_S)
-    assert reasons["buffer_full"] < 0.25 * reasons["keep_rate"]
-    early = run.dropped["buffer_full"] - reasons["buffer_full"]  # put while the load was in doubt
+    assert reasons["thinned"] < 0.25 * reasons["keep_rate"]
+    early = run.dropped["thinned"] - reasons["thinned"]  # put while the load was in doubt
     assert early < (load - 0.75) * CAPACITY * SHEDS_AFTER_S
     assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
 
@@ -178,7 +181,7 @@ def test_the_drain_after_a_short_flood_has_an_end():
     with running(20, step_s=1) as run:
         run.world.run(5)
         run.finish()
-    assert run.drain_s <= SHEDS_AFTER_S and run.dropped["buffer_full"] > run.used.sum()
+    assert run.drain_s <= SHEDS_AFTER_S and run.dropped["thinned"] > run.used.sum()
     assert distance(run.used, run.offered) <= 0.05
     assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
 
@@ -190,7 +193,7 @@ def test_that_drain_has_an_end_under_a_new_leader_too():
         run.world.run(3)
         run.site.of("keeper")[0].process.exit()
         run.finish()
-    assert run.drain_s <= SHEDS_AFTER_S and run.dropped["buffer_full"] > run.used.sum()
+    assert run.drain_s <= SHEDS_AFTER_S and run.dropped["thinned"] > run.used.sum()
 
 
 def test_the_drop_policy_holds_before_anything_is_shed():

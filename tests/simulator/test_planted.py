@@ -51,7 +51,8 @@ def a_put_ignores_its_deadline(patch):
 
 @plant("P1", "unaccounted")
 def evictions_are_not_written_down(patch):
-    wrap(patch, EventBuffer, "drop", lambda drop, *args: args[-1] is Reason.BUFFER_FULL or drop(*args))
+    shed = Reason.BUFFER_FULL, Reason.THINNED
+    wrap(patch, EventBuffer, "drop", lambda drop, *args: args[-1] in shed or drop(*args))
 
 
 @plant("P1", "untrue")

@@ -56,6 +56,7 @@ def test_arrears_get_their_share_and_what_the_others_leave_and_no_thinning_takes
     assert sorted(step for _, step, _ in priorities(draw for draw, _ in shop.dropped)) == [
         step for step in range(10, 20) for _ in range(400)
     ]
+    assert {reason for _, reason in shop.dropped} == {Reason.THINNED}
     assert shop.buffer.arrears_bytes == shop.buffer.ready_bytes == 4000 * 1024
     rest = shop.buffer.draw(8000)
     assert len(set(priorities(rest))) == 4000 and {draw.chance for draw in rest} == {1}

@@ -36,7 +36,7 @@ class Reason(StrEnum):
     NO_TARGET = "no_target"  # a later step of its window was never put, or had another shape or origin
     TARGET_DROPPED = "target_dropped"  # the rank had no time or room for a later step of its window
     CORRUPT = "corrupt"  # its bytes in the ring made no sense
-    BUFFER_FULL = "buffer_full"  # evicted, unseen, by better priorities
+    BUFFER_FULL = "buffer_full"  # evicted, unseen, from a buffer at its limit in bytes
     TOO_OLD = "too_old"  # older than drops.max_age_s
     NON_FINITE = "non_finite"  # in a batch whose gradient was refused
     SKIPPED = "skipped"  # in a batch that the training loop passed over with skip
@@ -49,6 +49,7 @@ class Reason(StrEnum):
     HELD_OUT_OVERLAP = "held_out_overlap"  # it would put a held-out sample's state in a gradient
     FATAL = "fatal"  # three trainers died with it in their batches
     LAGGED = "lagged"  # its run was behind another on the same ring, which needed the room
+    THINNED = "thinned"  # shed by a stager that held more than training could soon take
 
 
 class Phase(StrEnum):

@@ -19,7 +19,7 @@ STRAGGLER = 1.5  # times the median batch
 HEAVY_MODEL_BYTES = MB  # below this a round is all latency, and fewer bytes gain nothing
 SLOW_SYNC_S = 0.01  # a local SSD takes about a millisecond
 LEAST_EVIDENCE_S, LEAST_STEPS = 2.0, 2.0
-SHED = (Reason.KEEP_RATE, Reason.BUFFER_FULL, Reason.TOO_OLD)
+SHED = (Reason.KEEP_RATE, Reason.THINNED, Reason.BUFFER_FULL, Reason.TOO_OLD)
 
 # With these the run loses samples that its trainers have time for.
 WASTEFUL = ("copying", "ring", "network", "buffers", "max_age", "straggler", "disk")

@@ -175,7 +175,7 @@ class ReplayBuffer:
                 through, caught = sieve.split(draw.lo, draw.hi)
                 kept += through
                 for lo, hi in caught:
-                    self._drop(replace(draw, lo=lo, hi=hi), Reason.BUFFER_FULL)
+                    self._drop(replace(draw, lo=lo, hi=hi), Reason.THINNED)
             if kept:  # as a block apart, since what is out in batches keeps the chance that it had
                 left = replace(block, unseen=kept, seen=[], used=0, stands_for=0.0, luck=random())
                 left.chance, left.thinnings, left.is_sifted = chance, self._thresholds.count, True
@@ -197,7 +197,7 @@ class ReplayBuffer:
         self._overflows.add(inf)
         for block in blocks:
             if block.priority >= threshold:
-                self._evict(block)
+                self._evict(block, Reason.THINNED)
 
     def fresh_in(self, size: int) -> int:
         """How many fresh samples must wait for a batch of this size to be whole."""
@@ -279,8 +279,9 @@ class ReplayBuffer:
                 self.undone.put(draw.block, [(draw.lo, draw.hi)])
         for draw in self._settle(draws):
             block = draw.block
-            if block.priority >= self._threshold(block):
-                self._drop(draw, Reason.BUFFER_FULL)  # its block was evicted meanwhile, or would have been
+            if block.priority >= self._threshold(block):  # it was evicted meanwhile, or would have been
+                was_full = block.priority >= self._overflows.lowest_since(block.thinnings)
+                self._drop(draw, Reason.BUFFER_FULL if was_full else Reason.THINNED)
                 continue
             block.unseen.append((draw.lo, draw.hi))
             self._count_ready(block, draw.hi - draw.lo)
@@ -385,9 +386,9 @@ class ReplayBuffer:
             self.evicted_bytes += worst.nbytes
             self._thresholds.add(worst.priority)
             self._overflows.add(worst.priority)
-            self._evict(worst)
+            self._evict(worst, Reason.BUFFER_FULL)
 
-    def _evict(self, block: StoredBlock, reason: Reason = Reason.BUFFER_FULL) -> None:
+    def _evict(self, block: StoredBlock, reason: Reason) -> None:
         for draw in self._empty(block):
             self._drop(draw, reason)
 

@@ -9,6 +9,7 @@ const STAGES = [
 const MARKS = { training: "", waiting: "", late: "!", catching_up: "↑", gone: "×", finished: "" };
 const REASONS = {
   keep_rate: ["shed", "shed by the ranks"], run_ended: ["shed", "after the stop"],
+  thinned: ["shed", "shed by the stagers"],
   buffer_full: ["shed", "evicted unseen"], too_old: ["shed", "over max_age_s"],
   deadline: ["waste", "no time to copy"], ring_full: ["waste", "no room to copy"],
   no_target: ["shed", "no later step"], target_dropped: ["waste", "later step not copied"],
