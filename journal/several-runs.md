@@ -81,7 +81,7 @@ Fortran ranks, the ADIOS2 plugin and the bridge each gave both runs the same sam
 | Fault | Options | Choice |
 |---|---|---|
 | Behind a slow feeder, healthy runs lost samples as `lagged` to each other. Each mixes its backlog, and so finishes other puts first. | Counting the grace only while the feeder is idle would cut a paused run too late. Comparing the bytes held fails with windows, which every run holds. Both on paper. | A run must also have over twice as much unsent as the one with least. In three played runs of 100 steps, `lagged` fell from 1,224 and 1,272 to 0, and `ring_full` rose from 0 to between 771 and 1,001. About 3,200 were sent either way: the gain is a true reason, not goodput. |
-| What had ended before the attaching read `open`. | A feeder could tell, but forgets when it restarts. Reading the first run's ledger at each question ties the two for good. | The launcher reads the first run's endings once, for at most 3 s, and leaves them in a file. Without it, or for an end of the last seconds, the answer is still `open`. |
+| What had ended before the attaching read `open`. | A feeder could tell, but forgets when it restarts. Reading the first run's ledger at each question ties the two for good. | The launcher reads the first run's endings once, for at most 3 s, and leaves them in a file. That left out the last seconds, so each feeder now adds its own last 1,024 when it first feeds the run. `status` reads the same files. |
 | The marks lay outside `memory_mb`. | Always reserving 7 MB a ring would leave 128 ranks in 1 GB the least ring, with no run attached. | A rank counts the attached headers at each step. Pages that it had already touched go back only as idle ones do. |
 
 My first rule for the first row made a healthy run the laggard: the stuck one had least to send, because it had just given way. Such a run is now no measure for the others.
@@ -105,4 +105,4 @@ A put took 2.21, 2.25 and 2.43 ms with one run, and 2.66, 2.29 and 2.36 with fou
 ## Not done
 
 The simulator runs only one run. `tests/fanout/test_claims.py` plays several from a seed on real ranks and feeders, without their networks. The check never attaches a run a second time.
-The feeder is one thread, so its runs share what it can send. `plan` takes all runs to be alike, and does not count that thread. `status` shows members that ended before the attaching as `waiting`.
+The feeder is one thread, so its runs share what it can send. `plan` takes all runs to be alike, and does not count that thread.

@@ -5,12 +5,14 @@
     FIRST/attached/ID.starting  holds its place until its keepers answer
     OTHER/attached-to           the way back
     OTHER/ended-before          the incarnations that had ended when it was first attached
+    OTHER/logs/ended-lately     the last of those, which as yet only their feeders knew of
 
 Whoever can write these can read the secrets beside them, so no message and no run's secret attaches anything.
 """
 
 import hashlib
 import os
+import re
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,7 +23,8 @@ from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
 
 ATTACHED_DIRECTORY, FIRST_LINK = "attached", "attached-to"
-ENDED_FILE = "ended-before"
+ENDED_FILE, ENDED_LATELY_FILE = "ended-before", "logs/ended-lately"
+_ENDING = re.compile(rb"^(\d{1,9}) (\d{1,19}) ([a-z]+) \.$", re.MULTILINE)
 
 Endings = dict[tuple[int, int], str]  # as `Ledger.endings` gives them
 
@@ -88,12 +91,24 @@ def note_ended_before(directory: Path, endings: Endings) -> None:
     (directory / ENDED_FILE).write_bytes(msgspec.msgpack.encode(endings))
 
 
+def as_lines(endings: Endings) -> bytes:
+    """For ENDED_LATELY_FILE."""
+    return "\n".join(f"{rank} {incarnation} {how} ." for (rank, incarnation), how in endings.items()).encode()
+
+
 def ended_before(directory: Path) -> Endings:
-    """The file is not synced or copied. Without it, the ledger calls their samples open."""
-    try:
-        return msgspec.msgpack.decode((directory / ENDED_FILE).read_bytes(), type=Endings)
-    except (OSError, msgspec.DecodeError):
-        return {}
+    """The files are not synced or copied. Without them, the ledger calls those samples open."""
+    endings: Endings = {}
+    with suppress(OSError):
+        for rank, incarnation, how in _ENDING.findall((directory / ENDED_LATELY_FILE).read_bytes()):
+            endings[int(rank), int(incarnation)] = how.decode()
+    with suppress(OSError, msgspec.DecodeError):
+        endings |= msgspec.msgpack.decode((directory / ENDED_FILE).read_bytes(), type=Endings)
+    return endings
+
+
+def finished_ranks(endings: Endings) -> set[int]:
+    return {rank for (rank, _), how in endings.items() if how == "finished"}
 
 
 def withdraw(first: Path, run: Run) -> None:

@@ -5,12 +5,15 @@ record and no message names a member, and identities, open ranges and the end of
 their own. This module turns what is known of the ranks into what is shown of the members.
 """
 
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
 from pyroaring import BitMap
 
-from headrace.core.config import Config, SimulationSettings
+from headrace.core.attachments import ended_before, finished_ranks
+from headrace.core.config import SimulationSettings
+from headrace.core.run import Run
 
 MEMBER_VARIABLE, MEMBERS_VARIABLE = "HEADRACE_MEMBER", "HEADRACE_MEMBERS"
 MOST_LISTED = 32  # of the members in one state, in a status
@@ -23,9 +26,21 @@ class RankStates(NamedTuple):
     ended: BitMap
     failed: BitMap  # those of `ended` that aborted or died
 
+    def pack(self) -> list[bytes]:
+        return [BitMap(ranks).serialize() for ranks in self]
 
-def members_by_state(settings: SimulationSettings, ranks: RankStates) -> dict[str, BitMap]:
-    """A member has failed if any of its ranks has, and is running from its first rank's start until then."""
+    @staticmethod
+    def unpack(packed: list[bytes]) -> "RankStates":
+        return RankStates(*map(BitMap.deserialize, packed))
+
+
+def members_by_state(
+    settings: SimulationSettings, ranks: RankStates, gone_ranks: Iterable[int]
+) -> dict[str, BitMap]:
+    """A member has failed if any of its ranks has, and is running from its first rank's start until then.
+
+    The `gone_ranks` had finished when the run was attached.
+    """
     size = settings.ranks_per_member
 
     def members_with(some: BitMap, at_least: int) -> BitMap:
@@ -34,17 +49,20 @@ def members_by_state(settings: SimulationSettings, ranks: RankStates) -> dict[st
 
     begun, failed = members_with(ranks.running | ranks.ended, 1), members_with(ranks.failed, 1)
     finished = members_with(ranks.ended, size) - failed
+    gone = BitMap(rank // size for rank in gone_ranks) - begun
     return {
-        "waiting": BitMap(range(settings.ranks // size)) - begun,
+        **({"not_offered": gone} if gone else {}),
+        "waiting": BitMap(range(settings.ranks // size)) - begun - gone,
         "running": begun - finished - failed,
         "finished": finished,
         "failed": failed,
     }
 
 
-def describe_members(config: Config, ranks: RankStates) -> dict[str, Any] | None:
+def describe_members(run: Run, ranks: RankStates) -> dict[str, Any] | None:
     """`members` in `headrace.status`: for each state, how many there are and the first few."""
-    if not config.simulation.ranks_per_member:
+    if not (settings := run.config.simulation).ranks_per_member:
         return None
-    sets = members_by_state(config.simulation, ranks) | {"held_out": BitMap(config.training.held_out_members)}
+    sets = members_by_state(settings, ranks, finished_ranks(ended_before(run.directory)))
+    sets["held_out"] = BitMap(run.config.training.held_out_members)
     return {name: {"count": len(own), "first": list(own[:MOST_LISTED])} for name, own in sets.items()}

@@ -7,6 +7,7 @@ shared, as ring/claims.py describes. With no run attached, this only looks at on
 
 import logging
 import threading
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -14,9 +15,17 @@ from functools import partial
 from math import inf
 
 from headrace.client.close_detector import phase_on_disk
-from headrace.core.attachments import ATTACHED_DIRECTORY, check_alike, name_prefix, wanting_samples
+from headrace.core.attachments import (
+    ATTACHED_DIRECTORY,
+    ENDED_LATELY_FILE,
+    Endings,
+    as_lines,
+    check_alike,
+    name_prefix,
+    wanting_samples,
+)
 from headrace.core.errors import HeadraceError
-from headrace.core.records import Phase, Started
+from headrace.core.records import Phase, RankClosed, Started
 from headrace.core.run import Run, node_name
 from headrace.feeder.feeder import Feeder
 from headrace.feeder.source import RingSource
@@ -24,7 +33,7 @@ from headrace.feeder.uplink import FANOUT, SPARE_LINKS
 from headrace.ledger.traces import swap_trace
 from headrace.ring.claims import RingClaims
 from headrace.ring.layout import MOST_ATTACHED
-from headrace.ring.notes import notes_of_node
+from headrace.ring.notes import append_line, notes_of_node
 from headrace.ring.reader import RingReader
 from headrace.transport.host import RealHost
 from headrace.transport.logs import ThrottledLog
@@ -35,6 +44,7 @@ TICK_S = 0.05
 LOOK_S, LOOKS_PER_S = 0.5, 100  # at the shared file system: by one feeder, and by all of a run's together
 SEND_S, FILE_S = 5.0, 2.0  # that an outlet has to send what it holds once the stream ends, and to file that
 LAG_RATIO = 2  # of what a run that lags has left to send of a ring, to the least that any has
+MOST_ENDINGS = 1024  # that a new run is told of. Its launcher reads earlier ones in the first run's ledger.
 MOST_LEFT_RINGS = 256  # of ranks that have gone, whose records wait for one run's keepers
 
 
@@ -62,6 +72,7 @@ class Outlets:
         self._outlets: dict[str, RunOutlet] = {}  # by the name of its link
         self._ended: set[str] = set()  # links that are not opened again
         self._rings: dict[RingSource, SharedRing] = {}
+        self._endings: deque[RankClosed] = deque(maxlen=MOST_ENDINGS)
         self._stopped_at = inf  # the stream
         self._is_ticking = self._is_sharing_out = self._is_closed = False
         self._complain = ThrottledLog()
@@ -78,6 +89,7 @@ class Outlets:
         for earlier in self._rings.values():
             earlier.is_replaced = earlier.first.hung_up
         source = self._first.attach(reader, lambda: self._note_done(shared, self._first))
+        source.on_closed = self._endings.append
         self._rings[source] = shared = SharedRing(source, on_unused, sources={self._first: source})
         for outlet in self._outlets.values():
             self._tap(shared, outlet)
@@ -167,8 +179,11 @@ class Outlets:
                 feeder.follow(predecessor)
 
         def leave_trace() -> None:
-            host.loop.post(partial(follow, swap_trace(run.directory, node, feeder.id)))
+            host.loop.post(partial(follow, predecessor := swap_trace(run.directory, node, feeder.id)))
+            if endings and not predecessor:  # which may have offered it some of them
+                append_line(run.directory / ENDED_LATELY_FILE, as_lines(endings))
 
+        endings = self._ended_lately()
         feeder = Feeder(host, run.config, node, on_closed)
         feeder.clock = self._first.clock
         with suppress(OSError):  # without a port, it only relays for nobody
@@ -181,6 +196,11 @@ class Outlets:
         if not self._is_ticking:
             self._is_ticking = True
             self._host.after(TICK_S, self._tick)
+
+    def _ended_lately(self) -> Endings:
+        gone = (source.reader for source in self._rings if source.hung_up)  # perhaps not read to the end yet
+        endings: Endings = {(each.rank, each.incarnation): each.ending or "died" for each in gone}
+        return endings | {(row.rank, row.incarnation): row.how for row in self._endings}
 
     def _tap(self, shared: SharedRing, outlet: RunOutlet) -> None:
         if not outlet.feeder.has_signed_off:

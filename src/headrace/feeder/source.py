@@ -72,6 +72,7 @@ class RingSource:
         self.demand = Demand()
         self.hung_up = False  # set by whoever sees the rank's socket close
         self.has_gone: Callable[[], bool] = lambda: False  # looks at that socket, ahead of its turn
+        self.on_closed: Callable[[RankClosed], None] = lambda _: None
         self.blocked_ms = self._unexcused_ms = 0.0  # the longest steps that are written down
         self.lagged_to = 0.0  # what was put before this time, and not sent, was dropped for another run
         self.ended = False  # nothing more will be read
@@ -269,7 +270,8 @@ class RingSource:
         self._sighted_in = self._event_buffer.open_batch
 
     def _close(self, incarnation: int, how: Ending | Literal["rewound", "died"]) -> None:
-        self._event_buffer.write(RankClosed(self.reader.rank, incarnation, how))
+        self._event_buffer.write(row := RankClosed(self.reader.rank, incarnation, how))
+        self.on_closed(row)
 
     def _write_tally(self, tally: TallyEntry, serial: int) -> None:
         self._windows.skip(tally)

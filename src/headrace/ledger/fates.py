@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
-from headrace.core.attachments import Endings
+from headrace.core.attachments import Endings, finished_ranks
 from headrace.core.records import Phase, Reason
 from headrace.core.samples import PutId
 from headrace.ledger import claims as says
@@ -172,7 +172,7 @@ class Fates:
         """The incarnations that had ended when the run was attached."""
         self._ended_before = ended_before
         if is_ensemble:
-            self.gone_ranks = {rank for (rank, _), how in ended_before.items() if how == "finished"}
+            self.gone_ranks = finished_ranks(ended_before)
 
     def judge(self, claims: Claims) -> JudgedSpans:
         """Give it all the claims on its puts. Several threads may call it at once."""

@@ -49,12 +49,10 @@ def ensemble_members(
     for (rank, _), life in summary.incarnations.items():
         for puts in life.unrecorded.values():
             counts[settings.member_of(rank)].update(offered=puts.samples, dropped=puts.samples)
-    by_state_of_member = members_by_state(settings, rank_states(summary))
+    by_state_of_member = members_by_state(settings, rank_states(summary), gone_ranks)
     states = {member: state for state, members in by_state_of_member.items() for member in members}
     # Samples can reach the ledger though no record of their rank does.
-    states |= {member: "running" for member in counts if states.get(member, "waiting") == "waiting"}
-    gone = map(settings.member_of, gone_ranks)
-    states |= {member: "not_offered" for member in gone if states.get(member) == "waiting"}
+    states |= {each: "running" for each in counts if states.get(each) in (None, "waiting", "not_offered")}
     return [
         EnsembleMember(member, state, *(counts[member][key] for key in ("offered", *FINAL_STATES)))
         for member, state in sorted(states.items())

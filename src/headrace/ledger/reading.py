@@ -56,14 +56,14 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
     if exact or _is_small(source, segments):
         ledger = Ledger.of(source)
         status = _status_of_ledger(ledger) | _status_of_the_past(entries)
-        status["members"] = describe_members(run.config, rank_states(ledger.summary))
+        status["members"] = describe_members(run, rank_states(ledger.summary))
         return Reading(_status_of_pointer(pointer) | status, metrics_history, time, ledger)
     if log_state := _recall_log_state(entries):
         for account in log_state.accounts.values() if crashed else ():
             account.lost |= account.live
         status = _status_of_log_state(log_state, metrics_history)
         status["max_block_ms"] = max([status["max_block_ms"], *(row.blocked_ms for row in source.overruns())])
-        status["members"] = describe_members(run.config, log_state.attendance.ranks)
+        status["members"] = describe_members(run, log_state.attendance.ranks)
         return Reading(_status_of_pointer(pointer) | status, metrics_history, time, None)
     return _read(run, source, exact=True)
 

@@ -1,7 +1,6 @@
 """A feeder's id on disk, which lets the ledger learn of a feeder that died before it reached a keeper.
 
-It is the only file that a feeder writes, and is read by the next feeder of its node and by the ledger's
-readers.
+It is read by the next feeder of its node and by the ledger's readers.
 
 A feeder that dies so early is in no record, and neither are its ranks' puts. Its successor
 tells the ledger that it existed, so that starts on its node are in doubt. If no successor ever does, a

@@ -1,0 +1,39 @@
+"""What a run says of the starts and members that had ended before any feeder fed it."""
+
+from contextlib import closing
+
+import numpy as np
+
+import headrace
+from headrace.core.attachments import ended_before, note_ended_before
+from headrace.core.records import RankClosed
+from headrace.launch.attachment import Attachment
+from tests.producer.rig import World
+from tests.system.rig import until
+
+
+def test_starts_that_end_while_the_run_is_being_attached_are_known_to_it(tmp_path):
+    for name in "first", "other":
+        (tmp_path / name).mkdir()
+    with closing(World(tmp_path / "first")) as first, closing(World(tmp_path / "other", "id = 1")) as other:
+        first.feeder()
+        Attachment(other.run, first.run).ask_for_samples(other.run)
+        running = first.producer(1)
+        with first.producer() as out:
+            rewound, finished = (out.put(step, x=np.ones(4)).incarnation for step in (1, 0))
+        first.until(lambda: len(first.keeper.of(RankClosed)) == 2)
+        first.feeders["node"][0].outlets.watch()
+        first.until(lambda: ended_before(other.directory))
+        running.close()
+    assert ended_before(other.directory) == {(0, rewound): "rewound", (0, finished): "finished"}
+
+
+def test_status_does_not_await_a_member_that_had_finished(tmp_path):
+    def states(status):
+        return {state: own["first"] for state, own in status["members"].items() if own["count"]}
+
+    settings = {"simulation": {"ranks": 6, "ranks_per_member": 2}}
+    with headrace.LocalRun(tmp_path, feeders=0, stagers=0, settings=settings) as run:
+        note_ended_before(tmp_path, {(2, 7): "finished", (3, 8): "finished", (4, 9): "died"})
+        live = until(lambda: (seen := headrace.status(run.directory))["live"] and seen)
+    assert states(live) == states(headrace.status(tmp_path)) == {"not_offered": [1], "waiting": [0, 2]}
