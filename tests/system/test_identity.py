@@ -4,6 +4,7 @@ import os
 import shutil
 import socket
 import subprocess
+import sys
 from contextlib import ExitStack
 
 import pytest
@@ -259,3 +260,26 @@ def test_a_keeper_that_starts_alone_on_an_earlier_close_does_not_call_its_copy_w
         backup.rename(own)
         alone = command("keeper", tmp_path)
     assert alone.returncode == INCOMPLETE and "start all the keepers together" in alone.stderr
+
+
+SWAPPED_AS_IT_STARTS = """
+import sys
+from headrace.core.run import Run
+from headrace.keeper import service
+
+def put_back_a_backup(run):
+    run.keeper_directory(0).rename(run.directory / "moved")
+    (run.directory / "backup").rename(run.keeper_directory(0))
+
+service.check_settled, service.RealHost = put_back_a_backup, None
+service.run_keeper(Run.open(sys.argv[1]), 0, None)
+"""
+
+
+def test_a_keeper_writes_nothing_in_a_backup_that_is_put_back_as_it_starts(tmp_path):
+    assert command("init", tmp_path).returncode == 0
+    (tmp_path / "backup").mkdir()
+    (tmp_path / "backup/lock").touch()
+    done = subprocess.run([sys.executable, "-c", SWAPPED_AS_IT_STARTS, tmp_path], capture_output=True)
+    assert os.listdir(tmp_path / "keeper-0") == ["lock"] and b"was replaced under this keeper" in done.stderr
+    assert {"identity.json", "settled.json", "home"} <= set(os.listdir(tmp_path / "moved"))

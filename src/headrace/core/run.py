@@ -247,7 +247,7 @@ def settled_by(run: Run, index: int) -> FixedSettings | None:
 
 
 @contextmanager
-def locked(path: Path, advice: str, patience_s: float = 0) -> Iterator[None]:
+def locked(path: Path, advice: str, patience_s: float = 0) -> Iterator[os.stat_result]:
     """Keeps two processes, on any machines that share the file system, out of one directory.
 
     Makes the file if need be, and its directory private. `advice` is for a user who finds it taken.
@@ -265,7 +265,7 @@ def locked(path: Path, advice: str, patience_s: float = 0) -> Iterator[None]:
             if time.monotonic() >= give_up_at:
                 raise HeadraceError(f"{path.parent} is in use: {advice}.")
             time.sleep(RETRY_S)
-        yield
+        yield os.fstat(lock.fileno())
 
 
 def is_held(path: Path) -> bool:

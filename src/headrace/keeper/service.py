@@ -9,7 +9,7 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from headrace.client.exits import note_keeper_without_launcher
@@ -40,12 +40,37 @@ from headrace.transport.logs import start_logging
 # The relay tree's first level, the other keepers, and callers that come and go. The rest wait their turn.
 MAX_LINKS = FANOUT + 24
 LOOK_EVERY_S = 1.0
+REPLACED = "{} was replaced under this keeper: start it again to use the new one."
 OWN_DRAW = (
     "This run keeps the held-out steps of the release that began it. On each machine that sees no keeper's "
     'directory, run.toml needs held_out_draw = "%s" under [training].'
 )
 
 log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class PinnedRun(Run):
+    """Reaches one keeper's directory by a descriptor, so as never to write in a backup moved to its path."""
+
+    index: int
+    home: Path
+
+    @staticmethod
+    def around(run: Run, index: int, held: os.stat_result) -> "PinnedRun":
+        home = Path(f"/proc/self/fd/{os.open(run.keeper_directory(index), os.O_RDONLY | os.O_DIRECTORY)}")
+        _check_held(run, index, home, held)
+        return PinnedRun(run.directory, run.config, run.secret, index, home)
+
+    def keeper_directory(self, index: int) -> Path:
+        return self.home if index == self.index else super().keeper_directory(index)
+
+
+def _check_held(run: Run, index: int, directory: Path, held: os.stat_result) -> None:
+    with suppress(FileNotFoundError):
+        if os.path.samestat((directory / run.keeper_lock(index).name).stat(), held):
+            return
+    raise HeadraceError(REPLACED.format(run.keeper_directory(index)))
 
 
 def run_keeper(run: Run, index: int, resume: int | None, hold: Path | None = None) -> None:
@@ -56,26 +81,29 @@ def run_keeper(run: Run, index: int, resume: int | None, hold: Path | None = Non
     check_keeper_hosts(run.config)
     start_logging("keeper", f"{index}@{node_name()}")
     # On a shared file system, this keeper's earlier self may still be running on another machine.
-    with locked(run.keeper_lock(index), "stop the keeper that has it"):
+    with locked(run.keeper_lock(index), "stop the keeper that has it") as held:
+        own = PinnedRun.around(run, index, held)
         check_not_moved(run, index)
         check_identity(run, index)
         check_settled(run)
         with suppress(OSError):
-            unused_mark(run, index).unlink()
-        record_identity(run, index)  # a keeper whose disk is full must still start
-        note_home(run.keeper_directory(index))
-        settle(run, index)
+            unused_mark(own, index).unlink()
+        record_identity(own, index)  # a keeper whose disk is full must still start
+        note_home(own.home)
+        settle(own, index)
         if (draw := run.config.training.held_out_draw) != "digits":
             log.warning(OWN_DRAW, draw)
         if hold is None:  # a launcher always names one
             note_keeper_without_launcher(run)
-        _serve(run, index, resume, hold)
+        _serve(run, index, resume, hold, own.home, held)
 
 
-def _serve(run: Run, index: int, resume: int | None, hold: Path | None) -> None:
-    held = run.keeper_lock(index).stat()
+def _serve(
+    run: Run, index: int, resume: int | None, hold: Path | None, home: Path, held: os.stat_result
+) -> None:
+    _check_held(run, index, run.keeper_directory(index), held)  # etcd takes only a path
     world, member = RealHost(run), EtcdSupervisor(run, index)
-    disk = FileDisk(run.keeper_directory(index), world)
+    disk = FileDisk(home, world)
     # It stays up when etcd cannot start, to say why, and because the others wait to hear from it.
     store = EtcdClient(run, index, world)
     compactor = CompactorProcess(run, index, world)
@@ -141,7 +169,7 @@ def _exit_without(lock: Path, held: os.stat_result, world: RealHost, keeper: Kee
         if found and os.path.samestat(found, held):
             return world.after(LOOK_EVERY_S, lambda: _exit_without(lock, held, world, keeper))
         if found:
-            sys.exit(f"{lock.parent} was replaced under this keeper: start it again to use the new one.")
+            sys.exit(REPLACED.format(lock.parent))
         # If the others' are gone too, the commit pointer keeps them all from beginning a new run.
         with contextlib.suppress(OSError):
             lock.parent.mkdir(mode=0o700, exist_ok=True)

@@ -116,7 +116,7 @@ class FileDisk:
         for litter in [*directory.glob(f"*{TEMPORARY}"), *directory.glob(f"*/*{TEMPORARY}")]:
             _unlink(litter)
         # A keeper that was killed between a rename and its sync left a file that is not durable yet.
-        for made in (*(directory / kind for kind in KINDS), directory, directory.parent):
+        for made in (*(directory / kind for kind in KINDS), directory, directory / ".."):
             _sync_directory(made)
         descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
         weakref.finalize(self, os.close, descriptor).atexit = False  # threads may outlast the loop
