@@ -100,6 +100,9 @@ class Process:
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
         return self._network.dial(self, address, receiver)
 
+    def failed_cards(self) -> list[str]:
+        return []
+
     def sockets(self) -> int:
         return len(self.ends)
 

@@ -64,6 +64,8 @@ def lose_a_card(folder: Path, fault: str) -> None:
 
     def carry_on(*cards: int) -> None:
         until(host, lambda: bulk.cards() == {network.address(1, card) for card in cards})
+        failed = [network.address(1, card) for card in (0, 1) if card not in cards]
+        until(host, lambda: host.failed_cards() == failed)
         before = {caller: caller.answers for caller in (bulk, control)}
         until(host, lambda: all(caller.answers > count + 2 * WINDOW for caller, count in before.items()))
 

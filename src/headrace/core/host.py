@@ -88,6 +88,9 @@ class Host(Protocol):
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
         """A link is under TLS. A `bulk` one, for samples or gradients, is so only if run.toml asks for it."""
 
+    def failed_cards(self) -> list[str]:
+        """The addresses of the peers' network cards that its open links have to go round."""
+
     def sockets(self) -> int:
         """How many links are open, for people to read."""
 

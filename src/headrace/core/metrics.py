@@ -44,6 +44,7 @@ TrainerState = Literal["training", "waiting", "catching_up", "slow", "silent"]
 # It is "between" from when `step` returns until the loop takes a batch that is ready for it.
 Activity = Literal["computing", "exchanging", "starved", "replaying", "between"]
 ACTIVITIES: tuple[Activity, ...] = get_args(Activity)
+MOST_FAILED_CARDS = 4
 
 
 class TrainerMetrics(Struct, array_like=True, gc=False):
@@ -67,6 +68,7 @@ class StagerMetrics(Struct, array_like=True):
     sockets: Int31
     unseen_mb: Amount = 0.0  # the sizes of the two buffers
     reservoir_mb: Amount = 0.0
+    failed_cards: Annotated[tuple[Name, ...], Meta(max_length=MOST_FAILED_CARDS)] = ()  # as in Host
 
 
 # The history.

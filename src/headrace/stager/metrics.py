@@ -4,7 +4,14 @@ from collections import defaultdict
 from math import exp
 
 from headrace.core.config import MB
-from headrace.core.metrics import ACTIVITIES, Activity, StagerMetrics, TrainerMetrics, TrainerState
+from headrace.core.metrics import (
+    ACTIVITIES,
+    MOST_FAILED_CARDS,
+    Activity,
+    StagerMetrics,
+    TrainerMetrics,
+    TrainerState,
+)
 from headrace.protocol.replica.session import TrainerSession
 from headrace.stager.samples.batching import Batcher
 from headrace.stager.samples.gate import Gate
@@ -98,6 +105,7 @@ class MetricsSampler:
             view.host.sockets(),
             view.budget.unseen_bytes / MB,
             view.budget.reservoir_bytes / MB,
+            tuple(view.host.failed_cards()[:MOST_FAILED_CARDS]),
         )
         self._spent_s.clear()
         self._unseen = self._gate.oldest_s = 0.0

@@ -90,6 +90,9 @@ class Cards:
             self._rests[card] = now + rest_s, rest_s
         return self._rests[card][0] - now
 
+    def has_rested(self, card: str) -> bool:
+        return card in self._rests
+
     def is_resting(self, card: str) -> bool:
         return card in self._rests and self._now() < self._rests[card][0]
 

@@ -100,6 +100,10 @@ class RealHost:
             self._detours.watch(link)
         return link
 
+    def failed_cards(self) -> list[str]:
+        stripings = (link.striping for link in self._network.links if link.striping)
+        return sorted({card for striping in stripings for card in striping.failed_cards})
+
     def sockets(self) -> int:
         return sum(len(link.striping.stripes) if link.striping else 1 for link in self._network.links)
 

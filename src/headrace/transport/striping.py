@@ -113,6 +113,12 @@ class Striping(Receiver):
         self._add_what_is_lacking()
         self._keep_looking()
 
+    @property
+    def failed_cards(self) -> set[str]:
+        """Those of the peer's that this end has given up, or dialled in vain, and has no stripe to."""
+        lacking = {path.card for path in self._paths} - {stripe.card for stripe in self.stripes}
+        return {card for card in lacking if card in self._unreached or self._context.cards.has_rested(card)}
+
     def send(self, message: Message, payload: tuple[Any, ...] = ()) -> None:
         self.threads.send(message, payload)
         self._keep_looking()

@@ -298,6 +298,10 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         evidence = few([_slowness(each) for each in slow])
         advice = "check the link and the load there"
         yield Finding("slow_nodes", f"{plural(len(slow), 'node')} slow", evidence, advice)
+    cut = [(node.name, card) for node in current.nodes.values() for card in node.metrics.failed_cards]
+    if cut and not run.finished:
+        evidence = few([f"{name} does without the way to {card}" for name, card in cut])
+        yield Finding("cards", "network card left out", evidence, "check the cards at both ends")
     if gone := [each.trainer.name for each in current.gone.values() if each.time > since]:
         advice = "see the logs" if run.finished else "a trainer that is started again rejoins by itself"
         yield Finding("gone", f"{plural(len(gone), 'trainer')} gone", few(gone), advice)
