@@ -82,11 +82,11 @@ def test_a_silent_feeder_returns_and_a_successor_takes_over_what_is_left():
     assert book.read(ranks=1).open_ranges() == [] and book.read(ranks=1).nodes()[0].may_lack_starts
 
 
-def test_restores_undo_everything_since_their_checkpoint_even_other_restores():
+def test_restores_undo_every_update_since_their_checkpoint_but_no_restore_that_they_repeat():
     book = Book().update(span(0, 1)).commit().update(span(1, 2)).restore(1).update(span(2, 3)).restore(1)
     ledger = book.update(span(3, 4)).read()
     assert story(ledger)[:4] == ["used", "rolled_back", "rolled_back", "used"]
-    assert [v.version for v in ledger.versions() if v.survives] == [0, 1, 5, 6]
+    assert [v.version for v in ledger.versions() if v.survives] == [0, 1, 3, 5, 6]
     first = state_of(1)
     assert [v.state for v in ledger.versions()] == [state_of(0), first, None, first, None, first, None]
     assert ledger.audit() == []

@@ -185,11 +185,13 @@ class History:
 
     def describe(self, entry: records.Version) -> VersionInfo:
         decision = entry.decision
+        # A restore only gives its checkpoint a new number, so nothing of it is undone while that survives.
+        restored = decision.restores if decision.continues is None else None
         return VersionInfo(
             decision.version,
             entry.time,
             decision.restores,
-            decision.version in self.surviving,
+            decision.version in self.surviving or (restored is not None and restored in self.surviving),
             next(iter(self.states.get(decision.version, ())), None),
             decision.loss if decision.restores is None else None,
             [
