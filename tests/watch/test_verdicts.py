@@ -141,6 +141,17 @@ def test_samples_that_have_just_come_are_neither_waited_for_nor_trained_on(tmp_p
     assert seen["verdict"]["code"] == "measuring"
 
 
+def test_a_failed_network_card_is_an_incident(tmp_path):
+    trainers = [TrainerMetrics(1, "trainer-0", "training", 0, 0.0, 0.0, 1.0)]
+    metrics = StagerMetrics(trainers, {}, 0.0, 0.0, 0.0, 1, failed_cards=("10.1.0.2",))
+    history = MetricsHistory(current=CurrentState(nodes={1: Node("node-0", 0, metrics, False)}))
+    samples = {"offered": 5000, "used": 0, "in_flight": 5000}
+    status = {"live": True, "phase": "running", "samples": samples, "trainers": 1, "ranks": 1, "loss": None}
+    history = MetricsHistory.unpack(history.pack())
+    seen = compose(Run(tmp_path, Config(), b""), status | {"exact": False}, history, 1.0)
+    assert "node-0 does without the way to 10.1.0.2" in str(seen["verdict"])
+
+
 CALM = Interval(10.0, {"offered": 100, "used": 100}, {"computing": 9.0, "exchanging": 1.0})
 SHEDDING = replace(CALM, counts={"offered": 100, "used": 50, "dropped/keep_rate": 50, "versions": 50})
 
