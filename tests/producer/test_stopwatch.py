@@ -272,7 +272,7 @@ out.close()
 def test_a_freeze_is_excused_where_the_call_could_have_slept_too(make_world, where):
     world = make_world("[simulation]\ndeadline_ms = 30")  # for which a close looks for its feeder
     rank = world.spawn_rank(f"WHERE = {where!r}" + STOPPING)
-    freeze(world, rank)
+    keep_frozen(world, rank)
     world.until(lambda: rank.poll() is not None)
     assert (rank.returncode, read_overruns(world.directory)) == (0, [])
 
@@ -286,7 +286,7 @@ def test_a_freeze_does_not_excuse_the_sleep_that_it_falls_in(world):
         rank = world.spawn_rank("import sys\nProducer(sys.argv[1], node='node').close()")
         world.until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
         rank.send_signal(signal.SIGSTOP)
-        freeze(world, rank)
+        keep_frozen(world, rank)
         world.run_for(1.5)
     world.until(lambda: rank.poll() is not None)
     assert (rank.returncode, len(read_overruns(world.directory))) == (0, 1)

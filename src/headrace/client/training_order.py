@@ -123,7 +123,7 @@ def forget_orders(run: Run) -> None:
     _path(run).unlink(missing_ok=True)
 
 
-def _sole_command(run: Run) -> AbstractContextManager[None]:
+def _sole_command(run: Run) -> AbstractContextManager[object]:
     return locked(run.directory / ORDERS_DIRECTORY / "lock", "wait for the other `headrace retrain` to end")
 
 

@@ -150,6 +150,9 @@ class LeaderHost:
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
         return self._host.dial(address, receiver, bulk=bulk)
 
+    def failed_cards(self) -> list[str]:
+        return self._host.failed_cards()
+
     def sockets(self) -> int:
         return self._host.sockets()
 

@@ -78,7 +78,7 @@ FIRST_PORT = 10_002
 ASK_S, DYING_S = 1.0, 5.0
 
 
-def claim_directory(directory: Path, patience_s: float = 0) -> AbstractContextManager[None]:
+def claim_directory(directory: Path, patience_s: float = 0) -> AbstractContextManager[object]:
     """Makes the directory if need be, and keeps other launchers out of it during the block."""
     check_path(directory)
     return locked(directory / LAUNCHER_LOCK, "stop that run, or choose another path", patience_s)

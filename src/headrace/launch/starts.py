@@ -33,7 +33,7 @@ class Starts(msgspec.Struct, frozen=True):
     checked_under: tuple[str, ...] = ()  # the keepers whose ledger last bore out the finished members
 
 
-def claim_simulation(directory: Path, patience_s: float = 0) -> AbstractContextManager[None]:
+def claim_simulation(directory: Path, patience_s: float = 0) -> AbstractContextManager[object]:
     return locked(directory / SIMULATION_LOCK, "its simulation is running, so end that first", patience_s)
 
 
