@@ -250,6 +250,7 @@ def stop_at_news_of(descriptor):
     fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGSTOP)
     fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
 
+Producer(sys.argv[1], node="node").close()  # so that no page of the code has to come from a disk
 if WHERE == "opening":
     stop_at_news_of(watch := libc.inotify_init())
     libc.inotify_add_watch(watch, bytes(run.directory / "run.toml"), IN_OPEN | IN_ONESHOT)

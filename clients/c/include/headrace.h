@@ -14,7 +14,8 @@
  * No put waits for another process or a file. Opening reads run.toml and the secret. Closing waits up to 40 ms
  * for the feeder's answer or, if there is no feeder, for one to start until the step's deadline. Either may
  * need a note in the run's directory. A short-lived thread, with all signals blocked, reads or writes that. The
- * call waits up to 40 ms for it, and the process's exit up to 10 s.
+ * call waits up to 40 ms for it, and the process's exit up to 10 s. Another such thread notices freezes while a
+ * call opens, closes or looks for a feeder, and nothing waits for it.
  */
 #ifndef HEADRACE_H
 #define HEADRACE_H

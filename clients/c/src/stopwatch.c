@@ -64,7 +64,7 @@ static double look(void) {
         thread.witnessed_s = hr_frozen_s();
         frozen_s = MIN(frozen_s, thread.witnessed_s - earlier_s);
     }
-    if (after->faults == before.faults) excused_s += frozen_s;
+    if (thread.may_sleep || after->faults == before.faults) excused_s += frozen_s;
     thread.excused_s += MIN(excused_s, elapsed_s);
     return thread.judged_to = now;
 }
