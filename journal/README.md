@@ -72,6 +72,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | Gradients | [streamed-round](streamed-round.md), [finishing-together](finishing-together.md), [rounds](rounds.md), [two-computations](two-computations.md), [calm-version](calm-version.md), [bad-links](bad-links.md), [slow-networks](slow-networks.md), [slow-nodes](slow-nodes.md), [rows-and-gaps](rows-and-gaps.md), [racks](racks.md), [replicas](replicas.md), [told-not-guessed](told-not-guessed.md), [pure-stager](pure-stager.md), [late-gradients](late-gradients.md), [overlap](overlap.md), [streaming-gradients](streaming-gradients.md), [stepping-ahead](stepping-ahead.md), [sharded-optimizer](sharded-optimizer.md), [teams](teams.md), [bf16](bf16.md), [int8](int8.md), [cheap-slices](cheap-slices.md), [gpu](gpu.md), [learning](learning.md), [examples](examples.md), [held-out](held-out.md), [frameworks](frameworks.md), [habits](habits.md), [one-pass](one-pass.md), [strikes](strikes.md), [accumulating](accumulating.md) |
 | The optimizer's step | [early-step](early-step.md) |
 | Deciding a version without waiting for etcd | [keepers-votes](keepers-votes.md) |
+| Wrong reports | [true-reports](true-reports.md) |
 | Network cards | [stripes](stripes.md) |
 | Resuming | [resuming](resuming.md), [first-and-replaced-weights](first-and-replaced-weights.md) |
 | What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md), [unknown-in-reports](unknown-in-reports.md), [stored-runs](stored-runs.md), [retraining](retraining.md) |

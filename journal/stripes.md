@@ -47,6 +47,8 @@ A link doubles its connections, up to four, only once each has delivered 0.8 GB/
 
 One rule covers a card that is down, silent or crawling. A stripe has failed if it has awaited the peer's kernel for 0.4 s, while one on another card delivered eight times as much, or had nothing to wait for and this one delivered nothing.
 A paused peer's kernel still answers, and a peer that is cut off stops all stripes, so neither is blamed on a card. Unanswered probes count as waiting, since a card that is down sends nothing that could be in flight.
+That first guess was only half right: Linux answers the probes of a closed window once in 500 ms. A card was blamed in 3 of 40 pauses of 1.5 s, each time with a closed window and one probe unanswered.
+Such probes now count only after 2 s of silence, and none was blamed in 120 pauses. The price is that a card which fails behind a closed window is found that much later.
 
 **We guessed that the roles would redial their control links by themselves.** They keep a silent link on purpose, so the first run lost the stager when the card with its usual address went down. `transport/detours.py` now
 tries the other cards once a link has been stuck for 0.5 s, and breaks it only if one answers. A shorter `TCP_USER_TIMEOUT` would also have broken links to a paused peer, and put their samples in doubt.

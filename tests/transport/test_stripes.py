@@ -2,10 +2,12 @@
 
 import queue
 import socket
+import struct
 import threading
 import time
 import weakref
 from random import Random
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -19,7 +21,7 @@ from headrace.transport.cards import LONGEST_REST_S, Cards, addresses_of
 from headrace.transport.frames import Inbox, Outbox
 from headrace.transport.host import RealHost
 from headrace.transport.link_threads import LinkThreads
-from headrace.transport.stripe import TcpStripe, Traffic
+from headrace.transport.stripe import TcpStripe, Traffic, traffic_of
 from headrace.transport.striping import StripeHealth, failed_cards
 from tests.transport.rig import OTHER_RUN, RUN, Recorder, cargo, noise, until, with_tls
 
@@ -246,6 +248,16 @@ def test_a_card_has_failed_only_if_another_does_far_better(one, other, failed):
         for moved, is_waiting in looks:
             health.look(Traffic(health.delivered + moved, is_waiting=is_waiting))
     assert failed_cards(healths) == failed
+
+
+@pytest.mark.parametrize(
+    ("window", "silent_ms", "is_waiting"), [(0, 748, False), (0, 3000, True), (9, 748, True)]
+)
+def test_a_paused_peers_kernel_need_not_answer_every_probe(window, silent_ms, is_waiting):
+    info = bytearray(232)  # a `struct tcp_info`
+    for offset, code, value in (3, "B", 1), (56, "I", silent_ms), (228, "I", window):
+        struct.pack_into(code, info, offset, value)
+    assert traffic_of(SimpleNamespace(getsockopt=lambda *_: bytes(info))).is_waiting == is_waiting
 
 
 def test_a_card_that_keeps_failing_rests_ever_longer_and_is_forgiven_in_the_end():
