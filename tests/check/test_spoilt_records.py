@@ -84,7 +84,8 @@ def drop_from_empty_buffers(shown):
     def plant(r):
         relabel("used", "dropped", "buffer_full")(r)
         for e in (e for e in events(r, "status") if e["live"]):
-            e["keep_rate"], e["samples"]["dropped"]["buffer_full"] = 1, shown
+            e["keep_rate"] = 1
+            e["samples"]["dropped"] |= {"buffer_full": shown, "thinned": 0}
             for member in (member for group in e["groups"] for member in group):
                 member["fill"] = 0
 
