@@ -128,11 +128,11 @@ def _complaint(ev: Evidence, stock: Stock, rise: Rise) -> str:
     most_mb = most * (SAMPLE_KB + max(mix["pad_kb"], GIANT_KB * giants)) / 1000
     if most_mb >= FULL * staging["unseen_mb"] and (fill >= FULL or unsettled):
         return ""
-    if rise.has_buffer_full and most_mb < MARGIN * staging["unseen_mb"]:
-        return f"some as buffer_full, which has no limit but memory, from at most {most_mb:.1f} MB"
     overloaded = any(e["keep_rate"] < 1 or e["phase"] != "running" for e in readings) or not readings
     if staging.get("stock") == "memory" or not overloaded:
         return f"with no limit but memory, a stock of {most}, and no stager over {fill:.0%} full"
+    if rise.has_buffer_full and most_mb < MARGIN * staging["unseen_mb"]:
+        return f"some as buffer_full, which has no limit but memory, from at most {most_mb:.1f} MB"
     if unsettled or giants:
         return ""
     period_s = max(mix["step_s"], LEAST_PERIOD_S)

@@ -104,6 +104,6 @@ def test_shedding_needs_a_buffer_at_its_limit(burst, dropped, keep_rate, fill, s
     lives = {"rank-0.1": rank, "trainer-0.1": trainer, "watch": watch, "cluster": cluster}
     buffers.judge(ev := evidence(lives, draw_mix(5, {}), closed=True, fates=fates))
     assert ev.checked["D13"]
-    if reason == "buffer_full" and burst < 9000:
+    if reason == "buffer_full" and keep_rate < 1:  # a limit in steps does not excuse it
         words = "some as buffer_full"
     assert words in ev.found["D13"][0] if words else not ev.found
