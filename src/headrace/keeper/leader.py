@@ -558,6 +558,7 @@ class Leader:
             self.commit_log, self._membership, self._rounds, self._broadcaster.links, self._admission
         )
         error = self._checkpoints.restores.error or self._checkpoints.restores.ruin
+        status["members"] = None
         if self._config.simulation.ranks_per_member:  # the asker makes `members` of them
             status["rank_states"] = self.commit_log.log_state.attendance.ranks.pack()
         status |= {

@@ -33,8 +33,8 @@ class LiveLosses:
         """The leader's answer. With `exact`, all of its `samples` are from the ledger, however large."""
         assert replies.answer is not None
         status: dict[str, Any] = replies.answer.status | {"live": True}
-        ranks = status.pop("rank_states", None)
-        status["members"] = ranks and describe_members(run, RankStates.unpack(ranks))
+        if ranks := status.pop("rank_states", None):
+            status["members"] = describe_members(run, RankStates.unpack(ranks))
         dropped = status["samples"]["dropped"]
         if exact:
             return status | samples_of(Source(run, replies).follow(Ledger.of))
