@@ -87,6 +87,16 @@ def test_warming_makes_pages_resident_and_changes_none():
     assert (array == 7).all()
 
 
+def test_several_threads_together_warm_just_what_was_asked_for(monkeypatch):
+    monkeypatch.setattr("headrace.transport.memory.WARMER_BYTES", MIB)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(8))
+    arena = Arena()
+    array = filled(arena, 3 * MIB)
+    arena.warm(38 * MIB)
+    arena._warmer.join()
+    assert resident(arena) == 38 * MIB and array.all()
+
+
 def resident(arena):
     return 512 * os.fstat(arena.fd).st_blocks
 
@@ -209,3 +219,13 @@ def test_a_files_pages_go_back_as_soon_as_its_last_view_is_gone(is_pinned):
     settle()
     assert (os.fstat(arena.fd).st_blocks * 512 > 32 * MIB) == is_pinned
     assert before.all() and after.all() and arena.in_use < MIB
+
+
+def test_a_file_that_is_warmed_and_unmapped_keeps_its_bytes():
+    arena, others = Arena(), set(threading.enumerate())
+    file, content = arena.file(40 * MIB + 5, warm=True), np.random.default_rng(0).bytes(40 * MIB + 5)
+    file[:] = np.frombuffer(content, np.uint8)
+    arena.unmap(file)
+    for thread in set(threading.enumerate()) - others:
+        thread.join()
+    assert ArenaView(arena.fd).data[arena.locate(file) :][: len(file)].tobytes() == file.tobytes() == content
