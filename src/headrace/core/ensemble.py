@@ -59,6 +59,11 @@ def members_by_state(
     }
 
 
+def members_in_answer(settings: SimulationSettings, ranks: RankStates) -> dict[str, Any]:
+    """For a leader's status. The asker describes them, since that takes the run's directory."""
+    return {"rank_states": ranks.pack()} if settings.ranks_per_member else {"members": None}
+
+
 def describe_members(run: Run, ranks: RankStates) -> dict[str, Any] | None:
     """`members` in `headrace.status`: for each state, how many there are and the first few."""
     if not (settings := run.config.simulation).ranks_per_member:

@@ -11,6 +11,7 @@ from functools import partial
 from random import Random
 
 from headrace.core.config import Config
+from headrace.core.ensemble import members_in_answer
 from headrace.core.files import transfer_time_s
 from headrace.core.host import AwakeClock, Host, Link, Receiver, T
 from headrace.core.messages import (
@@ -558,9 +559,7 @@ class Leader:
             self.commit_log, self._membership, self._rounds, self._broadcaster.links, self._admission
         )
         error = self._checkpoints.restores.error or self._checkpoints.restores.ruin
-        status["members"] = None
-        if self._config.simulation.ranks_per_member:  # the asker makes `members` of them
-            status["rank_states"] = self.commit_log.log_state.attendance.ranks.pack()
+        status |= members_in_answer(self._config.simulation, self.commit_log.log_state.attendance.ranks)
         status |= {
             "etcd_leader": self._store.leader,
             "error": error or None,

@@ -162,8 +162,7 @@ class ReplayBuffer:
         """Leave a few samples of each step, to stand for the rest. This is one of so many stagers."""
         backlog = (block for block in self.queue if self.queue.is_overdue(block) and not block.is_sifted)
         blocks = sorted(backlog, key=lambda block: block.born)
-        total = sum(block.bytes_of(block.waiting) for block in blocks)
-        if total > nbytes:
+        if (total := sum(block.bytes_of(block.waiting) for block in blocks)) > nbytes:
             for own, sieve in self._sieves.for_share(blocks, nbytes / total, place, stagers):
                 self._sift(own, sieve)
 
