@@ -15,7 +15,9 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -23,17 +25,17 @@ from benchmarks.mutants.guards import SOURCE, Guard, find_guards, without
 from benchmarks.mutants.judge import REPORT_VARIABLE
 
 SCENARIOS = sorted((SOURCE.parent / "tests/protocol").glob("test_*.py"))
-TIMEOUT_S = 240
+TIMEOUT_S = 900  # against a hang. The longest file takes four minutes.
 
 
 def scenarios_of(invariant: str) -> list[Path]:
     return [path for path in SCENARIOS if re.search(rf"\b{invariant}\b", path.read_text())]
 
 
-def run_mutant(guard: Guard) -> dict[str, Any]:
-    """File by file, as for the unchanged copy, until one kills it."""
+def run_mutant(guard: Guard, took_s: Callable[[Path], float] = lambda path: 0.0) -> dict[str, Any]:
+    """File by file, as for the unchanged copy and the quickest first, until one kills it."""
     errors = [] if scenarios_of(guard.invariant) else ["any scenario, as none names this invariant"]
-    for path in scenarios_of(guard.invariant):
+    for path in sorted(scenarios_of(guard.invariant), key=took_s):
         if (result := run_scenarios([path], guard))["killed_by"]:
             return result
         errors += result["errors"]
@@ -48,6 +50,7 @@ def run_scenarios(tests: list[Path], guard: Guard | None = None) -> dict[str, An
         if guard:
             (copy / guard.path).write_text(without(guard))
         command = [sys.executable, "-m", "pytest", "-p", "benchmarks.mutants.judge", "-p", "no:cacheprovider"]
+        began = time.monotonic()
         try:
             finished = subprocess.run(
                 [*command, "-q", "--tb=no", *tests],
@@ -65,7 +68,7 @@ def run_scenarios(tests: list[Path], guard: Guard | None = None) -> dict[str, An
             raise RuntimeError(f"The tests did not run on the copy:\n{finished.stdout}{finished.stderr}")
         if finished.returncode and not (result["killed_by"] or result["errors"]):
             result["errors"].append(finished.stdout[-300:])  # they could not be collected
-        return dict(result)
+        return dict(result, seconds=time.monotonic() - began)
 
 
 def main(argv: list[str]) -> dict[str, Any]:
@@ -87,7 +90,10 @@ def main(argv: list[str]) -> dict[str, Any]:
         for result in unchanged:
             if result["killed_by"] or result["errors"] or not result["passed"]:
                 sys.exit(f"The scenarios must pass with every guard in place: {result}")
-        for guard, result in zip(guards, pool.map(run_mutant, guards), strict=True):
+        results = pool.map(
+            partial(run_mutant, took_s=lambda path: unchanged[files.index(path)]["seconds"]), guards
+        )
+        for guard, result in zip(guards, results, strict=True):
             if result["killed_by"]:
                 print(f"killed    {guard}\n          by {result['killed_by']}\n          {result['how']}")
             else:
