@@ -35,7 +35,7 @@ from headrace.protocol.round.round import (
     RoundPhase,
 )
 from headrace.protocol.round.rows import Rows
-from headrace.protocol.round.slow_nodes import FEW, SlowNodes
+from headrace.protocol.round.slow_nodes import SlowNodes
 from headrace.protocol.round.stalls import earliest_stage, gaps_in, slow_ends
 from headrace.protocol.round.survey import Planned, Surveyed
 from headrace.protocol.round.times import RoundTimes
@@ -170,9 +170,6 @@ class Coordinator:
         self._rows = Rows(self.layout, self._status_of)
         self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
-        self._catching_up: set[int] = (
-            set()
-        )  # relieved for one round, as their links are full of the last mean
         self.decided_at = self._judge_at = now
         self.times = RoundTimes(now)
         self._quarantine = Quarantine(random)
@@ -515,7 +512,7 @@ class Coordinator:
         membership, layout = self._membership, self._newer_layout()
         self._quarantined = self._quarantine.at(now, self.version, membership)
         suspected = membership.suspected(now) | self._quarantined
-        relieved = self.slow_nodes.relieved | self._catching_up
+        relieved = self.slow_nodes.relieved | self.slow_nodes.catching_up
         if layout is None and (suspected, relieved) == (self.suspected, self.relieved):
             return []
         self.layout, self.suspected, self.relieved = layout or self.layout, suspected, relieved
@@ -539,10 +536,8 @@ class Coordinator:
         self.times.note_cycle(now - self.decided_at)
         if is_due := self.is_pacing_due(now):
             self.times.pace_batches(self.statuses(), now)
-        self.decided_at, membership = now, self._membership
-        is_crowded = self.slow_nodes.queue_s > membership.patience_s
-        are_few = len(self.suspected) <= max(1, FEW * len(membership.seen))
-        self._catching_up = self.suspected if is_crowded and are_few else set()
+        self.decided_at = now
+        self.slow_nodes.note_left_out(self.suspected, len(self._membership.seen), self._membership.patience_s)
         self._open()
         effects: list[CoordinatorEffect] = [TraceMark("swapped", base=self.version - 1)]
         effects += [TracePhase(self.round.phase.name), *(self._judge_speeds(now) if is_due else ())]

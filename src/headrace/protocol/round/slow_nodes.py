@@ -84,6 +84,7 @@ class SlowNodes:
     def __init__(self, now: float) -> None:
         self.relieved: set[int] = set()  # the sidelined among them
         self.sidelined: set[int] = set()
+        self.catching_up: set[int] = set()  # they own nothing this round, as the last mean fills their links
         self.queue_s = 0.0  # how long a healthy link may hold a message up
         self._records: dict[int, _Record] = {}
         self._lost_s: dict[int, float] = {}  # to the silences that began in this round
@@ -111,6 +112,11 @@ class SlowNodes:
         for stager, since in self._silent.items():
             self._silent_in[stager] = self._rounds
             self._silences_s[stager] = max(now - since, self._silences_s.get(stager, 0.0))
+
+    def note_left_out(self, suspected: set[int], stagers: int, patience_s: float) -> None:
+        """Of the version just decided. Where links have no queues, these catch up before it matters."""
+        is_crowded = self.queue_s > patience_s
+        self.catching_up = suspected if is_crowded and len(suspected) <= max(1, FEW * stagers) else set()
 
     def note_sealed(self, stagers: Iterable[int], now: float) -> None:
         for stager in stagers:
