@@ -74,9 +74,34 @@ The longer list clogged with replays drawn from a young reservoir, and their bia
 **One real run of `single`,** on 4 cores of a busy machine, gave 0.772, with 0.018 discarded and a bias by size of 0.020. Its trainers computed for 0.80 of the time, and waited 0.06 for each other
 and 0.11 for the exchange, which took 70 ms there. The bias by time was 0.098, and the p99 wait 13 steps. So **0.85 has not been shown.**
 
+Over the frozen 120 s, with five runs side by side on 32 cores and `patches/steadier-cuts.patch`, `single` gave 0.826 and `large` 0.823. They discarded 0.017 and 0.012, with a bias by size of 0.028 and 0.024.
+Their trainers waited 0.052 and 0.073 for each other, and 0.077 and 0.053 for the exchange. Misses and the window's ends took the rest. The exchange alone takes 0.03 more than in the simulator.
+
 In the simulator's `single` the trainers compute for 0.90 of the time, wait 0.03 for each other and 0.05 for the exchange. So no policy can pass 0.95 there.
 **The waits and the bias by time still miss 4 steps and 0.05.** A large sample waits for a large round, which comes every two steps on average, and in `large` every four.
-Chance alone gives much of that bias, as a step has only 12 used samples. Learning was not measured again: the steps are as alike in size as in the trial above.
+Chance alone gives much of that bias, as a step has only 12 used samples.
+
+## Held-out loss at equal time
+
+The simulator played 400 s of each design through the real roles, and noted which samples went into each version. The turbulence example's model was then trained on just those versions, with its own rate, and its schedule stretched
+over them. A snapshot stood for 64 fixed rows, from the time of its first use. Each size had its own radial region, so a round of one size sees one regime, which is the hard case. The edge is the hardest region.
+
+Each figure is the held-out loss x1000, as the mean over regions, for one seed.
+
+| Design | Versions | The large are the edge | The large are the core |
+|---|---|---|---|
+| `single`: rounds close without heavy batches | 856 to 896 | 31.1, 34.0, 30.5 | 25.1, 27.8, 26.4 |
+| They wait, with no shortlist | 285 to 315 | 33.0, 32.6, 33.3 | 32.4, 31.4, 32.4 |
+| **Claims** | 718 to 746 | **25.5, 26.9, 25.7** | **23.2, 24.4, 24.2** |
+| A control: those samples, shuffled within 24 versions | The same | 23.6, 25.0, 23.8 | 22.3, 23.5, 23.0 |
+| `large`: they wait, with no shortlist | 186 to 193 | 43.8, 43.0, 42.6 | 38.7, 39.7, 40.0 |
+| **Claims** | 370 to 380 | **30.4, 30.5, 30.0** | **27.2, 28.9, 28.5** |
+| The control | The same | 28.8, 29.5, 28.7 | 26.5, 28.0, 28.1 |
+
+**So the gain counts.** At equal time the loss is 17 to 31% below that of waiting alone, and lower in every region. Rounds that close without the heavy batches do better only in some regions of the smaller sizes.
+
+**A wrong guess.** The toy above had said that steps of one size cost nothing. Step for step they cost 2 to 8%, and up to 26% in an easy region. Twice the steps more than pay for that.
+Where sizes differ so little that a shortlist gains only a few steps, and are tied to regimes all the same, it may not. That was not tried, and neither was training to convergence.
 
 ## The mix of sizes in a small buffer
 

@@ -101,3 +101,48 @@ The real exchange, with the optimizer's step, took 45 to 60 ms. **So the target 
 
 **Tried, and not kept.** Slow trainers had 0.71 of a batch where 0.65 would be right, since the leader's time is the longest of several guesses. Aiming lower by each trainer's own spread
 took the share of computing from 0.736 to 0.737, in two seeds of the simulator: the smaller batches cost what the shorter wait gained.
+
+## A round, by cause
+
+This is one run of `calm` at 814f7303, for 36 s on 16 quiet cores, with a share of 0.708. The benchmark knows what each batch would take without its noise, which tells bad cuts from bad luck.
+
+| Mean ms of a round | `calm` | `starved`, whose busy share was 0.670 |
+|---|---|---|
+| Computing | 297 | 294 |
+| The luck of the unluckiest of 16, if all batches were equal; on paper | 56 | 55 |
+| The rest of the wait: unequal batches and starts | 14 | 35 |
+| The usual exchange, with the optimizer's step | 40 | 37 |
+| Slower exchanges, and waiting for a gradient that is then left out | 12 | 7 |
+
+`--trace` splits the exchange. Counted from the last gradient, the last process had its slices at 10 ms, the whole mean at 19, the decision at 30, the update at 34 and its next batch at 45. No stage dominates.
+In `starved` the longest batch of a round was 362 ms before its noise, against 329. The simulator shows a likely cause: a sample too large to cut is replayed often from a young reservoir.
+
+**The largest cause is the noise, and nothing that Headrace does behind a plain loop removes it.** These shares are on paper, with perfect cuts and 40 ms of exchange.
+
+| Design | Share | Why not |
+|---|---|---|
+| As it is: the roofline | 0.756 | |
+| The optimizer's step hidden behind the decision | 0.774 | That is `step_ahead`, which [costs cores and memory](early-step.md). |
+| A lucky trainer gets a second, small batch on the same version | 0.825 | `step` would have to return before its outcome is known. |
+| Three quarters of a batch, and then as much as there is time for | 0.845 | The loop must ask for it, by [accumulating](accumulating.md#smaller-last-parts), and the frozen one does not. |
+
+So `goodput_share`, `peer_ratio` and `starved_busy_share` stay missed.
+
+**Tighter cuts were tried again, and not kept.** A model of 16 trainers with the real fit of costs ran 48 seeds. The simulator's seeds differ by 0.01, so four of them tell little.
+
+| Change | Model | Simulator, 4 seeds | 12 seeds |
+|---|---|---|---|
+| None | 0.725 | 0.735 | 0.735 |
+| Every cost known exactly | 0.730 | | |
+| A: the level from a clipped mean, and less quick to follow the last five | 0.725, each by itself | 0.737 | |
+| B: twice the room is drawn, to fill gaps | 0.726 | 0.738 | |
+| C: a huge sample's partner is the smallest | 0.727 | 0.731 | |
+| D: the leader's time is within 0.5% of the best | 0.725 | 0.731 | |
+| A and B (`patches/steadier-cuts.patch`) | | | 0.743 |
+| A to C | | 0.740 | 0.745 |
+| All (`patches/tighter-cuts.patch`) | 0.732 | 0.749 | 0.749 |
+
+Both patches are for d9fc05cb. In real runs of 60 s, A and B gave 0.687, 0.698 and 0.673, against 0.695, 0.687 and 0.685 without. They ran at the same time, with three more runs on the same 32 cores.
+The bias by time was 0.050 to 0.063 against 0.047 to 0.054, and it rose in the simulator too. So the simulator's gain did not show, and its cost may be real.
+
+The first patch also mends a slip that B brought to light. A trainer's largest batch is taken to be the one with most bytes, which may have few samples. If its cost follows the samples, it can then get one whole batch that it should not.

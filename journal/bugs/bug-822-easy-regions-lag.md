@@ -20,6 +20,11 @@ With 1,850 rounds of the schedule's 2,000, as a real run has, that sampler gives
 
 **Measured again** with [weighted replays](../replay-weights.md), on four busy cores: 1.26 and 1.42 for seeds 0 and 1, and 1.08 for seed 0 with the schedule's last quarter after the stream
 (`trained_on_largest_region_ratio`). The targets are 1.45 and 1.25. But rounds were slow there, so the stalling trainers missed only 35 to 41% of them in place of 75%, batches had 460 samples in place of 352,
-and the plain runs ended 300 rounds before their schedule. So this does not show that anything was fixed, and the bug stays open until a quiet machine has repeated it.
+and the plain runs ended 300 rounds before their schedule. So this does not show that anything was fixed.
+
+**On 16 quiet cores,** at 814f7303, `largest_region_ratio` was 1.453, 1.287 and 1.473 for seeds 0 to 2, and the hardest region's ratio 1.02 to 1.03. The stalling trainers missed 67 to 72% of the rounds.
+That is what a perfect sampler gives, so the second cause is gone and the first is all that is left. The median just misses 1.45. After training on, seed 0 gave 1.40, which misses 1.25.
+
+**So the bug stays open.** Its test allows 1.15, which none of these runs is near. It does pass now and then, presumably on a busy machine, where batches are fuller and the schedule is cut short, as above.
 
 **Test.** `tests/known/training/easy_regions_lag_behind_offline_training.py`, which is expected to fail.
