@@ -40,6 +40,9 @@ class Link(Protocol):
         copied: the link holds a reference until they are sent, and they must not change till then.
         """
 
+    def copy_payloads(self) -> None:
+        """Copy what is still queued, so that the caller's buffers may change. Not for a link on threads."""
+
     def hold(self, held: bool) -> None:
         """While held, a link that is up is not read, though what was read before may still be delivered."""
 

@@ -98,13 +98,13 @@ class Feeder:
     def give_way(self, source: RingSource, put_before: float, fair_load: int) -> None:
         """The run lags on a ring that others need, and loses its claim on so old a part of it.
 
-        It keeps its unsent samples if they are within `fair_load`.
+        It keeps its unsent samples if they are within `fair_load`, and those that are on a link in any case.
         """
         source.stop_awaiting_news()
         if self.load_in(source) > fair_load:
             source.lagged_to = max(source.lagged_to, put_before)
             self._backlog.drop(Reason.LAGGED, put_before, source.reader)
-        self._sender.cut_off(source.reader, put_before)
+        self._sender.unpin(source.reader, put_before)
         if self._event_buffer.full or self._event_buffer.signed_off:
             source.pass_over()
 

@@ -36,7 +36,7 @@ class HeldChunk:
     sent: int  # the first priority that has not left
     stored: ChunkEntry  # as it lies in the ring. `entry` is this run's share of that.
     whole: bool = False  # it has whole arrays, which windows.py frees; `entry.nbytes` is their cut size
-    unanswered: int = 0  # blocks
+    pins: int = 0  # blocks
     columns: Columns | Cutter | None = None
 
     @property
@@ -54,6 +54,7 @@ class OutgoingBlock:
     span: Span
     parts: list[Bytes]
     nbytes: int
+    pins: bool = True  # its chunk, from which the link may have yet to read
 
 
 class HeldPut:
@@ -66,10 +67,14 @@ class HeldPut:
         entry: PutEntry,
         chunks: list[HeldChunk],
         on_gone: Callable[[bool], None],
+        on_read: Callable[[], None] = lambda: None,
     ) -> None:
-        """`on_gone(all_taken)` is called once the last priority's row has been written."""
+        """`on_gone(all_taken)` is called once the last priority's row has been written.
+
+        For a whole put `on_read` comes before that, once its arrays are needed no more.
+        """
         self._event_buffer, self.reader, self.put, self._on_gone = event_buffer, reader, put, on_gone
-        self.schema, self.put_at = schema, entry.put_at
+        self.schema, self.put_at, self._on_read = schema, entry.put_at, on_read
         # If the deadline or the ring cut the copy short, that decided each sample's chance.
         chance = entry.keep_share if entry.kept == entry.wanted else entry.kept / max(1, put.count)
         self.chance = min(1.0, max(LEAST_CHANCE, chance))
@@ -122,7 +127,7 @@ class HeldPut:
             if nbytes <= MAX_BLOCK_BYTES or count == 1:
                 break
             count = max(1, count * MAX_BLOCK_BYTES // nbytes)  # ragged samples above the mean
-        chunk.unanswered += 1
+        chunk.pins += 1
         return OutgoingBlock(self, chunk, self._advance(count), parts, nbytes)
 
     def drop_unsent(self, reason: Reason) -> None:
@@ -137,8 +142,15 @@ class HeldPut:
         else:
             self._event_buffer.write(Doubted(outgoing.span, 1, stager))
         self._event_buffer.note_sent(len(outgoing.span), taken)
-        outgoing.chunk.unanswered -= 1
-        self._let_go(outgoing.chunk, outgoing.span, taken)
+        self.unpin(outgoing)
+        self._let_go(outgoing.span, taken)
+
+    def unpin(self, outgoing: OutgoingBlock) -> None:
+        """Its link reads no more of it from the ring."""
+        if outgoing.pins:
+            outgoing.pins = False
+            outgoing.chunk.pins -= 1
+            self._free_if_read(outgoing.chunk)
 
     def _drop_chunk(self, reason: Reason) -> None:
         chunk = self._chunks[0]
@@ -146,7 +158,8 @@ class HeldPut:
         span = self._advance(chunk.entry.hi - chunk.sent)
         self._event_buffer.drop(span, nbytes, reason)
         self._event_buffer.counts["holding"] -= len(span)
-        self._let_go(chunk, span, taken=False)
+        self._free_if_read(chunk)
+        self._let_go(span, taken=False)
 
     def _advance(self, count: int) -> Span:
         chunk = self._chunks[0]
@@ -159,10 +172,16 @@ class HeldPut:
             self._chunks.popleft()
         return span
 
-    def _let_go(self, chunk: HeldChunk, span: Span, taken: bool) -> None:
+    def _free_if_read(self, chunk: HeldChunk) -> None:
+        if chunk.sent < chunk.entry.hi or chunk.pins:
+            return
+        if chunk.whole:
+            self._on_read()
+        else:
+            self.reader.mark_freed(chunk.slot)
+
+    def _let_go(self, span: Span, taken: bool) -> None:
         self._held -= len(span)
         self._all_taken &= taken
-        if chunk.sent == chunk.entry.hi and not chunk.unanswered and not chunk.whole:
-            self.reader.mark_freed(chunk.slot)
         if not self._held:
             self._on_gone(self._all_taken)

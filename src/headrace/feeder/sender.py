@@ -128,12 +128,13 @@ class Sender(Receiver):
         for lane in list(self._lanes.values()):
             self._close(lane)
 
-    def cut_off(self, ring: RingReader, put_before: float) -> None:
-        """Close the silent links whose blocks tie up so old a part of that ring. Those are then in doubt."""
-        for lane in list(self._lanes.values()):
-            is_silent = self._clock() - lane.heard_at > PATIENCE_S
-            if is_silent and any(b.put.reader is ring and b.put.put_at < put_before for b in lane.unanswered):
-                self._fail(lane)
+    def unpin(self, ring: RingReader, put_before: float) -> None:
+        """Let the unanswered blocks that tie up so old a part of that ring go on without it."""
+        for lane in self._lanes.values():
+            for block in lane.unanswered:
+                if block.pins and block.put.reader is ring and block.put.put_at < put_before:
+                    lane.link.copy_payloads()
+                    block.put.unpin(block)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         lane, now = self._lanes[link], self._clock()

@@ -395,17 +395,19 @@ class RingSource:
             ended = CUT_REASONS[entry.cut_reason] == Reason.RUN_ENDED
             data = Reason.RUN_ENDED if ended else Reason.TARGET_DROPPED
 
-        def on_unused(all_taken: bool) -> None:
+        def on_unused() -> None:
             if chunk:
                 reader.mark_freed(entry.first_chunk)
-            on_gone(all_taken)
 
-        copy = WholeCopy(put, entry.box, recipe, data, entry.put_at, on_unused)
+        copy = WholeCopy(put, entry.box, recipe, data, entry.put_at, on_unused, on_gone)
         if unsent:
-            held = HeldPut(self._event_buffer, reader, put, recipe.schema, entry, unsent, copy.finish)
+            held = HeldPut(
+                self._event_buffer, reader, put, recipe.schema, entry, unsent, copy.finish, copy.release
+            )
             self._windows.add(copy, held)
         else:
             self._windows.add(copy, None)
+            copy.release()
             copy.finish(staged=True)
 
     def _claim(

@@ -37,13 +37,15 @@ class WholeCopy:
         recipe: Recipe,
         data: Bytes | Reason,
         put_at: float,
-        on_unused: Callable[[bool], None],
+        on_unused: Callable[[], None],
+        on_gone: Callable[[bool], None],
     ) -> None:
-        """`data` may be why there is none. `on_unused(staged)` follows the last `_let_go`."""
+        """`data` may be why there is none. `on_gone(staged)` waits for both `on_unused` and `finish`."""
         self.put, self.recipe, self.put_at = put, recipe, put_at
         self.box = put.kind, box  # what it shares with its targets, and with no other put of its step
-        self._data, self._on_unused = data, on_unused
-        self._users, self._staged = 1, True  # the first user is the put itself
+        self._data, self._on_unused, self._on_gone = data, on_unused, on_gone
+        self._users = 1  # the first is the put itself
+        self._staged: bool | None = None  # until `finish`
         self.targets: list[WholeCopy | WholeStep] = []  # those that have come so far
 
     @cached_property
@@ -64,18 +66,25 @@ class WholeCopy:
         self.targets.append(target)
         target._users += 1
 
-    def finish(self, staged: bool) -> None:
-        """The last row of the put's own samples has been written."""
-        self._staged = staged
+    def release(self) -> None:
+        """The put's own samples need no more of the ring."""
         for target in self.targets:
             target._let_go()
         self.targets = []  # or the first step would keep all later ones alive
         self._let_go()
 
+    def finish(self, staged: bool) -> None:
+        """The last row of the put's own samples has been written."""
+        self._staged = staged
+        if not self._users:
+            self._on_gone(staged)
+
     def _let_go(self) -> None:
         self._users -= 1
         if not self._users:
-            self._on_unused(self._staged)
+            self._on_unused()
+            if self._staged is not None:
+                self._on_gone(self._staged)
 
 
 class WholeStep:

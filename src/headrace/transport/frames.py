@@ -86,6 +86,9 @@ class Outbox:
         """A copy of all that is waiting."""
         return b"".join(self._buffers)
 
+    def copy_buffers(self) -> None:
+        self._buffers = deque(map(bytes, self._buffers))
+
     def skip(self, sent: int) -> None:
         """Drop this many bytes from the front, because they have been sent."""
         buffers = self._buffers

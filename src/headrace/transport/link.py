@@ -161,6 +161,10 @@ class SocketLink:
             elif not self._awaits_room:
                 self._write()
 
+    def copy_payloads(self) -> None:
+        assert not self._wants_threads
+        self._outbox.copy_buffers()
+
     def hold(self, held: bool) -> None:
         """Pause or resume reading.
 
