@@ -23,6 +23,7 @@ from benchmarks.mutants.guards import SOURCE, Guard, find_guards, without
 from benchmarks.mutants.judge import REPORT_VARIABLE
 
 SCENARIOS = sorted((SOURCE.parent / "tests/protocol").glob("test_*.py"))
+SCENARIOS.append(SOURCE.parent / "tests/follower/test_weights.py")  # the simulator has no locks on memory
 TIMEOUT_S = 240
 
 

@@ -1,4 +1,4 @@
-"""From a replica to a follower's `state_dict`, with no run in between."""
+"""From a replica to a follower's `state_dict`, with no run in between, in memory that is reused (I10)."""
 
 import fcntl
 import io

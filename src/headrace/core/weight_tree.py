@@ -175,8 +175,10 @@ class Branch(Receiver):
 
     def _feed(self, link: Link, child: _Offshoot) -> None:
         newest, restored_at = self.newest, self.standing.restore[0] if self.standing else 0
-        # What came before a restore or a retrain may be undone, and even of another model.
-        if child.sending is None and newest and newest.version > max(child.has, restored_at - 1):
+        # I12: no follower is sent what a restore or a retrain may have undone. It may even be another model.
+        if newest and newest.version < restored_at:
+            newest = None
+        if child.sending is None and newest and newest.version > child.has:
             if child.is_neighbour and newest.filled < newest.file.nbytes:
                 return
             child.sending, child.has, child.began_at = newest, newest.version, self._clock()

@@ -55,7 +55,7 @@ class _Room:
             self.memory = mmap.mmap(fd, new_bytes)
             self._stamp_anew()  # without the lock, which a late borrower of this descriptor may hold
         else:
-            fcntl.flock(fd, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            fcntl.flock(fd, fcntl.LOCK_SH | fcntl.LOCK_NB)  # I10: a follower keeps what it has borrowed
             self.memory = mmap.mmap(fd, 0, access=mmap.ACCESS_READ)
 
     @property
@@ -64,7 +64,7 @@ class _Room:
 
     def lend(self) -> int:
         fd = os.open(f"/proc/self/fd/{self.fd}", os.O_RDONLY)
-        fcntl.flock(fd, fcntl.LOCK_SH)
+        fcntl.flock(fd, fcntl.LOCK_SH)  # I10: a follower's program keeps the weights that it was given
         return fd
 
     def renew(self) -> bool:
@@ -73,7 +73,7 @@ class _Room:
             fcntl.flock(self.fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             return False
-        self._stamp_anew()
+        self._stamp_anew()  # I10: a follower that borrows too late gets nothing
         fcntl.flock(self.fd, fcntl.LOCK_UN)
         return True
 

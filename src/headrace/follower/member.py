@@ -127,6 +127,7 @@ class TreeMember(Receiver):
             if not chunk.offset:
                 self._checksum.reset()
             self._checksum.update(payload.data)
+            # C2: a follower takes no file that changed after its trainer wrote it.
             if is_last and self._checksum.intdigest() != arriving.file.digest:
                 return False
         arriving.checks[chunk.offset] = chunk.check

@@ -163,7 +163,9 @@ class FollowerLinks(Receiver):
         if recorded is None and weights.version >= self._view.version:
             return
         feed.unconfirmed = None
-        if recorded == state and (newest is None or newest.version < weights.version):
+        if recorded != state:  # C1: followers get no weights but those on record
+            return
+        if newest is None or newest.version < weights.version:
             feed.branch.offer(weights)
 
     def _ask(self, sessions: list[TrainerSession]) -> None:
