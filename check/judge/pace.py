@@ -50,6 +50,9 @@ def _blocks(ev: Evidence) -> None:
             e["step"],
         )
     ev.figures |= {"max_block_ms": round(worst_s * 1000), "max_block_raw_ms": round(worst_raw_s * 1000)}
+    if calls := [call for e in ev.events["step"] for call in e["spent"]]:
+        share = sum(waited_s for *_, waited_s in calls) / sum(end - began for began, end, _ in calls)
+        ev.figures["without_core"] = round(share, 2)
 
 
 def _covered_s(began: float, end: float, spells: list[tuple[float, float]]) -> float:
