@@ -114,6 +114,11 @@ I first meant a retrain to take scores away too. But `retrain --from best` undoe
 For the memory, reserving room in every run would cost those with no follower, and counting it with the model would let a follower get a trainer refused. So it comes last, after large batches, and where it does not fit followers read checkpoints.
 The first version forgot that verdict after 2 s. Each new try gave the followers a place for a moment, so they never waited the 3 s after which they read a checkpoint.
 
+## Mutants
+
+Six guards cite an invariant, and each mutant is killed: the digest on record (C1), the file's checksum (C2), versions before a restore (I12), and the two locks and the stamp on shared memory (I10).
+`tests/protocol/test_following.py` has the first three stories. The simulator has no locks, so `tests/follower/test_weights.py` counts as a scenario too.
+
 ## What is left
 
 - A slow follower slows those below it, and if it is the stager's child, the pace of all. Only silence costs it its place.

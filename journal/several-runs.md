@@ -27,7 +27,7 @@ Only the last was built. The others were rejected on paper, so they have no figu
 - **Slots are taken too.** Data comes back when it is dropped, but a slot only when its rows are durable, which never happens under paused keepers. After 4,096 slots the others would starve.
   So those go back early, and two words in the ring say from which step. Only if the feeder then dies does that become an open range.
 - **A run's share is stored with the put.** An heir has another keep rate. With that it would drop as `keep_rate` what its predecessor had sent.
-- **Only silent links are cut.** A block on a link pins its chunk. Closing every such link would put a healthy but slow run's blocks in doubt.
+- **No link is cut.** A block on a link pins its chunk, so a laggard's link copies what it has yet to write: see [seed 37](#seed-37-and-silent-links).
 - **The first run owns the stream.** Its launcher ends the ranks and the feeders, so its close waits up to 7 s for the other runs' outlets to sign off.
 - **Attaching is a link in a directory,** not a message. No secret commands another run, nothing runs on the simulation's nodes, and it survives the loss of every keeper.
   It costs a run that is alone one look at a directory twice a second on each node, and at most 100 a second in all.
@@ -96,6 +96,37 @@ Each attached run has its own nodes and records, and goes through the whole judg
 | 17 | A detach and a new run; a killed keeper | `lagged` with no fault, before the run's first stager was up. The reason was true, and the new rule wrong: a start now counts as a cause. |
 | 33 | Six times one run killed, slow or cut off | Nothing. No ring filled far enough for any run to lag. |
 | 37 | An ensemble; feeders killed while a run lags; cuts | **D5, F7 and L11:** 76 samples `lagged` and 31 `link_lost` with no fault. The first run lagged in the same 8 s, while another check and a test suite shared the cores. Its own leader logged that stager as silent in two rounds of those seconds, which took 1.9 and 2.8 s, and a link is cut after 0.3 s. So both reasons were true. L11 followed, as the loss came after the last `status` that it reads. The judge cannot see starved cores, and was not eased. |
+
+## Seed 37 and silent links
+
+**The cause.** The starved cores had been inferred, but the records held a measurement all along: each rank notes what the kernel says it waited for a core within each call.
+In the 15 s of the losses that was 93 to 95% of the calls' time, and 84% over the whole run. So a thread that could run got a sixteenth of a core, and a stager of this mix uses a tenth. The check now prints this as `without_core`.
+
+I then ran that mix with no faults on two cores, crowded them in three spells, and sampled each stager's `schedstat`. Each row is one run:
+
+| Crowding | The attached stager's longest silence; of it, waiting for a core | `lagged` | `link_lost` |
+|---|---|---|---|
+| 40 busy loops, each with a scheduling group of its own | 2.14 s; 2.00 | 0 | 0 |
+| 50 in the check's own group | 0.30; 0.25 | 0 | 0 |
+| 16, with that stager at a niceness of 10, and no ensemble | 0.93; 0.89, in the first 77 s | 7,470 | 199, in 11 cuts |
+| The same, with no link cut | 2.09; 1.68 | 3,208 | 0 |
+
+I had guessed that crowding alone would do it. It does not while it slows both runs and the ranks alike: one stager must fare worse than the other. The silences are waits for a core, not for a disk or a lock.
+The fall in `lagged` is no gain of the change, since the machine's other load differed.
+
+**What was ours.** The cut. A stager that was 0.3 s late lost all that was on its link, also of rings with room to spare, where a run alone would have lost nothing. At times the kernel already had every byte, so nothing pinned the ring at all.
+
+| Option | |
+|---|---|
+| A longer patience | The others' ring fills meanwhile. On paper. |
+| Copy every block as it is sent | A copy for each run, on the feeder's one thread. On paper. |
+| **When a run loses its claim, its link copies what the kernel has not taken, and stays open** | At most a window of 4 MB and a block for each link, and only for a laggard. It needs no timer. |
+
+So a put's data now goes back when no link reads it any more, and its slots when its last row is durable. The feeder is on record as the holder from the start, so its death in between is an ordinary loss.
+Five pauses of 3 s of an attached stager, on rings of 2 s, gave 7 `link_lost` before, and none after, with TLS or without. `lagged` was 2,670 to 2,740 in all three runs, and the first run lost nothing.
+
+**What stays.** `lagged` is true of a run that has had no core for as long as half the ring lasts, which was about 1.5 s of the check's 8 MB. D5 can still report that on crowded cores, and was not eased.
+A laggard could be left all the ring but two steps, for twice the time. That was not built: the feeder does not know the limit that a rank has set itself, and a wrong guess would cost the other runs.
 
 ## Alone on the machine
 
