@@ -219,7 +219,7 @@ class SocketLink:
             if self.striping:
                 self.striping.threads.finish()
             elif not self._outbox.nbytes:
-                self._shut(socket.SHUT_WR)
+                _shut(self._sock, socket.SHUT_WR)
 
     # Opening.
 
@@ -353,7 +353,7 @@ class SocketLink:
             self._ticker.ticks = 0
             if not self._outbox.nbytes:
                 # Closing with input unread would reset the connection and lose the tail of our output.
-                self._shut(socket.SHUT_WR)
+                _shut(self._sock, socket.SHUT_WR)
 
     def _on_readable(self) -> None:
         if not self.proved:
@@ -474,15 +474,10 @@ class SocketLink:
 
     # Ending.
 
-    def _shut(self, how: int) -> None:
-        if self._sock is not None:
-            with suppress(OSError):
-                self._sock.shutdown(how)
-
     def _stop_sending(self) -> None:
         self._sending = False
         self._outbox.clear()
-        self._shut(socket.SHUT_WR if self._lent_memory else socket.SHUT_RDWR)
+        _shut(self._sock, socket.SHUT_WR if self._lent_memory else socket.SHUT_RDWR)
 
     def _refuse(self, reason: str) -> None:
         self._network.complain(self.peer, reason)
@@ -504,6 +499,12 @@ def _is_overdue(sock: Stream, handshake: Handshake, ticks: int) -> bool:
     if handshake.greeted or sock.family == socket.AF_UNIX:
         return ticks >= CROWDED_TICKS
     return sockets.unanswered_s(sock) >= TICK_S
+
+
+def _shut(sock: Stream | None, how: int) -> None:
+    if sock is not None:
+        with suppress(OSError):
+            sock.shutdown(how)
 
 
 def _unwatch(loop: Loop, sock: Stream) -> None:
