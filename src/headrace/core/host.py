@@ -40,6 +40,9 @@ class Link(Protocol):
         copied: the link holds a reference until they are sent, and they must not change till then.
         """
 
+    def copy_payloads(self) -> None:
+        """Copy what is still queued, so that the caller's buffers may change. Not for a link on threads."""
+
     def hold(self, held: bool) -> None:
         """While held, a link that is up is not read, though what was read before may still be delivered."""
 
@@ -88,6 +91,9 @@ class Host(Protocol):
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
         """A link is under TLS. A `bulk` one, for samples or gradients, is so only if run.toml asks for it."""
 
+    def failed_cards(self) -> list[str]:
+        """The addresses of the peers' network cards that its open links have to go round."""
+
     def sockets(self) -> int:
         """How many links are open, for people to read."""
 
@@ -106,6 +112,9 @@ class Memory(Protocol):
 
     def file(self, nbytes: int, warm: bool = False) -> Bytes:
         """As `take`, for a snapshot that no other will follow. Once free, it is given back by `shed`."""
+
+    def unmap(self, part: Bytes) -> None:
+        """Only a trainer will read it. That one then frees its pages in half the time."""
 
     def spend(self, part: Bytes) -> None:
         """Nobody will read this part of a piece again, so `shed` may give its pages back."""

@@ -11,6 +11,8 @@ Each time that the debt reaches its limit, the stager goes down a step.
 A sidelined stager still sends its slices and is sent the mean. So it is seen to mend at no cost to the rest,
 and stays out for as long as it runs up debt. Whether it could own slices again shows only by trying. Each
 step lasts twice as long as the last time, so those trials grow ever rarer.
+
+None of this is on record. A new leader hears from each stager how far down the last one had put it.
 """
 
 import heapq
@@ -19,7 +21,7 @@ from dataclasses import dataclass, field
 from statistics import median_low
 
 from headrace.core.messages import Status
-from headrace.protocol.round.transits import delays_by_stager
+from headrace.protocol.round.transits import LATE, Slowest, delays_by_stager
 
 ALLOWANCE = 0.03  # of the time. To be sidelined, one must also cost more than its share of the gradients.
 LEAST_LIMIT_S, LIMIT_ROUNDS = 0.2, 0.25
@@ -31,9 +33,11 @@ FEW = 1 / 8  # of the stagers. So many may be slow at once, and not excuse each 
 MOST_DOUBLINGS = 6
 FORGIVEN_AFTER = 4  # times the last term
 WAKING_ROUNDS = 2  # after a silence, in which slices that it held up are not held against anybody again
+HELD_UP = 3  # times a silence: a longer transit has another cause
 
 LATE_SLICES = "its slices are slow to arrive"
 SILENCES = "it keeps falling silent"
+SLOW_BEFORE = "the last leader found it slow"
 
 
 @dataclass(slots=True)
@@ -80,25 +84,39 @@ class SlowNodes:
     def __init__(self, now: float) -> None:
         self.relieved: set[int] = set()  # the sidelined among them
         self.sidelined: set[int] = set()
+        self.catching_up: set[int] = set()  # they own nothing this round, as the last mean fills their links
+        self.queue_s = 0.0  # how long a healthy link may hold a message up
         self._records: dict[int, _Record] = {}
         self._lost_s: dict[int, float] = {}  # to the silences that began in this round
         self._silent_in: dict[int, int] = {}  # by stager: the last round, while that is recent
-        self._silent: set[int] = set()
+        self._silences_s: dict[int, float] = {}  # the longest of each of those
+        self._silent: dict[int, float] = {}  # since when
         self._sealed_at: dict[int, float] = {}  # in the open round
         self._waited_s: dict[int, float] = {}  # by that round, for relieved stagers alone
         self._counted: set[float] = set()  # the transits that were last judged
+        self._inherited: set[int] = set()
         self._rounds, self._judged_at, self._decided_at = 0, now, now
 
     def why(self, stager: int) -> str | None:
         """For people: why it owns nothing."""
         return self._records[stager].why if stager in self.relieved else None
 
-    def note_silent(self, silent: set[int], stagers: int, lost_s: float) -> None:
+    def steps_down(self) -> dict[int, int]:
+        return {stager: 1 + (stager in self.sidelined) for stager in sorted(self.relieved)}
+
+    def note_silent(self, silent: set[int], stagers: int, lost_s: float, now: float) -> None:
         """If many fall silent together, the fault is more likely a relay's, or the leader's own."""
-        if len(newly := silent - self._silent) <= max(1, stagers // 8):
+        if len(newly := silent - self._silent.keys()) <= max(1, stagers // 8):
             self._lost_s.update(dict.fromkeys(newly, lost_s))
-        self._silent = silent
-        self._silent_in.update(dict.fromkeys(silent, self._rounds))
+        self._silent = {stager: self._silent.get(stager, now - lost_s) for stager in silent}
+        for stager, since in self._silent.items():
+            self._silent_in[stager] = self._rounds
+            self._silences_s[stager] = max(now - since, self._silences_s.get(stager, 0.0))
+
+    def note_left_out(self, suspected: set[int], stagers: int, patience_s: float) -> None:
+        """Of the version just decided. Where links have no queues, these catch up before it matters."""
+        is_crowded = self.queue_s > patience_s
+        self.catching_up = suspected if is_crowded and len(suspected) <= max(1, FEW * stagers) else set()
 
     def note_sealed(self, stagers: Iterable[int], now: float) -> None:
         for stager in stagers:
@@ -113,8 +131,16 @@ class SlowNodes:
         """These have brought a whole attempt to a standstill, so they go down both steps at once."""
         for stager in stagers:
             self._records.setdefault(stager, _Record()).step_down(LATE_SLICES, True, round_s, now)
-        self._records = {stager: record for stager, record in self._records.items() if stager in members}
-        self._choose(len(members), now)
+        self._choose(members, now)
+
+    def inherit(self, statuses: list[Status], members: Collection[int], now: float) -> None:
+        """Each begins its step again. No round has been timed yet, so its own gradients give the measure."""
+        if slow := [s for s in statuses if s.sums.steps_down and s.stager not in self._inherited]:
+            for status in slow:
+                self._inherited.add(status.stager)
+                record = self._records.setdefault(status.stager, _Record())
+                record.step_down(SLOW_BEFORE, status.sums.steps_down > 1, 2 * status.gradients.compute_s, now)
+            self._choose(members, now)
 
     def is_due(self, round_s: float, now: float) -> bool:
         """Whether to judge a round that is still being summed. A delay of under half a round can wait."""
@@ -135,17 +161,17 @@ class SlowNodes:
         """
         judged_before, self._judged_at = self._judged_at, now
         elapsed_s = now - judged_before
-        reports = {
-            status.stager: status.sums.transits for status in statuses if status.stager not in self._silent_in
-        }
+        reports = {status.stager: self._unexplained(status) for status in statuses}
+        # By the second slowest, which one bad peer does not change.
+        self.queue_s = LATE * median_low([own[-2:][0][1] for own in reports.values() if own] or [0.0])
         debts_s = {stager: record.debt_s for stager, record in self._records.items()}
         compute_s = median_low([s.gradients.compute_s for s in statuses if s.gradients.compute_s] or [0.0])
-        late_s = delays_by_stager(reports, self.sidelined, debts_s, compute_s, self._counted)
+        loads = {status.stager: status.sums.load for status in statuses}
+        late_s = delays_by_stager(reports, loads, self.sidelined, debts_s, compute_s, self._counted)
         self._counted = {seconds for status in statuses for _, seconds in status.sums.transits}
         lost_s, waited_s, self._lost_s, self._waited_s = self._lost_s, self._waited_s, {}, {}
         for stager in late_s.keys() | lost_s.keys():
             self._records.setdefault(stager, _Record())
-        self._records = {stager: record for stager, record in self._records.items() if stager in members}
 
         limit_s, share = _limit_s(round_s), max(ALLOWANCE, 1 / max(1, len(members)))
         few = max(1, int(FEW * len(members)))
@@ -166,19 +192,32 @@ class SlowNodes:
             record.is_holding_up = is_held_up and (record.is_holding_up or cost_s > 0)
             if record.debt_s >= limit_s and is_proven:
                 why = SILENCES if stager in self._silent_in else LATE_SLICES
-                record.step_down(why, stager in self.relieved or is_held_up, round_s, now)
+                is_one_pause = stager in lost_s and stager not in late_s and record.why != SILENCES
+                record.step_down(
+                    why, (stager in self.relieved and not is_one_pause) or is_held_up, round_s, now
+                )
         before = self.relieved
-        self._choose(len(members), now)
+        self._choose(members, now)
         for stager in (before - self.relieved) & self._records.keys():  # so that one bad round ends its trial
             self._records[stager].debt_s = limit_s * MOST_AT_ONCE
         self._sealed_at = self._sealed_at if is_held_up else {}
         self._rounds, self._decided_at = self._rounds + 1, self._decided_at if is_held_up else now
         self._silent_in = {s: at for s, at in self._silent_in.items() if self._rounds - at <= WAKING_ROUNDS}
+        self._silences_s = {stager: self._silences_s[stager] for stager in self._silent_in}
 
-    def _choose(self, members: int, now: float) -> None:
+    def _unexplained(self, status: Status) -> Slowest:
+        """Its transits, less those that a silence of either end may have held up."""
+        silences_s = self._silences_s
+        return tuple(
+            (peer, seconds)
+            for peer, seconds in status.sums.transits
+            if seconds >= HELD_UP * max(silences_s.get(peer, 0.0), silences_s.get(status.stager, 0.0))
+        )
+
+    def _choose(self, members: Collection[int], now: float) -> None:
         """Slow means slower than most, so only a minority can be. The sidelined have the first claim."""
-        records = self._records
+        self._records = records = {s: record for s, record in self._records.items() if s in members}
         serving = [stager for stager, record in records.items() if now < record.relieved.until]
         serving.sort(key=lambda s: (now >= records[s].sidelined.until, -records[s].relieved.began_at))
-        self.relieved = set(serving[: (members - 1) // 2])
+        self.relieved = set(serving[: (len(members) - 1) // 2])
         self.sidelined = {stager for stager in self.relieved if now < records[stager].sidelined.until}
