@@ -170,11 +170,12 @@ def plan(seed: int, scale: float, directory: Path) -> list[Part]:
         tests("adapters", *ADAPTERS),
         tests("hostile", "tests/hostile", "tests/transport/test_hostile.py"),
     ]
+    series = []
     for name, first in SERIES.items():
         seeds = range(first + seed, first + seed + max(4, round(SEEDS_A_SERIES * scale)))
         arguments = ["-m", "tests.simulator", f"--seeds={seeds.start}:{seeds.stop}", "--jobs=4"]
-        parts.append(Part(f"simulator-{name}", arguments, 4, partial(judge_simulator, seeds), seeds))
-    return parts
+        series.append(Part(f"simulator-{name}", arguments, 4, partial(judge_simulator, seeds), seeds))
+    return series + parts
 
 
 def start(part: Part, directory: Path) -> subprocess.Popen:
