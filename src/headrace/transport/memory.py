@@ -41,8 +41,6 @@ WARMER_BYTES, MOST_WARMERS = 1 << 30, 4  # threads, each with at least so much: 
 SHED_BYTES = 4 << 20  # at a time, which takes about a millisecond
 LEAST_POOLED_BYTES = 64 << 10  # the allocators do well with anything smaller
 LEAST_FILE_BYTES = 32 << 20  # a smaller one is not worth a thread
-WARMERS = 3  # for a file: one thread gets new pages more slowly than a link fills them
-EVERY_STEP = slice(None)
 SPREAD = 17 / 16  # the gaps between pieces explain this much
 
 _madvise = ctypes.CDLL(None).madvise
@@ -196,9 +194,11 @@ class Arena:
             return room
         array: Bytes = np.frombuffer(room.data, np.uint8)  # as in `BufferPool.take`
         weakref.finalize(array, self._spent.append, room).atexit = False
-        for turn in range(WARMERS * warm):
-            arguments = array, MADV_POPULATE_WRITE, slice(turn, None, WARMERS)
-            threading.Thread(target=_advise_on, args=arguments, daemon=True).start()
+        if warm:
+            first = self.locate(room) // WARM_BYTES * WARM_BYTES + WARM_BYTES
+            offsets = range(first, first + nbytes - 2 * WARM_BYTES, WARM_BYTES)  # those wholly inside it
+            # The thread holds the array, so that no page comes after the file has been given back.
+            threading.Thread(target=lambda _: _touch(self._map, offsets), args=(array,), daemon=True).start()
         return array
 
     def unmap(self, part: Bytes) -> None:
@@ -326,18 +326,18 @@ def _remove(idle: list[Bytes]) -> None:
         _advise_on(idle.pop(), mmap.MADV_REMOVE)
 
 
-def _advise_on(room: Bytes, advice: int, steps: slice = EVERY_STEP) -> None:
+def _advise_on(room: Bytes, advice: int) -> None:
     """On its whole pages."""
     start = _address(room)
-    _advise(start + -start % mmap.PAGESIZE, (start + len(room)) & -mmap.PAGESIZE, advice, steps)
+    _advise(start + -start % mmap.PAGESIZE, (start + len(room)) & -mmap.PAGESIZE, advice)
 
 
-def _advise(start: int, stop: int, advice: int, steps: slice = EVERY_STEP) -> None:
+def _advise(start: int, stop: int, advice: int) -> None:
     """Call madvise through ctypes, since `mmap.madvise` keeps the interpreter lock.
 
     A kernel may refuse, harmlessly.
     """
-    for at in range(start, stop, WARM_BYTES)[steps]:
+    for at in range(start, stop, WARM_BYTES):
         _madvise(ctypes.c_void_p(at), ctypes.c_size_t(min(WARM_BYTES, stop - at)), advice)
 
 
