@@ -128,6 +128,13 @@ def test_after_one_miss_a_trainer_that_is_ready_is_awaited_until_it_is_too_late_
     assert not node.session.is_awaited(2, 0.0)  # it has fallen behind, as a paused one does
 
 
+def test_a_joiner_may_begin_early_in_a_long_round_but_not_near_its_end():
+    for closes_in_s, may_begin in (18.0, True), (7.0, False):
+        run = run_at(1, closes_in_s=closes_in_s, compute_s=16.0, heartbeat_s=0.04)
+        told = session_at(1).step(ev.Reassigned(100.0), run, 0.0)
+        assert [each.time > 100.0 for each in told if isinstance(each, StartBy)] == [may_begin]
+
+
 def test_a_paused_trainer_is_sent_a_bounded_run_of_updates_and_is_then_not_counted():
     session, run = session_at(0), run_at(9)
     while version := session.next_update(run):

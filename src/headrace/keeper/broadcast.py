@@ -223,6 +223,7 @@ class Broadcaster(Receiver):
                     closes_in_s=rounds.round.closes_in_s(now),
                     batch_s=rounds.times.batch_s,
                     like_s=rounds.times.like_s,
+                    compute_s=rounds.round.compute_s,
                     used=[
                         partial
                         for member in members

@@ -35,6 +35,7 @@ class RoundOrders(Struct, array_like=True):
     # For each orphan asked about: its gradient, and that one's version, 0 or FORGOTTEN.
     verdicts: dict[int, tuple[int, int]] = {}
     like_s: Seconds = 0.0  # how long the batches should take that are now picked from shortlists; 0 for any
+    compute_s: float = 0.0  # a gradient's usual time, for trainers that have yet to time their own
 
 
 class VoteTerms(Struct, frozen=True, array_like=True):

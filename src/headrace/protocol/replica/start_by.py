@@ -5,6 +5,10 @@ import math
 from headrace.core.messages import StartBy
 from headrace.protocol.replica.session_events import Effects, RunFacts
 
+# A joiner that began late in a long round would be awaited in vain, and would then be late for the next.
+LONG_GRADIENT_S = 2.0
+JOINERS_SHARE = 2 / 3  # of the others' time is taken for its own, as a round waits a while for a joiner
+
 
 class StartDeadline:
     def __init__(self) -> None:
@@ -14,9 +18,11 @@ class StartDeadline:
         return self._told[0] == version and node_time > self._told[1]
 
     def tell(self, run: RunFacts, node_time: float, usual_s: float) -> Effects:
-        """`usual_s` is what the gradient should take."""
+        """`usual_s` is what the gradient should take, or 0 if the trainer has timed none."""
         assignment, version = run.assignment, run.version
         assert assignment is not None
+        if not usual_s and assignment.round.compute_s >= LONG_GRADIENT_S:
+            usual_s = JOINERS_SHARE * assignment.round.compute_s
         if assignment.round.closes_in_s is None:
             time = math.inf
         elif run.me in assignment.round.suspected:

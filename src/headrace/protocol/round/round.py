@@ -86,6 +86,10 @@ class Round:
         """Whether a gradient of this trainer's may be about to count, so that it cannot be voided (I5)."""
         return any(c.trainer == trainer for partial in self._sealed for c in partial.contributions)
 
+    @property
+    def compute_s(self) -> float:
+        return self._waiting.compute_s
+
     def closes_in_s(self, now: float) -> float | None:
         """When a gradient must be submitted to count. None if the round may yet need any that it can get."""
         if self.phase is not RoundPhase.COLLECTING:

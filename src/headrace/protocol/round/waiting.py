@@ -72,6 +72,10 @@ class Waiting:
         """Its `close_at` is infinite until a gradient has been submitted."""
         return self._deadline.choose(survey, candidates, planned, now)
 
+    @property
+    def compute_s(self) -> float:
+        return self._deadline.compute_s
+
     def closes_in_s(self, now: float) -> float | None:
         return self._deadline.left_s(now)
 
