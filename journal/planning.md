@@ -90,6 +90,14 @@ one each, on four busy cores. The measured passes were given as the compute, and
 
 The rates for GPUs are from bandwidths. Those for a team on GPUs and for several trainers on a node have been held against no run.
 At 1 B a checkpoint was to take 29 s and hold versions up for 1% of the time. It took about 42 s, and [17%](teams.md#two-teams-at-a-billion-parameters).
+The model had keepers at 1 GB/s, had them wait for a team's step, and hid a save behind the passes, which on CPUs it is not. We mended those after seeing [the first column below](teams.md#a-second-try-at-memory-the-join-and-commits),
+which gave the keeper's rate. The save's rate is from a trace of teams of two.
+
+| Predicted; measured | 125 M, three runs | 1 B, one run of older code |
+|---|---|---|
+| A checkpoint, s | 4.7; 4.8 (-3%) | 37; 42 (-11%) |
+| The versions' delay for each, s | 0.75; 0.75 | 6.1; 10 (-40%), of which 6 were a wait that has since been removed |
+| A node's peak, GB | 6.7; 7.4 (-10%) | 47.0; 44.7 (+5%) |
 
 ## The rings of whole arrays
 

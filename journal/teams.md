@@ -151,9 +151,10 @@ One core of that machine does this many GB a second, and the state at 1 B is 12 
 | Commits | In a share's third pass the captain alone touched every new page, and hashed the whole file a second time, to no purpose. That is 8 s at 1 B. | Each teammate writes a part of each piece, and none hashes it. | The captain's third pass: 1.55 to 0.79 s, of which about 0.1 is the next row's. Versions had waited 0.7 to 1.7 s for each of six shares, and waited for none of the next six. |
 | All three | Each pass copied a box, and then read it again for its sum. | `core/_keyed.c` does both at once, for a box that is one block of float32. | 3.2 to 3.4 GB/s before, 4.9 to 5.6 after. Describing the file: 1.28 to 1.10 s. |
 | Memory | A donor holds what the keeper has not taken, and the keeper wrote 4 MB, synced, and rested, in turn. | For a file over 1 GB it has the disk begin on each chunk at once, and syncs every 25 ms. A slow disk still gets 4 MB at a time. | See the next table. |
-| The join | One thread got the joiner's pages, which is 8.6 s at 1 B, against 6.4 for a plain transfer. | Three threads | Not measured apart |
+| The join | One thread got the joiner's pages, which is 8.6 s at 1 B, against 6.4 for a plain transfer. | Up to four threads, one for each GB. The runs below had three. | Not measured apart |
 | The join | Its pages were freed while the stager still had them mapped. | The stager unmaps them while the team loads. | 1.5 to 2 s at 1 B by the rates above; the captain's part went from 0.32 to 0.26 s. |
 | All three | Two hiccups of 80 ms made the leader [alert](strikes.md), which accuses the silent at once. So it dropped the plan beside three of four saves, and twice a team missed that version. | A silence is a pause only if pulses would have found it, which takes 4% of a round. | Shown in a scripted test only |
+| The join | A joiner has timed no gradient, so it began one at the very end of a round. The leader waited 3.2 s for it, of 5, in vain. | In a round of 2 s or more it is taken to need two thirds of the others' time, and may sit out. | Likewise. It came after the runs below. |
 
 Writing 0.5 GB, three times each, beside a thread that syncs a small file as etcd does:
 
@@ -163,6 +164,25 @@ Writing 0.5 GB, three times each, beside a thread that syncs a small file as etc
 | 4 MB | Yes | 0.73 to 0.76 | 1.1 to 1.9 |
 | 32 MB | No | 0.68 to 0.72 | 1.8 to 2.4; a tenth over 14 |
 | 32 MB, which is about 25 ms | Yes | 1.20 to 1.33 | 11 to 13, which only a large model's versions can afford |
+
+The case `eighth` is `1b` with an eighth of the parameters, of the compute and of the time between commits. Its run with commits was made three times before and after, in turn, on 32 quiet cores.
+Our limit of 56 s ended the first in its closing save; the other five had the right weights.
+
+| | Before | After |
+|---|---|---|
+| The join, s | 12.5, 7.5, 7.7 | 6.4, 6.3, 6.5 |
+| Its ratio, to a transfer of 0.7 s and two of that run's versions (target 1.5) | 1.90, 1.16, 1.23 | 0.96, 0.97, 0.98 |
+| From a version until its checkpoint is written, s | 7.7, 5.9, 5.8 | 5.0, 4.7, 4.8 |
+| The donor's peak, GB | 7.58, 7.43, 7.38 | 7.24, 7.55, 7.42 |
+| A version beside both teams' saves, s; one with no commit under way takes about 2.75 | 3.16 to 3.56 | 3.21 to 3.52 |
+| A version, the mean, s | 3.04, 3.03, 2.89 | 3.08, 3.03, 3.03 |
+
+**So the join gained, and memory and goodput did not.** Our wrong guess was that a faster save would cost the loop less, and that the disk was the keeper's limit.
+A commit still costs 0.75 s of 7.5, which keeps 0.90. Here the passes are Gloo's work on the same cores and memory as the save. The save's hashing and NumPy's copies do not hold the interpreter's lock, and passes that only sleep were at most 0.2 s longer, of 5.
+We did not find what else they contend for. The two passes that the loop itself must wait for would alone keep 0.99.
+
+A keeper now takes 0.38 GB/s. Its loop decrypts and hashes every byte, which would fill a core at about 0.65. For 2.5 copies at 1 B it would need 0.6 GB/s from two donors, and 0.85 from one.
+That needs links on threads of their own, or checkpoints without TLS, which we will not make the default.
 
 Not built: a header whose checksum is made of the keyed sums would save the first pass, but every stored file would need two ways of checking.
 A log of one update would save half a copy, but a node that missed one version would then need a snapshot.
