@@ -73,6 +73,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | The optimizer's step | [early-step](early-step.md) |
 | Stalls, and no spare core | [calm-stalls](calm-stalls.md) |
 | Deciding a version without waiting for etcd | [keepers-votes](keepers-votes.md) |
+| Wrong reports | [true-reports](true-reports.md) |
 | Network cards | [stripes](stripes.md) |
 | Resuming | [resuming](resuming.md), [first-and-replaced-weights](first-and-replaced-weights.md) |
 | What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md), [unknown-in-reports](unknown-in-reports.md), [stored-runs](stored-runs.md), [retraining](retraining.md) |

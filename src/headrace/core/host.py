@@ -40,6 +40,9 @@ class Link(Protocol):
         copied: the link holds a reference until they are sent, and they must not change till then.
         """
 
+    def copy_payloads(self) -> None:
+        """Copy what is still queued, so that the caller's buffers may change. Not for a link on threads."""
+
     def hold(self, held: bool) -> None:
         """While held, a link that is up is not read, though what was read before may still be delivered."""
 
@@ -87,6 +90,9 @@ class Host(Protocol):
 
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
         """A link is under TLS. A `bulk` one, for samples or gradients, is so only if run.toml asks for it."""
+
+    def failed_cards(self) -> list[str]:
+        """The addresses of the peers' network cards that its open links have to go round."""
 
     def sockets(self) -> int:
         """How many links are open, for people to read."""

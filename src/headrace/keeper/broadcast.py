@@ -169,6 +169,7 @@ class Broadcaster(Receiver):
                 answering = {status.stager: status for status in membership.answering(now)}
         silent, suspected = membership.silent(now), sorted(rounds.suspected)
         returning, relieved = rounds.returning(now), tuple(sorted(rounds.relieved))
+        steps_down = rounds.slow_nodes.steps_down()
         donors = Donors(answering, commit_log.pointer)
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
@@ -217,12 +218,14 @@ class Broadcaster(Receiver):
                 round=RoundOrders(
                     suspected=suspected,
                     relieved=relieved,
+                    steps_down=steps_down,
                     returning=tuple(filter(returning.__contains__, members)),
                     plan=rounds.plan_for(g),
                     cutoff=rounds.cutoff,
                     closes_in_s=rounds.round.closes_in_s(now),
                     batch_s=rounds.times.batch_s,
                     like_s=rounds.times.like_s,
+                    compute_s=rounds.round.compute_s,
                     used=[
                         partial
                         for member in members
@@ -233,7 +236,7 @@ class Broadcaster(Receiver):
                 recovery=RecoveryOrders(
                     committed=commit.file.number if commit else -1,
                     checkpoint=latest.file
-                    if latest and any(status.catch_up.blank for status in heard)
+                    if latest and (trains_no_more or any(status.catch_up.blank for status in heard))
                     else None,
                     restore=self._restore,
                     is_final=trains_no_more and commit_log.pointer.is_saved,

@@ -11,7 +11,7 @@ from functools import partial
 from random import Random
 
 from headrace.core.config import Config
-from headrace.core.ensemble import describe_members
+from headrace.core.ensemble import members_in_answer
 from headrace.core.files import transfer_time_s
 from headrace.core.host import AwakeClock, Host, Link, Receiver, T
 from headrace.core.messages import (
@@ -150,6 +150,9 @@ class LeaderHost:
 
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
         return self._host.dial(address, receiver, bulk=bulk)
+
+    def failed_cards(self) -> list[str]:
+        return self._host.failed_cards()
 
     def sockets(self) -> int:
         return self._host.sockets()
@@ -556,7 +559,7 @@ class Leader:
             self.commit_log, self._membership, self._rounds, self._broadcaster.links, self._admission
         )
         error = self._checkpoints.restores.error or self._checkpoints.restores.ruin
-        status["members"] = describe_members(self._config, self.commit_log.log_state.attendance.ranks)
+        status |= members_in_answer(self._config.simulation, self.commit_log.log_state.attendance.ranks)
         status |= {
             "etcd_leader": self._store.leader,
             "error": error or None,

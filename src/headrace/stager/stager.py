@@ -163,7 +163,7 @@ class Stager(Receiver):
             self._carry_over.save()
             # The ledger takes nothing after the close, which waits for this.
             is_scoring = any(map(self._shuffler.eval_buffer.awaits_score, self.trainers.sessions.values()))
-            if self._carry_over.may_sign_off and not is_scoring:
+            if self._carry_over.may_sign_off and not (is_scoring or self.trainers.last_checkpoint.is_coming):
                 view.event_buffer.sign_off()
         if assignment.phase is Phase.CLOSED:
             self._carry_over.tidy()
@@ -336,6 +336,8 @@ class Stager(Receiver):
                 waiting=waiting,
                 arriving=tuple(view.slices_from.recent()) if waiting[1] else (),
                 transits=self._reducer.links.transits.slowest(version),
+                load=view.load.nbytes,
+                steps_down=view.steps_down,
             ),
             catch_up=CatchUpStatus(
                 log=self._log.newest_run,

@@ -246,6 +246,7 @@ class Coordinator:
         match event:
             case Reported(statuses):
                 self._rows.hear(statuses)
+                self.slow_nodes.inherit(statuses, self._membership.seen, now)
                 sealed = (s.stager for s in statuses if s.gradients.partials and s.version == self.version)
                 self.slow_nodes.note_sealed(sealed, now)
                 return self._step_round(event, now)
@@ -437,7 +438,7 @@ class Coordinator:
         membership = self._membership
         lost_s = membership.patience_s + membership.heartbeat_s
         self.slow_nodes.note_silent(
-            membership.fallen_silent(now, membership.patience_s), len(membership.seen), lost_s
+            membership.fallen_silent(now, membership.patience_s), len(membership.seen), lost_s, now
         )
         if planned := self.round.planned:
             effects = self._fail_plan("frozen", now) if frozen else self._check_plan(planned, now)
@@ -458,8 +459,8 @@ class Coordinator:
             return []
         bystanders = self.relieved - planned.needs  # what these still lack holds nobody up
         statuses = [status for status in self.statuses() if status.stager not in bystanders]
-        if not gaps_in(planned.attempt, statuses):  # unless only they can make the second copy
-            statuses = self.statuses()
+        if planned.copies.has_whole and not gaps_in(planned.attempt, statuses):
+            statuses = self.statuses()  # only they can make the second copy
         is_stuck = self._waiting.is_stuck(
             planned, statuses, membership.patience_s + membership.heartbeat_s, now
         )
@@ -487,12 +488,14 @@ class Coordinator:
         """The silent stagers that stay in the plan: all, once their part of the sum is done.
 
         Until then it waits for them as long as the round has already wasted. Where pauses come faster than a
-        sum can be made, giving up for each would never end the round.
+        sum can be made, giving up for each would never end the round. Nor does it give up before a slice
+        would be late, since on crowded links a healthy stager's answers stand in the same queues.
         """
         if not (planned := self.round.planned):
             return set()
         membership, longest_s = self._membership, self._config.run.lost_after_s / 2
-        silent, wasted_s = planned.needs & membership.silent(now), self.round.wasted_s
+        silent = planned.needs & membership.silent(now)
+        wasted_s = max(self.round.wasted_s, self.slow_nodes.queue_s)
         # I18: a pause after the sums does not begin them again, or frequent ones would end no round.
         if silent and self.round.phase is RoundPhase.SUMMING and planned.copies.can_do_without(silent):
             return silent
@@ -513,7 +516,7 @@ class Coordinator:
         membership, layout = self._membership, self._newer_layout()
         self._quarantined = self._quarantine.at(now, self.version, membership)
         suspected = membership.suspected(now) | self._quarantined
-        relieved = self.slow_nodes.relieved
+        relieved = self.slow_nodes.relieved | self.slow_nodes.catching_up
         if layout is None and (suspected, relieved) == (self.suspected, self.relieved):
             return []
         self.layout, self.suspected, self.relieved = layout or self.layout, suspected, relieved
@@ -538,6 +541,7 @@ class Coordinator:
         if is_due := self.is_pacing_due(now):
             self.times.pace_batches(self.statuses(), now)
         self.decided_at = now
+        self.slow_nodes.note_left_out(self.suspected, len(self._membership.seen), self._membership.patience_s)
         self._open()
         effects: list[CoordinatorEffect] = [TraceMark("swapped", base=self.version - 1)]
         effects += [TracePhase(self.round.phase.name), *(self._judge_speeds(now) if is_due else ())]
