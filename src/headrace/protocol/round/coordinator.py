@@ -43,7 +43,8 @@ from headrace.protocol.round.vote import Turnout, Vote, Voters
 from headrace.protocol.round.waiting import Waiting
 from headrace.protocol.run.membership import AdoptLayout, Membership, Quarantine, StatusesHeard
 
-FIRST_ANSWERS_S = 0.25  # the longest that a new leader waits for every stager to answer before it plans
+# A new leader waits up to this long for every stager, or it would make a version of the first few to answer.
+FIRST_ANSWERS_S = 0.25
 GATHERING_S_A_STAGER = 2e-5
 
 
@@ -347,14 +348,11 @@ class Coordinator:
             self._count_vote(now)
         if frozen:  # I16: no update is decided once the run has begun to close
             return []
-        if self.deciding or self.routes is None:
+        is_congested = commit_log.congested and self.round.phase is not RoundPhase.SUMMING
+        is_new_leader = now < self._leads_since + min(membership.patience_s, FIRST_ANSWERS_S)
+        if self.deciding or self.routes is None or is_congested or (is_new_leader and self.suspected):
             return []
         if commit_log.is_starting_afresh:  # I1: no round takes the number that a new model is taking
-            return []
-        if commit_log.congested and self.round.phase is not RoundPhase.SUMMING:
-            return []
-        # Or a new leader would make a version of the first few gradients that it hears of.
-        if self.suspected and now < self._leads_since + min(membership.patience_s, FIRST_ANSWERS_S):
             return []
         if self.round.planned is None and self._waiting.holds_back(membership.answering(now), now):
             return []
