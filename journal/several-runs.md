@@ -133,6 +133,31 @@ A laggard could be left all the ring but two steps, for twice the time. That was
 With ten cores for each of three runs, `block_ratio` was 1.151, 1.153 and 1.174. With all 32, at 1821a33c, it was 1.205, 1.017 and 0.974.
 A put took 2.21, 2.25 and 2.43 ms with one run, and 2.66, 2.29 and 2.36 with four. In the 18 phases with a victim it took 2.02 to 2.49, so the one miss looks like noise.
 
+## What a rank does more with four runs
+
+**No instruction more.** A Python put ran 4,198 bytecodes with one run and with four, function for function. In C, by reading, only a loop over seven headers in `memory.c` knows of other runs, and it always runs.
+The one real cost is first touches, when a slow run holds more of the ring than was reserved. That was 8 MB, once, in one of the twelve runs below; in the others, at most 0.04 faults a put.
+
+`patches/put-probe.patch` has two probes. Their steps take turns with **another design:** the feeder under `SCHED_BATCH`, so that its longer turn never takes the core of the rank that rings it.
+The first probe times one run for 7 s, four for 12, and one again, alone on 32 cores. The second runs three simulations at once on four crowded cores, with one run, one and four, so that all meet the same machine.
+Each cell has the ratios of three runs' median puts, of 16 MB:
+
+| | Python | C |
+|---|---|---|
+| Four over the one before | **1.31,** 1.13, 0.96 | 0.95, 1.00, 1.11 |
+| The one after over the one before | 1.62, 1.52, 0.93 | 0.97, 0.70, 0.97 |
+| Four over the mean of those two | 1.00, 0.90, 0.99 | 0.97, **1.18,** 1.12 |
+| The same, with `SCHED_BATCH` | 1.12, 0.98, 1.05 | 1.05, **1.30,** 0.95 |
+| At once, by the rank's processor time: four over one | 1.00, 0.99, 0.99 | 1.00, 1.01, 1.00 |
+| The same, with `SCHED_BATCH` | 0.97, 0.99, 1.01 | 0.97, 1.01, 1.04 |
+| At once: one over its twin | 0.97, 0.99, 0.98 | 1.02, 1.01, 1.01 |
+
+So one run differs from itself by more than the target allows, though the window after begins only a second after three runs have exited. With four runs the median of the six is 1.00 to 1.06 by the clock, and nothing by processor time.
+The Python copy alone took 1.3 to 1.8 ms with one run, which is 9 to 13 GB/s, and 1.6 to 1.7 with four. `block_ratio` compares two windows, so it will still miss at times.
+
+`SCHED_BATCH` was not kept. It cut the bell's mean from between 0.08 and 0.39 ms to between 0.03 and 0.13, but as much with one run as with four, and left the median of 0.03 and the ratio as they were.
+I had also guessed that one rank's put meets the fan-out of the other's. It made no steady difference whether it came 5 ms after that or 125.
+
 ## Not done
 
 The simulator runs only one run. `tests/fanout/test_claims.py` plays several from a seed on real ranks and feeders, without their networks. The check never attaches a run a second time.
