@@ -165,7 +165,7 @@ def plan(seed: int, scale: float, directory: Path) -> list[Part]:
             parts.append(observed(name, seed + len(parts), options, ways, also, 6 if layered else 4))
     sweep = ["-m", "benchmarks", "disks", f"--seed={seed}", f"--share={min(1.0, scale):g}", "--jobs=12"]
     parts.append(Part("disks", sweep, 4, judge_disks, range(seed, seed + 1)))
-    parts.append(Part("mutants", ["-m", "benchmarks", "mutants", "--jobs=4"], 4, judge_mutants))
+    parts.insert(0, Part("mutants", ["-m", "benchmarks", "mutants", "--jobs=8"], 8, judge_mutants))
     parts += [
         tests("adapters", *ADAPTERS),
         tests("hostile", "tests/hostile", "tests/transport/test_hostile.py"),
