@@ -86,6 +86,11 @@ Fortran ranks, the ADIOS2 plugin and the bridge each gave both runs the same sam
 
 My first rule for the first row made a healthy run the laggard: the stuck one had least to send, because it had just given way. Such a run is now no measure for the others.
 
+That went too far. If a run stalled just after another had given way to it, only the stalled one was left as a measure, so it never lagged and kept the whole ring until it woke.
+Two real runs that were paused in turn met this once in 18 pauses: the healthy one lost 21 steps in a row as `ring_full`. Now the exemption holds only against runs that have sent a block within 0.3 s, or were the last to send one.
+A plain time limit on it would let a stuck run be the measure again, and comparing only the newer puts would have two runs on a slow feeder give way in turn; neither was built.
+`test_a_run_that_stalls_just_after_another_gave_way_does_not_keep_the_ring` failed for each of its ten seeds.
+
 ## The outside check
 
 Each attached run has its own nodes and records, and goes through the whole judge with the ranks' records (`check/cluster/attached.py`). `check/judge/several.py` has what holds between runs. Four runs were judged, with reduced mixes, on four crowded cores:

@@ -234,6 +234,18 @@ def test_runs_that_a_slow_feeder_holds_up_alike_do_not_lag_but_one_that_stops_se
     assert [total(fates)["lagged"] > 0 for fates in node.finish()] == [False, True]
 
 
+@pytest.mark.parametrize("seed", range(10))
+def test_a_run_that_stalls_just_after_another_gave_way_does_not_keep_the_ring(seed):
+    node = Node(seed, steps_of_room=24, slots=512)
+    recovered, stalled = node.attach(), node.attach()
+    recovered.sends = False
+    node.advance(30, blocks=1)
+    recovered.sends, stalled.sends = True, False
+    node.advance(40)
+    fates = node.finish()[0]
+    assert all(fates[step] == {"sent": 2 * SAMPLES} for step in range(33, 69))
+
+
 def test_an_heir_never_sends_a_put_that_its_run_passed_over():
     node = Node(6, slots=512)
     unfiled, full = node.attach(), node.attach()

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from heapq import nsmallest
 from itertools import accumulate, islice
 from math import ceil
@@ -29,7 +29,8 @@ class Backlog:
     group gets the same mix of them, whenever in the burst its turn comes.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, now: Callable[[], float] = lambda: 0.0) -> None:
+        self._now, self.cut_at = now, 0.0  # when a link last had room for a block
         self._puts: deque[HeldPut] = deque()
         self._block_samples: dict[HeldPut, int] = {}
         self._unfinished: HeldPut | None = None  # it goes first, so that only one block is ever half cut
@@ -45,7 +46,7 @@ class Backlog:
 
         Call it only while there is load.
         """
-        sizes = self._block_samples
+        sizes, self.cut_at = self._block_samples, self._now()
         for put in islice(self._puts, len(sizes), MIXED_PUTS):
             sizes[put] = block_samples(put.kept, put.kept_bytes, trainers, self.affordable_bytes)
         ends = list(accumulate(-(-put.unsent // samples) for put, samples in sizes.items()))

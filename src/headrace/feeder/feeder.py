@@ -45,7 +45,7 @@ class Feeder:
         self._endings_in = 0  # their event batch, until that is durable
         self._on_endings_filed: Callable[[], None] = lambda: None
         self._noted: set[RingSource] = set()  # those whose endings are in the notes, and not yet durable
-        self._backlog = Backlog()
+        self._backlog = Backlog(host.now)
         self._sender = Sender(host, self.id, self._backlog, config.staging.feeder_links)
         self.uplink = FeederUplink(host, config.run.keepers, self._event_buffer, self._report, self._hear)
         self._sources: dict[RingSource, Callable[[], None]] = {}
@@ -89,6 +89,10 @@ class Feeder:
     def is_heard(self) -> bool:
         """Whether its keepers have spoken lately."""
         return bool(self._news) and self._host.now() - self._heard_at < self._config.run.lost_after_s
+
+    @property
+    def sent_at(self) -> float:
+        return self._backlog.cut_at
 
     def load_in(self, source: RingSource) -> int:
         """What it has yet to send of that ring, as in Backlog."""

@@ -28,6 +28,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.records import Phase, RankClosed, Started
 from headrace.core.run import Run, node_name
 from headrace.feeder.feeder import Feeder
+from headrace.feeder.sender import PATIENCE_S
 from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT, SPARE_LINKS
 from headrace.ledger.traces import swap_trace
@@ -273,7 +274,7 @@ def share_out(claims: RingClaims, sources: dict[Feeder, RingSource], now: float,
     """
     if not (laggards := claims.laggards(now, is_replaced)):
         return
-    fair_load = LAG_RATIO * _least_load(sources, claims.oldest_put_at)
+    fair_load = LAG_RATIO * _least_load(sources, claims.oldest_put_at, now)
     for feeder, source in sources.items():
         if (put_before := laggards.get(source.reader)) is not None:
             feeder.give_way(source, put_before, fair_load)
@@ -281,8 +282,13 @@ def share_out(claims: RingClaims, sources: dict[Feeder, RingSource], now: float,
                 source.note_unfiled()
 
 
-def _least_load(sources: dict[Feeder, RingSource], oldest_put_at: float) -> int:
-    """Among the runs that want samples. One that has less only because it gave way does not count."""
+def _least_load(sources: dict[Feeder, RingSource], oldest_put_at: float, now: float) -> int:
+    """Among the runs that want samples. One that has less only because it gave way does not count.
+
+    But it does if those that it gave way to have stalled, or they would keep the ring until they woke.
+    """
     wanting = {f: s for f, s in sources.items() if s.reader.is_heard and not s.reader.stopped}
-    since = max(oldest_put_at, min((source.lagged_to for source in wanting.values()), default=0.0))
+    lately = min(now - PATIENCE_S, max((feeder.sent_at for feeder in wanting), default=0.0))
+    sending = [source for feeder, source in wanting.items() if feeder.sent_at >= lately]
+    since = max(oldest_put_at, min((source.lagged_to for source in sending), default=0.0))
     return min((f.load_in(source) for f, source in wanting.items() if source.lagged_to <= since), default=0)
