@@ -22,6 +22,11 @@ That is most of a small put's time, and the kernel only computes in it. The mark
 | Read the files on a thread, and nap meanwhile | The rank would wait for that thread's core, which nothing excuses. |
 | **A witness:** a thread that naps while such code runs | A sleep stops one thread, and a freeze both, so it gives the length. The call never waits for it, and it ends within 10 ms. A put beside a feeder starts none. |
 
+**Tried by a second tester.** With no feeder, the witness adds about 1 µs to a C put and 25 µs to a Python one, or 30 to 70 µs if it must be started. Forks and exit handlers did no harm. Two things did, both in Python, and `tests/producer/test_errands.py` has each:
+
+- Its thread took signals, so SIGTERM killed a simulation that had blocked it just after a put. Every thread of a rank's now starts with all signals blocked, as in C.
+- A close from a finalizer, with no feeder, waited for ever for its note's thread, which Python 3.11 starts then but never runs. That is older than the witness. The note is now written in the call.
+
 **What is left.** A foreign argument's code and `madvise` may keep Python's interpreter as they sleep, which would stop the witness too. A freeze there is in doubt, and still counts against the rank.
 So does one where no thread can be started. A witness that gets no core for over 50 ms while the call sleeps passes for frozen. A handler of the simulation's that sleeps inside a copy, or a minor fault that the kernel holds up for over 50 ms, passes for a freeze.
 

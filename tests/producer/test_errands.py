@@ -9,6 +9,7 @@ from headrace.ring.endings import endings_of_node
 from headrace.ring.notes import notes_of_node
 from tests.clients.build import need, run
 from tests.producer.rig import each_client
+from tests.system.rig import PATIENCE_S
 
 HUNG_DISK = r"""
 #define _GNU_SOURCE
@@ -48,3 +49,34 @@ def test_no_call_waits_for_its_note_but_the_exit_does(make_world, monkeypatch, f
     assert rank.wait() == 0
     assert [words.how for words, _ in endings_of_node(world.run, "node")] == ["finished"]
     assert len(notes_of_node(world.run, "node")) == (feeder == "absent")
+
+
+# No thread ends, so whichever could take the signal is still there when it comes.
+SHIELDED_RANK = """
+import os, signal, sys, time
+from headrace.producer import producer, witness
+witness.NAP_S, producer.leave_note = 1000, lambda *_: time.sleep(1000)
+out = Producer(sys.argv[1], node="node")
+assert not signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})
+os.kill(os.getpid(), signal.SIGTERM)
+os._exit(0 if signal.sigpending() == {signal.SIGTERM} else 1)
+"""
+
+
+def test_no_thread_takes_a_signal_that_the_simulation_has_blocked(world, monkeypatch):
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")  # NumPy's threads would
+    assert world.spawn_rank(SHIELDED_RANK).wait() == 0
+
+
+FINALIZED_RANK = """
+import sys, numpy as np
+def steps():
+    with Producer(sys.argv[1], node="node") as out:
+        yield out.put(0, x=np.ones(3))
+next(unfinished := steps())
+"""
+
+
+def test_a_rank_that_is_closed_as_the_interpreter_ends_leaves_its_note_and_exits(world):
+    assert world.spawn_rank(FINALIZED_RANK).wait(PATIENCE_S) == 0
+    assert [words.how for words, _ in endings_of_node(world.run, "node")] == ["aborted"]

@@ -6,7 +6,9 @@ only briefly for its errands. A process that exits waits longer, since its threa
 clients/c/src/errands.c does the same.
 """
 
+import _signal  # type: ignore[import-not-found]
 import atexit
+import sys
 import threading
 import time
 import weakref
@@ -17,25 +19,35 @@ from headrace.transport.machine import address_space_left
 ERRAND_S, AT_EXIT_S = 0.04, 10.0
 # glibc reserves 72 MB of address space for a thread. With less than this left, the simulation needs it more.
 LEAST_ADDRESS_BYTES = 1 << 30
+ALL_SIGNALS = _signal.valid_signals()
 
 _threads: list["weakref.ref[threading.Thread]"] = []
 
 
-def has_room_for_thread() -> bool:
-    return (left := address_space_left()) is None or left >= LEAST_ADDRESS_BYTES
+def start_thread(start: Callable[[], object]) -> bool:
+    """One that takes no signal, which the simulation may block later. Returns whether it was started."""
+    if sys.is_finalizing():  # it would never run
+        return False
+    if (left := address_space_left()) is not None and left < LEAST_ADDRESS_BYTES:
+        return False
+    # Not through `signal`, in whose wrapper a handler could raise before the mask is set back.
+    before = _signal.pthread_sigmask(_signal.SIG_BLOCK, ())
+    try:
+        _signal.pthread_sigmask(_signal.SIG_BLOCK, ALL_SIGNALS)
+        start()
+    except RuntimeError:  # no thread can be started at exit, or beyond the system's limit
+        return False
+    finally:
+        _signal.pthread_sigmask(_signal.SIG_SETMASK, before)
+    return True
 
 
 def start_errand(work: Callable[[], object]) -> None:
-    if not has_room_for_thread():
-        work()
-        return
     thread = threading.Thread(target=work, name="headrace-note", daemon=True)
-    try:
-        thread.start()
-    except RuntimeError:  # no thread can be started at exit, or beyond the system's limit
-        work()
-    else:
+    if start_thread(thread.start):
         _threads.append(weakref.ref(thread, _threads.remove))
+    else:
+        work()
 
 
 def await_errands(most_s: float = ERRAND_S) -> None:

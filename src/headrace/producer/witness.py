@@ -7,11 +7,11 @@ clients/c/src/witness.c does the same.
 """
 
 import _thread
+import sys
 import threading
 import time
-from contextlib import suppress
 
-from headrace.producer.errands import has_room_for_thread
+from headrace.producer.errands import start_thread
 
 NAP_S = 0.01
 GRACE_S = 0.05  # longer than the naps that a call takes unasked, as for a lock in the kernel
@@ -24,11 +24,12 @@ class Witness:
         self._seen_at = self._frozen_s = 0.0
 
     def begin(self) -> None:
-        with self._lock, suppress(RuntimeError):  # no thread can be started at exit, or beyond the limit
+        if sys.is_finalizing():  # the thread is gone, and may have held the lock
+            self._lock, self._runs = threading.RLock(), False
+        with self._lock:
             self._is_wanted, self._seen_at, self._frozen_s = True, time.monotonic(), 0.0
-            if not self._runs and has_room_for_thread():
-                _thread.start_new_thread(self._watch, ())  # `Thread.start` would wait until it has a core
-                self._runs = True
+            if not self._runs:  # `Thread.start` would wait until it has a core
+                self._runs = start_thread(lambda: _thread.start_new_thread(self._watch, ()))
 
     def end(self) -> None:
         self._is_wanted = False

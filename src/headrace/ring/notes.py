@@ -7,6 +7,7 @@ too. A start that is noted, and that the ledger names nowhere else, gives its ra
 A node's notes are one file, with a line for each start. It is never synced, so that no rank waits for a disk.
 """
 
+import io
 import math
 import os
 import re
@@ -30,7 +31,7 @@ def append_line(path: Path, line: bytes) -> None:
     flags = os.O_WRONLY | os.O_APPEND | os.O_CREAT | os.O_NONBLOCK
     with suppress(OSError):
         path.parent.mkdir(0o700, exist_ok=True)
-        with open(os.open(path, flags, 0o600), "ab", buffering=0) as file:
+        with io.FileIO(os.open(path, flags, 0o600), "a") as file:  # `open` is gone as the interpreter ends
             if os.fstat(file.fileno()).st_size < MOST_BYTES:
                 file.write(b"\n%s\n" % line)  # a full disk may have cut the last line short
 
