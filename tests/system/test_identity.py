@@ -283,3 +283,11 @@ def test_a_keeper_writes_nothing_in_a_backup_that_is_put_back_as_it_starts(tmp_p
     done = subprocess.run([sys.executable, "-c", SWAPPED_AS_IT_STARTS, tmp_path], capture_output=True)
     assert os.listdir(tmp_path / "keeper-0") == ["lock"] and b"was replaced under this keeper" in done.stderr
     assert {"identity.json", "settled.json", "home"} <= set(os.listdir(tmp_path / "moved"))
+
+
+def test_a_keeper_that_cannot_make_a_folder_gives_its_real_path(tmp_path):
+    assert command("init", tmp_path).returncode == 0
+    (tmp_path / "keeper-0").mkdir(exist_ok=True)
+    (in_the_way := tmp_path / "keeper-0/checkpoint").touch()
+    done = command("keeper", tmp_path)
+    assert done.returncode == 1 and f"Cannot use {in_the_way} (File exists)" in done.stderr

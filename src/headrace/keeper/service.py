@@ -103,7 +103,11 @@ def _serve(
 ) -> None:
     _check_held(run, index, run.keeper_directory(index), held)  # etcd takes only a path
     world, member = RealHost(run), EtcdSupervisor(run, index)
-    disk = FileDisk(home, world)
+    try:
+        disk = FileDisk(home, world)
+    except OSError as error:
+        path = os.path.realpath(error.filename or home)
+        sys.exit(f"Cannot use {path} ({error.strerror}): mend that, and start this keeper again.")
     # It stays up when etcd cannot start, to say why, and because the others wait to hear from it.
     store = EtcdClient(run, index, world)
     compactor = CompactorProcess(run, index, world)
