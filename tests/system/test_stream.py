@@ -117,7 +117,7 @@ def test_with_no_trainer_a_stop_accounts_for_everything(rig):
     dropped = ledger.totals()["dropped"]
     assert sum(dropped.values()) == 2400
     assert "run_ended" in dropped
-    assert set(dropped) <= {"run_ended", "thinned", "buffer_full", "keep_rate"}
+    assert set(dropped) <= {"run_ended", "buffer_full", "keep_rate"}
     assert (ledger.committed, ledger.versions()) == (-1, [])
     with pytest.raises(headrace.HeadraceError, match="no checkpoint"):
         ledger.state_dict()
