@@ -80,3 +80,8 @@ callback; and the cost of computing, since handling a message takes no time. So 
 and of P1's 500 ms it checks only the deadline's arithmetic. A seed repeats exactly for one commit: any change to the
 machines moves its events, so a kept seed preserves a run's size and kinds of fault, not its race. The races are kept as
 scripted stories: see [mutants.md](mutants.md).
+
+## A fault that outlived the healing
+
+In seed 175727 no keeper had exited 15 s after the close. One was fetching the segments that its slow disk had refused, and the others waited for it, as they should. We first guessed that its repair was slow.
+But the simulated disk fixes each job's time when it is queued, so reads from before the healing, at 12 s, kept it busy until 33 s. The 15 s now count from the end of the jobs that were queued during such a fault.

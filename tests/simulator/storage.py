@@ -100,6 +100,7 @@ class Platter:
         self.mark = Mark()
         self.full = 0  # how many faults say so
         self.slow: list[float] = []
+        self.slow_until = 0.0  # what is queued during such a fault stays slow after it
         self.unsynced_removals: dict[FileRef, bytes] = {}
         self.on_synced: Callable[[FileRef, bytes], None] = lambda *_: None
         self.on_noted: Callable[[CommitPointer], None] = lambda _: None
@@ -211,6 +212,8 @@ class Disk:
         takes_s = share * world.random.uniform(0.2, 1) * max(self._platter.slow, default=0.004)
         began = max(world.now, self._free_at.get(lane, 0.0))
         self._free_at[lane] = done_at = began + takes_s
+        if self._platter.slow:
+            self._platter.slow_until = max(self._platter.slow_until, done_at)
 
         def land() -> None:
             result = work()

@@ -139,7 +139,8 @@ def _play(site: Site, faults: Faults, result: Result) -> None:
         _await(world, CLOSE_S, partial(stuck, len(truth.updates)))
     # A process that was away while the run closed may have nobody left to tell it so.
     if scenario.ending != "amid_faults":
-        _await(world, EXIT_S, lingering)
+        slow_s = max(platter.slow_until for platter in site.platters) - world.now
+        _await(world, max(slow_s, 0.0) + EXIT_S, lingering)
 
 
 def _require_progress(site: Site) -> float:
