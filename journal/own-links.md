@@ -123,3 +123,10 @@ One number explains most of the error: the exchange gets about 0.7 of a link's n
 6. On these links the lossy node was found late, and healthy ones were relieved. Namespaces show the first but not the second, and the model of links has no TCP. What do the transits of healthy, busy and lossy nodes look like here, and does a rule that weighs the load tell them apart?
 
 That needs 64 training machines of 2 cores, as on the second visit, three keepers and one simulation machine.
+
+## The fourth visit's questions, written before the machines were borrowed
+
+7. With the rules as they now stand, what does a trainer keep at 1 M and 25 M, over several runs and beside the peer? The third visit had one run of each draft.
+8. Its run with the leader killed had gaps of 13.8 and 9.7 s, and we lost the leader's side of it. Why did they come?
+
+That needs the same 68 machines.
