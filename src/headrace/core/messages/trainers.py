@@ -32,7 +32,6 @@ class Attach(Message):
     orphaned_gradient: int  # a gradient whose verdict it never heard, or 0
     furthest: int = -1  # the latest version that it has ever held
     pins: bool = True  # it may pin the shared memory, though not before it is told an offset
-    steps_ahead: bool = False  # it has shadows, which need memory, and it hears of means
     state_bytes: Natural = 0  # of its weights and its optimizer's state
     orphaned_base: int = -1  # the version that `orphaned_gradient` builds on
     has_copy: bool = False  # see Reached, as for the next
@@ -40,6 +39,7 @@ class Attach(Message):
     weights: FirstWeights = FirstWeights()
     joins: bool = False  # the user has said that it is to load the run's weights, whatever its own
     hears_means: bool = False  # it wants to hear of the mean as that arrives
+    sees_keepers: bool = True  # their directories, so it can read the last checkpoint when they have gone
 
 
 class WantBatch(Message):
@@ -272,3 +272,4 @@ class Dismiss(Message):
     error: str = ""
     # Once the run has closed: its final version and that version's state. None if the stager cannot know.
     final: tuple[int, int] | None = (-1, 0)
+    file: tuple[Natural, Natural] | None = None  # that state's offset and size in the shared memory, if there
