@@ -102,8 +102,12 @@ def test_a_restore_can_be_decided_with_no_stager_left():
 
 
 @pytest.mark.parametrize(("load", "relieved"), [(100, {1}), (140, set())])
-def test_on_crowded_links_only_a_greater_load_excuses_long_transits(load, relieved):
-    *_, slow = rounds(16, lambda ends, _: 2.0 if 1 in ends else 0.5, 3, lambda me: load if me == 1 else 100)
+@pytest.mark.parametrize("usual_s", [0.5, 0.005])
+def test_only_a_greater_load_excuses_long_transits(usual_s, load, relieved):
+    """Or those that stand in for a slow stager are relieved next, and then those that stand in for them."""
+    *_, slow = rounds(
+        16, lambda ends, _: usual_s * (4 if 1 in ends else 1), 30, lambda me: load if me == 1 else 100
+    )
     assert slow.relieved == relieved
 
 

@@ -165,9 +165,8 @@ class SlowNodes:
         # By the second slowest, which one bad peer does not change.
         self.queue_s = LATE * median_low([own[-2:][0][1] for own in reports.values() if own] or [0.0])
         debts_s = {stager: record.debt_s for stager, record in self._records.items()}
-        compute_s = median_low([s.gradients.compute_s for s in statuses if s.gradients.compute_s] or [0.0])
         loads = {status.stager: status.sums.load for status in statuses}
-        late_s = delays_by_stager(reports, loads, self.sidelined, debts_s, compute_s, self._counted)
+        late_s = delays_by_stager(reports, loads, self.sidelined, debts_s, self._counted)
         self._counted = {seconds for status in statuses for _, seconds in status.sums.transits}
         lost_s, waited_s, self._lost_s, self._waited_s = self._lost_s, self._waited_s, {}, {}
         for stager in late_s.keys() | lost_s.keys():

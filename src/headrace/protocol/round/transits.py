@@ -4,8 +4,8 @@ A *transit* runs from when the sender queues a slice until the receiver has read
 with a thin link, lost packets and a stopped process, and not with a late trainer or with a sum that waits for
 somebody else. Each stager times what it receives (`Transits`), and the leader compares (`delays_by_stager`).
 
-Where links are crowded, a transit also grows with the queue that it joins. So each stager counts its *load*
-too (`LinkLoad`), which tells a link that is busy from one that is slow.
+A transit also grows with the queue that it joins. So each stager counts its *load* too (`LinkLoad`), which
+tells a busy link from a slow one. Otherwise those that stand in for a slow stager would be found slow next.
 """
 
 import heapq
@@ -18,9 +18,7 @@ from typing import Literal
 MOST_REPORTED = 3  # peers
 CLOCK_DRIFT = 2e-4  # the most that two nodes' clocks part by, in seconds a second
 LATE = 2.0  # times the usual transit
-# If even that takes this share of a gradient's time, all links have queues, and those grow with the load.
-CROWDED_SHARE = 0.1
-BUSY_LOAD, LATE_IF_BUSY = 1.5, 8.0  # times the usual load, or more; and what is late then
+BUSY_LOAD, LATE_IF_BUSY = 1.5, 8.0  # times the usual load; and what is late then..
 LEAST_SHARE = 0.05  # of a stager's longest transit, or jitter would bear witness for one bad peer
 
 Slowest = tuple[tuple[int, float], ...]  # peers, each with its longest transit
@@ -72,9 +70,10 @@ class LinkLoad:
         return max(self._now["in"] + self._before["in"], self._now["out"] + self._before["out"])
 
 
-def _late_if_crowded(load: int, usual_load: int) -> float:
-    busyness = (load / usual_load - 1) / (BUSY_LOAD - 1) if usual_load else 1.0
-    return LATE + (LATE_IF_BUSY - LATE) * min(max(busyness, 0.0), 1.0)
+def _late(load: float) -> float:
+    """Both are multiples of what is usual."""
+    rising = LATE + (LATE_IF_BUSY - LATE) * (load - 1) / (BUSY_LOAD - 1)
+    return max(LATE, min(rising, LATE_IF_BUSY * load / BUSY_LOAD))
 
 
 def delays_by_stager(
@@ -82,7 +81,6 @@ def delays_by_stager(
     loads: Mapping[int, int],
     known: Container[int],
     debts_s: Mapping[int, float],
-    compute_s: float,
     counted: set[float],
 ) -> dict[int, float]:
     """The few stagers that explain all late transits, and by how much each one's were late.
@@ -103,8 +101,8 @@ def delays_by_stager(
         return {}
     # Each stager's second slowest, which one bad peer does not change.
     usual_s = median_low(heapq.nlargest(2, peers.values())[-1] for peers in pairs.values())
-    is_crowded, usual_load = usual_s > CROWDED_SHARE * compute_s, median_low(loads.values())
-    limits_s = {s: usual_s * (_late_if_crowded(loads[s], usual_load) if is_crowded else LATE) for s in pairs}
+    usual_load = median_low(loads[stager] for stager in pairs) or 1
+    limits_s = {stager: usual_s * _late(loads[stager] / usual_load) for stager in pairs}
     late = {}
     for stager, peers in pairs.items():
         least_s = max(limits_s[stager], LEAST_SHARE * max(peers.values()))
