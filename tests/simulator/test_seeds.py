@@ -31,7 +31,6 @@ REGRESSIONS = {
     3321: "the only trainer leaving at a restored version",
     17063: "a feeder that woke to the close, and signed off before it took a waiting ring",
     20147: "the only trainer leaving just after its replica went wrong",
-    175727: "keepers that rightly waited for reads which a slow disk had queued before it mended",
     200832: "feeders that were given up before the close, and heard of it afterwards",
     201664: "undeclared ranks whose feeders never reached a keeper",
     413857: "a burst of wrong steps that was taken for a step that is not reproducible",

@@ -18,7 +18,7 @@ from typing import Literal
 MOST_REPORTED = 3  # peers
 CLOCK_DRIFT = 2e-4  # the most that two nodes' clocks part by, in seconds a second
 LATE = 2.0  # times the usual transit
-BUSY_LOAD, LATE_IF_BUSY = 1.5, 8.0  # times the usual load; and what is late then..
+BUSY_LOAD, LATE_IF_BUSY = 1.5, 8.0  # times the usual load; and what is late then
 LEAST_SHARE = 0.05  # of a stager's longest transit, or jitter would bear witness for one bad peer
 
 Slowest = tuple[tuple[int, float], ...]  # peers, each with its longest transit
