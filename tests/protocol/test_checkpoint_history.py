@@ -5,10 +5,20 @@ from itertools import pairwise
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from headrace.core.checkpoints import best_first
 from headrace.core.config import MB, TrainingSettings
-from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, FileRef, MeanScore
+from headrace.core.records import (
+    Commit,
+    CommitPointer,
+    Decision,
+    Evaluated,
+    FileRef,
+    FirstWeights,
+    MeanScore,
+    Retraining,
+)
 from headrace.protocol.log.checkpoint_history import MOST_KEPT, CheckpointHistory
 from headrace.storage.repair import SCRUB_S
 from tests.protocol.script import KEEPERS, story
@@ -166,6 +176,19 @@ def test_the_score_of_an_undone_version_picks_no_checkpoint(best_by, when):
     assert [each.version for each in best_first(history.kept())] == [5]
     score(20 if when == "after two" else 49, 1.5)
     assert [each.version for each in best_first(history.kept())] == [20, 5]
+
+
+def test_a_checkpoint_takes_no_score_of_the_weights_that_replaced_it_when_their_first_commit_is_thinned_out():
+    history = new_history(checkpoint_history_mb=2, evaluate_every=20)
+    history.add(commit_of(50), 0)
+    retrained = {"first_weights": FirstWeights(digest=1), "retraining": Retraining(abandoned=(50,))}
+    for version in range(51, 60):
+        history.add(replace(commit_of(version), **retrained), 0)
+        history.note_score(Evaluated(version, 8, 1 / version))
+    history.note_named_score("skill", MeanScore(51, 1.0, 1))
+    abandoned, after, _ = history.kept()
+    assert abandoned.version == 50 and after.version > 51 and after.score
+    assert abandoned.score is None and not abandoned.scores
 
 
 def test_the_score_that_decides_is_kept_beside_any_number_of_others():

@@ -8,6 +8,7 @@ that a newer one names. No restore reads the list: only the user goes back to an
 import math
 from collections import OrderedDict, deque
 from collections.abc import Iterable
+from itertools import pairwise
 from statistics import fmean
 
 from msgspec.structs import replace
@@ -102,10 +103,11 @@ class CheckpointHistory:
         kept, (restored_at, checkpoint) = self._kept[place], self._restore
         since = restored_at if kept.version == checkpoint else kept.version
         end = since + self._settings.evaluate_every if scored_at is None else scored_at + 1
-        others = (
-            each for each in self._kept[place + 1 :] if each.commit.first_weights != kept.commit.first_weights
-        )
-        return min([end, *(each.version for each in others)])
+        for last, following in pairwise(self._kept[place:]):
+            # Other weights began somewhere between these two: their first commit may have been thinned out.
+            if following.commit.first_weights != kept.commit.first_weights:
+                return min(end, last.version + 1)
+        return end
 
     def add(self, commit: Commit, used: int) -> None:
         last, version = self._kept[-1] if self._kept else None, commit.file.number
