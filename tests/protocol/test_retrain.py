@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.core.messages import Assignment, Attach, Collect, Dismiss, FileChunk, Save, Saved, Snapshot
+from headrace.core.metrics import MetricsHistory
 from headrace.protocol.replica.first_weights import REPLACED
 from tests.protocol.script import KEEPERS, story
 from tests.protocol.test_remembering import share_from
@@ -226,3 +227,21 @@ def test_a_new_model_in_a_later_job_is_trained_on_the_samples_that_were_carried_
         run.close_and_audit()
         spans = (part.span for *_, parts in run.site.truth.applied for part in parts if part.is_carried)
         assert held and held == Counter((span.put, at) for span in spans for at in range(span.lo, span.hi))
+
+
+def test_status_does_not_miss_the_trainers_that_were_replaced():
+    def gone():
+        run.wait(3.0)
+        history = MetricsHistory.unpack(run.site.posts[run.leader].program.leader._metrics.pack())
+        return [each.trainer.name for each in history.current.gone.values()]
+
+    with trained() as run:
+        run.wait(3.0)
+        saving = run.hold(Saved)  # so that the leader sees the new trainers beside the old
+        new = begin(run, "scratch")
+        run.wait(3.0)
+        saving.release()
+        until_training(run, new)
+        assert gone() == []
+        run.kill(new[0])
+        assert len(gone()) == 1

@@ -201,6 +201,16 @@ def test_what_is_hard_to_bring_about_is_told_from_a_scene_made_by_hand(tmp_path,
     assert verdict["level"] == level and words in verdict["sentence"]
 
 
+def test_undone_samples_are_not_blamed_on_a_crash_as_a_retrain_undoes_them_too(tmp_path):
+    samples = {"offered": 100, "used": 91, "unaccounted": 0}
+    status = {"live": True, "phase": "running", "samples": samples, "trainers": 1, "ranks": 1, "loss": 0.5}
+    lately = replace(CALM, counts=CALM.counts | {"dropped/rolled_back": 9})
+    history = MetricsHistory(current=CurrentState(lately=lately, overall=CALM, step_s=0.2))
+    seen = compose(Run(tmp_path, Config(), b""), status | {"exact": False}, history, 1.0)
+    (incident,) = seen["verdict"]["incidents"]
+    assert "9 samples undone by a restore or a retrain" in incident["sentence"]
+
+
 def test_slow_nodes_and_the_longest_gap_are_shown_with_their_reasons(tmp_path):
     samples = {"offered": 100, "used": 100, "unaccounted": 0}
     status = {"live": True, "phase": "running", "samples": samples, "trainers": 1, "ranks": 1, "loss": 0.5}

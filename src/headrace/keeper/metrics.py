@@ -217,8 +217,11 @@ class MetricsCollector:
                     current.nodes[member.id] = Node(member.name, group, metrics, member.id in silent)
         were = {t.id: (t, node) for node in before.values() for t in node.metrics.trainers}
         are = {t.id: (t, node) for node in current.nodes.values() for t in node.metrics.trainers}
+        commit = self._commit_log.pointer.commit
+        before_retrain = range(commit.retraining.version if commit else 0)
         for trainer, node in (were[trainer] for trainer in were if trainer not in are):
-            current.gone[trainer.id] = GoneTrainer(trainer, node.name, node.group, current.time)
+            if trainer.version not in before_retrain:  # otherwise it was dismissed, and is not missed
+                current.gone[trainer.id] = GoneTrainer(trainer, node.name, node.group, current.time)
         for trainer, node in (are[trainer] for trainer in are if trainer not in were):
             # It is back, or it stands in for one of its name, or else for any that its node had.
             gone = current.gone.values()

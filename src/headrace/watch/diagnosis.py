@@ -312,7 +312,7 @@ def _incidents(run: Situation) -> Iterator[Finding]:
             advice = "the ledger lists the samples that went with it as lost"
             yield Finding("lost", f"{plural(len(lost), role)} lost", evidence, advice)
     if run.count(f"dropped/{Reason.ROLLED_BACK}"):
-        evidence = f"{plural(run.count('dropped/rolled_back'), 'sample')} undone when no replica was left"
+        evidence = f"{plural(run.count('dropped/rolled_back'), 'sample')} undone by a restore or a retrain"
         advice = "lower training.checkpoint_every_s to lose less"
         yield Finding("rolled_back", "rolled back", evidence, advice)
     if forgotten := describe_forgotten(status):
