@@ -70,4 +70,5 @@ def test_a_wrong_file_library_or_name_is_refused(rig):
     assert "how many bridges share" in refusal(GOOD, "--rank", "1")
     assert "No writer answered" in refusal("wait_s = 0.2\n" + GOOD)
     (rig.root / "adios2.py").write_text("__version__ = '2.9.0'")
-    assert "not '2.9.0'" in refusal(GOOD, PYTHONPATH=f"{rig.root}:{ENV['PYTHONPATH']}")
+    told = refusal(GOOD, PYTHONPATH=f"{rig.root}:{ENV['PYTHONPATH']}")
+    assert "not '2.9.0': run `pip install 'headrace[bridge]'`" in told  # -U would ask PyPI for Headrace

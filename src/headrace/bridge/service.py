@@ -121,7 +121,7 @@ def _ranks_from_environment() -> int:
 
 
 def _check_adios() -> None:
-    fix = "run `pip install -U 'headrace[bridge]'`"
+    fix = "run `pip install 'headrace[bridge]'`"
     # ADIOS2 would load these if they are installed, which takes seconds and is of no use to a bridge.
     sys.modules.update(dict.fromkeys({"torch", "cupy"} - sys.modules.keys()))  # type: ignore[arg-type]
     try:
