@@ -127,7 +127,8 @@ def lightning(here):
 
 def teams(here):
     page = Page("docs/guides/teams.md")
-    assert run(here, PAIRS, page.block_with("fully_shard"), page.block_with("--team 2"))[1] == PAIRS_USED
+    simulation = PYTHON.block_with("headrace.Producer").replace("range(200)", "range(12)")
+    assert run(here, simulation, page.block_with("fully_shard"), page.block_with("--team 2"))[1] == 10 * 16
     assert (here / "model.pt").exists()
 
 
