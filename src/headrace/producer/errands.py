@@ -6,7 +6,7 @@ only briefly for its errands. A process that exits waits longer, since its threa
 clients/c/src/errands.c does the same.
 """
 
-import _signal  # type: ignore[import-not-found]
+import _signal
 import atexit
 import sys
 import threading
