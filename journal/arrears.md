@@ -44,3 +44,9 @@ We had blamed `DRY_GROWTH` alone. But the stagers kept their old intake for 16 o
 They now forget it after six batches in a row that come three times as quickly, and the growth rises from 1.25 to 2 a step. The two were not measured apart. Seed 82027, in which it was first seen, was not rerun.
 
 Also, the time before the first put counted as a light load, and earned patience. On a busy machine one overload was therefore not shed for all of its 60 s.
+
+## A drain that kept all its arrears
+
+On a crowded machine `tests/fanout/test_running.py` twice drained for over 120 s, on the arrears of a start of 14 s. We first blamed the load alone.
+But ranks that have ended report no step, so the leader lifts its limit, and may do so before the run drains. The stagers then took the run for one that was not overloaded.
+They now go by the last time that the ranks were seen stepping. In the simulator, at 10x and with a standstill of 15 s, the drain took 139 s before and 33 s after.

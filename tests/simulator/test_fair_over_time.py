@@ -12,6 +12,7 @@ from msgspec import structs
 from headrace.core.config import DropSettings, SimulationSettings
 from headrace.core.records import Phase
 from headrace.keeper.flow.horizon import LEAST_PATIENCE_S
+from headrace.stager.samples.arrears import LEAST_DRAIN_S
 from tests.simulator.checks import Checks
 from tests.simulator.scenario import draw
 from tests.simulator.site import Site
@@ -360,3 +361,14 @@ def test_the_backlog_after_an_accident_is_not_taken_for_overload(accident):
         run.world.run(10)
         run.finish()
     assert set(run.dropped) <= {"lost", "link_lost", "run_ended"}  # the last are put after the stop
+
+
+def test_the_drain_of_arrears_has_an_end_though_the_ranks_were_gone_before_it_began():
+    with running(10, 1, trainers_after_s=15) as run:
+        run.world.run(SHEDS_AFTER_S + 10)
+        for post in run.site.of("rank"):
+            post.holds = 1
+            post.process.exit()
+        run.world.run(3)
+        run.finish()
+    assert LEAST_DRAIN_S < run.drain_s < LEAST_DRAIN_S + 15

@@ -200,6 +200,7 @@ class Shuffler:
         self._stocked_at = 0.0  # when a block was last added to the buffer
         self._arrears, self._reweigh_at = ArrearsPlan(view.clock()), 0.0
         self._was_overloaded = False  # or its load in doubt, when the run was last seen running
+        self._ended_overloaded = False  # the same, when its ranks were last seen stepping
 
     @property
     def stock_bytes(self) -> float:
@@ -398,11 +399,13 @@ class Shuffler:
         view, buffer, arrears = self._view, self.buffer, self._arrears
         if not self._is_draining:
             self._was_overloaded = bool(self._stocking.limit_s or self._stocking.backlog_after_s)
+            if self._stocking.step_s or self._was_overloaded:  # ranks that have ended report no step
+                self._ended_overloaded = self._was_overloaded
         are_last = self._is_draining and not buffer.queue
         arrears.tick(view.clock(), view.version, buffer.ready > 0, buffer.arrears_bytes > 0, are_last)
         if arrears.is_stalled:
             buffer.set_apart(view.host.now())
-        elif self._was_overloaded and arrears.has_drained_enough and (left := self._bytes_for(LEFT_S)):
+        elif self._ended_overloaded and arrears.has_drained_enough and (left := self._bytes_for(LEFT_S)):
             buffer.thin_arrears_to(left)
         buffer.arrears_share = arrears.share if buffer.arrears_bytes else 0.0
 
