@@ -25,6 +25,7 @@ def test_its_stager_fetches_it_before_the_run_closes(meanwhile):
         asked = run.next(WantChunk, sender="stager-0", within_s=30)
         run.wait(2)
         assert run.pointer.phase is Phase.CLOSING
+        assert run.waiting_for.startswith("the last checkpoint to reach a late trainer on node-0: ")
         if meanwhile == "its keeper restarts":
             run.restart(asked.receiver)
         elif meanwhile == "the trainer dies":

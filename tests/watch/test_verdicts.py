@@ -152,6 +152,14 @@ def test_a_failed_network_card_is_an_incident(tmp_path):
     assert "node-0 does without the way to 10.1.0.2" in str(seen["verdict"])
 
 
+def test_a_closing_run_says_what_it_waits_for(tmp_path):
+    samples = {"offered": 5000, "used": 5000, "in_flight": 0}
+    status = {"live": True, "phase": "closing", "samples": samples, "loss": None, "exact": False}
+    status["waiting_for"] = "the last checkpoint: wait"
+    seen = compose(Run(tmp_path, Config(), b""), status, MetricsHistory(), 1.0)
+    assert seen["verdict"]["sentence"] == "Finishing: waiting for the last checkpoint; wait."
+
+
 CALM = Interval(10.0, {"offered": 100, "used": 100}, {"computing": 9.0, "exchanging": 1.0})
 SHEDDING = replace(CALM, counts={"offered": 100, "used": 50, "dropped/keep_rate": 50, "versions": 50})
 

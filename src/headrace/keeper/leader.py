@@ -565,7 +565,7 @@ class Leader:
             "error": error or None,
             "long_gaps": self._gaps.describe(),
         }
-        status["waiting_for"] = self._checkpoints.waiting_for or None
+        status["waiting_for"] = self._checkpoints.describe_wait() or None
         if self._checkpoints.restores.phase is RestorePhase.READING and self._blobs.disk_hangs:
             status["waiting_for"] = HUNG_DISK.format(self._peers.index)
         # The leader knows only of the feeders that have reported to it, but the metrics history knows of all.

@@ -352,6 +352,7 @@ class Stager(Receiver):
                 snapshot_source=self._joiner.machine.source,
                 passes_on=self._donor.machine.passes_on,
                 catching_up=bool(view.catch_up_from.recent()),
+                fetches_last=self.trainers.last_checkpoint.is_coming,
             ),
             samples=SampleStatus(
                 unseen=self._shuffler.held_samples + undone

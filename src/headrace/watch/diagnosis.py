@@ -245,6 +245,9 @@ def _waiting(run: Situation) -> Finding | None:
     if status.get("training_on"):
         evidence = "the stream has ended, and batches come from the reservoirs"
         return Finding("finishing", "Training on", evidence, "wait, or end it with `headrace stop`")
+    if status["phase"] == "closing" and (awaited := status.get("waiting_for")):
+        evidence, _, advice = awaited.rpartition(": ")
+        return Finding("finishing", "Finishing", f"waiting for {evidence}", advice)
     if status["phase"] != "running":
         evidence = f"{plural(status['samples']['in_flight'], 'sample')} still in flight"
         return Finding("finishing", "Finishing", evidence, "wait for the last checkpoint")

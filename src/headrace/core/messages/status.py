@@ -118,6 +118,7 @@ class CatchUpStatus(Struct, array_like=True, gc=False):
     snapshot_source: int | None = None  # of the one that it is fetching: a stager, or 0 for a keeper
     passes_on: bool = False  # other joiners can have its chunks as they arrive
     catching_up: bool = False  # bytes of an update or a snapshot that it asked for have just arrived
+    fetches_last: bool = False  # see stager/training/last_checkpoint.py
 
 
 class SampleStatus(Struct, array_like=True, gc=False):

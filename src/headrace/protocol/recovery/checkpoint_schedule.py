@@ -89,6 +89,15 @@ class CheckpointSchedule:
 
     # What the run is waiting for, in words for people.
 
+    def describe_wait(self) -> str:
+        if self._commit_log.log_state.phase is not Phase.CLOSING:
+            return self.waiting_for
+        awaited = self._membership.awaited.values()
+        nodes = ", ".join(
+            sorted(s.member.name for s in awaited if s.status and s.status.catch_up.fetches_last)
+        )
+        return nodes and f"the last checkpoint to reach a late trainer on {nodes}: wait, or end that trainer"
+
     def _note_wait(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         before, self.waiting_for, seen = self.waiting_for, "", self._membership.seen
         is_ending = self._commit_log.log_state.phase is Phase.DRAINING
