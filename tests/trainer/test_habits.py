@@ -188,6 +188,17 @@ def test_a_schedule_goes_on_under_another_release_of_pytorch(make, order):
     assert optimizer.state_dict()["param_groups"] == reference.state_dict()["param_groups"]
 
 
+def test_the_refusal_of_a_schedule_that_another_release_saves_otherwise_names_pytorch():
+    def with_another_entry(optimizer):  # as SWALR has
+        (scheduler := COSINE(optimizer))._anneal_strategy = "cos"
+        return scheduler
+
+    (_, old), (_, new) = build(schedule=COSINE), build(schedule=with_another_entry)
+    update(old, 1)
+    with pytest.raises(HeadraceError, match="with the same PyTorch"):
+        new.load(old.save())
+
+
 def test_a_setting_that_pytorch_has_gained_since_a_checkpoint_comes_only_with_the_next_update():
     (_, old), (optimizer, new) = build(), build()
     built = optimizer.state_dict()["param_groups"]

@@ -31,7 +31,8 @@ SCHEDULED = ("lr", "betas", "momentum", "weight_decay")  # what schedulers commo
 OTHER_SCHEDULE = (
     "This script's scheduler or learning rate is not the one that the run was trained with: pass "
     "restart_schedule=True to the Trainer to begin the new schedule with the run's weights and moments. To "
-    "go on with the run's schedule, build it as before, and load no state into it or the optimizer."
+    "go on with the run's schedule, build it as before, with the same PyTorch, and load no state into it or "
+    "the optimizer."
 )
 
 
