@@ -11,6 +11,7 @@ from headrace.core.messages import Assignment, Plan, Slice
 from headrace.core.records import Decision
 from headrace.core.trace import Recorder
 from headrace.protocol.round.allreduce import MAX_ATTEMPTS, Assigned
+from headrace.protocol.round.transits import LinkLoad
 from headrace.stager.training.reducer import Reducer
 from tests.protocol.rig import filled
 
@@ -43,7 +44,7 @@ class Node:
         view = SimpleNamespace(
             me=1, version=0, host=host, memory=memory, layout=layout, assignment=None, clock=lambda: 0.0
         )
-        view.recorder, view.uses_threads, view.members = Recorder(), threads, {}
+        view.recorder, view.uses_threads, view.members, view.load = Recorder(), threads, {}, LinkLoad()
         self.reducer = Reducer(
             view, lambda _, mean, __: self.delivered.append(mean), lambda: None, lambda: None
         )
