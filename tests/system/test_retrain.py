@@ -97,11 +97,14 @@ def test_trainers_that_are_started_by_hand_go_back_with_another_rate_though_the_
     with live_run(tmp_path) as user:
         old = user.trainer(0.03)
         user.see_commits(3)
-        chosen = json.loads(ended(user.verb("checkpoints", "--json"), 0))[-2]["version"]
         assert "keeps no checkpoint of version 999999" in ended(user.verb("retrain", "--from", 999999), 2)
         assert "There is no file" in ended(user.verb("retrain", "--from", "bset"), 2)
 
-        command, env = user.retrain_by_hand("--from", chosen)
+        env = {}
+        while not env:  # on a busy machine, a checkpoint can be thinned out while the command starts
+            chosen = json.loads(ended(user.verb("checkpoints", "--json"), 0))[-2]["version"]
+            command, env = user.retrain_by_hand("--from", chosen)
+            assert env or chosen not in [each["version"] for each in user.run.status()["checkpoints"]]
         assert "does not fit this script's model" in ended(user.trainer(0.001, width=5, **env), 1)
         user.see_commits(2)
         assert old.poll() is None and command.poll() is None
