@@ -124,9 +124,48 @@ One number explains most of the error: the exchange gets about 0.7 of a link's n
 
 That needs 64 training machines of 2 cores, as on the second visit, three keepers and one simulation machine.
 
+## The third visit's runs
+
+**The fall in calm was not the code.** These are **measured,** one run each, in turn on the same machines. The cluster was held for 27 minutes, which is 64 core-hours.
+
+| Calm, 64 nodes | Goodput a trainer, MB/s: 4ad74be1 | The newer code | Median gap, ms: 4ad74be1 | The newer code |
+|---|---|---|---|---|
+| 1 M, against 9bbe41e4 | 0.821 | 0.812 | 610 | 621 |
+| 25 M for 60 s, against 7e780afd § | 0.905 | 0.901 | 4,477 | 4,082 |
+
+Nor was it mostly the cores. At 1 M, three draws of machines with 2 cores gave 0.724, 0.812 and 0.681, and the one with 3 gave 0.851. In the poorer draws the same few machines were relieved in run after run, though we had not slowed them.
+[Crowded links](crowded-links.md) answers the sixth question.
+
+**A mistake.** We gave the cluster back before reading that the last fetch had left the keepers out. So the two runs marked §, and two with faults, have only their trainers' records, and were not judged.
+
 ## The fourth visit's questions, written before the machines were borrowed
 
 7. With the rules as they now stand, what does a trainer keep at 1 M and 25 M, over several runs and beside the peer? The third visit had one run of each draft.
 8. Its run with the leader killed had gaps of 13.8 and 9.7 s, and we lost the leader's side of it. Why did they come?
 
 That needs the same 68 machines.
+
+## The fourth visit's runs
+
+Each figure is one **measured** run, at 7507a194, with 90 s at 25 M. *Before* is 3c10b762, run in between. The cluster was held for 47 minutes, which is 110 core-hours.
+`benchmarks/results/own-links-3.json` has the runs of both visits that were judged. The leader also wrote each of its judgements to a file.
+
+| Parameters | Nodes | Goodput a trainer, MB/s | Over 8 calm nodes | Before | Median gap, ms | Longest | The peer's goodput |
+|---|---|---|---|---|---|---|---|
+| 1 M | 8 | 0.838 | | | 608 | 759 | |
+| | 64 | 0.681 | **0.81** | | 685 | 1,095 | |
+| 1 M, faults | 64 | 0.642, 0.668 | **0.77, 0.80** | 0.75 | 676, 678 | 1,210, 1,058 | 0.183 |
+| 25 M | 8 | 1.073 | | | 3,803 | 3,900 | |
+| | 64 | 0.855 | **0.80** | | 4,467 | 5,677 | |
+| 25 M, faults | 64 | 0.627 ¶, 0.700 ¶, 0.750 | **0.58, 0.65, 0.70** | 0.62, 0.54 | 5,240, 5,009, 4,920 | 8,830, 6,050, 6,187 | 0.186, from three versions |
+| The same, and the leader killed; at 6cf5e07c | 64 | 0.545 | **0.51** | | 5,482 | **15,398** | |
+
+The five promises held in every run but the two marked ¶, which could not be judged. No process had over 70 sockets, where the peer's had 132. The peer was still tuned for 16 nodes.
+
+- **The close is slow.** Bug 790 no longer shows. But the close now waits for the last checkpoint to cross the slow link, which took 87 s with 64 nodes and 86 s with 8, where its 302 MB need 30 s.
+  That stager's fetches from other stagers go on meanwhile, and left it a fifth of the link at first. The benchmark gave up on the runs marked ¶ after 90 s, and now waits for 300.
+- **On these machines 64 nodes lose more in calm than the faults add.** Against 64 calm nodes, the faults leave 0.94 and 0.98 at 1 M, and 0.73 to 0.88 at 25 M.
+- **The gap at a change of leader** is traced in [crowded links](crowded-links.md#what-is-left). The third visit's other gap, of 13.8 s, did not come again, and is not explained.
+
+**512 nodes were not run,** since the rest does not hold: the pace with faults misses 0.9 already at 64, and [the leader's load](control.md) misses its target. So bug 747, the sockets at that size and the bias by rank under a flood stay open.
+These workloads have one rank a trainer and no flood, and their bias by rank was at most 0.014.

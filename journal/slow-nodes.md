@@ -107,7 +107,7 @@ They were not built. These measurements bear on them.
 
 ## The steps and their thresholds
 
-Each slice carries the time at which it was queued, and its receiver works out its *transit* (`protocol/round/transits.py`). A transit is late if it takes over twice the usual time, or eight times where that is over a quarter of a gradient's.
+Each slice carries the time at which it was queued, and its receiver works out its *transit* (`protocol/round/transits.py`). A transit is late if it takes over twice the usual time, or more if either end [carries more than the usual load](crowded-links.md).
 Of its two ends, the one that is late with more peers is blamed, if those are two or all that it has, so a link that is bad only one way is found too. If all links are slow, none is late.
 Late transits and silences add to a stager's *debt*, as do waits for its gradients once it is relieved, less an allowance and less what the others are late by. Whenever that reaches 0.2 s, or a quarter of a round if that is more, the stager goes down a step (`protocol/round/slow_nodes.py`).
 
