@@ -41,6 +41,11 @@ def close_own_trainers(run: Run) -> None:
             close()
 
 
+def reply_s(unheard_s: float) -> float:
+    """A leader that is far away or short of cores is given more time, before it is taken to be gone."""
+    return max(REPLY_S, min(unheard_s, GIVE_UP_S) / 3)
+
+
 def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False) -> dict[str, Any]:
     """How a run is doing, from its leader or else from the disk. docs/reference/status.md lists the keys.
 
@@ -110,7 +115,8 @@ def stop(
         tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
         left_s = max(0.0, began_at + patience_s - time.monotonic())
         request = Stop(float(patience_s), deadline_s=left_s, train_on=train_on, keeps_training=keeps_training)
-        replies = ask(run, request if tell else Ask(), REPLY_S)
+        unheard_s = time.monotonic() - heard_at
+        replies = ask(run, request if tell else Ask(), reply_s(unheard_s))
         answer, alive, error, _, refusal, waiting = replies
         if answer:
             heard, heard_at = answer.pointer, time.monotonic()
@@ -127,7 +133,7 @@ def stop(
             return closed.closes
         elif refusal and not alive and heard is None:
             raise HeadraceError(f"{refusal}.")
-        elif time.monotonic() - heard_at > GIVE_UP_S:
+        elif unheard_s > GIVE_UP_S:
             raise HeadraceError(
                 waiting
                 or f"No keeper of {run.directory} is in charge and the run has not closed, as far as can be "

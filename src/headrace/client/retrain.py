@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from headrace.client.client import GIVE_UP_S, REPLY_S
+from headrace.client.client import GIVE_UP_S, reply_s
 from headrace.client.close_detector import latest_pointer
 from headrace.client.training_order import has_launcher, order_training, withdraw_orphan
 from headrace.core.checkpoints import choose
@@ -128,15 +128,16 @@ def _require_open(pointer: CommitPointer) -> None:
 
 
 def _ask_leader(run: Run, question: Ask) -> Answer:
-    give_up_at = time.monotonic() + GIVE_UP_S
-    while not (replies := ask(run, question, REPLY_S)).answer:
+    began_at, unheard_s = time.monotonic(), 0.0
+    while not (replies := ask(run, question, reply_s(unheard_s))).answer:
         if not replies.alive and (pointer := latest_pointer(run)):
             _require_open(pointer)
-        if replies.error or time.monotonic() > give_up_at:
+        if replies.error or unheard_s > GIVE_UP_S:
             raise HeadraceError(
                 replies.error
                 or f"No keeper of {run.directory} is in charge: start the run's keepers, and then look at "
                 "`headrace checkpoints` before you retrain again."
             )
         time.sleep(POLL_S)
+        unheard_s = time.monotonic() - began_at
     return replies.answer
