@@ -182,6 +182,32 @@ def test_close_raises_if_the_last_replica_was_changed_and_saves_it_as_it_was(sit
     assert torch.equal(site.saved["bias"], trained)
 
 
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_a_change_to_the_weights_raises_once_even_if_ctrl_c_takes_the_errors_place(
+    site, monkeypatch, is_interrupted
+):
+    def put_back_as_ctrl_c_comes():
+        put_back()
+        signal.raise_signal(signal.SIGINT)
+
+    model, _, trainer = site.join()
+    train(model, trainer, 3)
+    trained, put_back = model.bias.detach().clone(), trainer._replica.put_back
+    model.bias.data += 1000
+    if is_interrupted:
+        before = signal.signal(signal.SIGINT, signal.default_int_handler)
+        try:
+            with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+                patch.setattr(trainer._replica, "put_back", put_back_as_ctrl_c_comes)
+                train(model, trainer, 1)
+        finally:
+            signal.signal(signal.SIGINT, before)
+    with pytest.raises(headrace.HeadraceError, match=r"changed outside trainer\.step"):
+        train(model, trainer, 1)
+    train(model, trainer, 1)
+    assert trainer.version >= 4 and (model.bias - trained).abs() < 500
+
+
 def test_an_undeclared_hook_that_begins_to_write_costs_only_that_step(site):
     def nudge(*_):
         if trainer.version == 4:

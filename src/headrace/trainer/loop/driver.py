@@ -106,6 +106,7 @@ class ReplicaDriver(Generic[BatchT]):
         self._draft: Draft | None = None
         self._saving: Saving | None = None
         self._is_giving = False  # that save is for followers
+        self.why_put_back = ""  # the loop's error for that, which cannot be found a second time
 
     @property
     def version(self) -> int:
@@ -294,7 +295,7 @@ class ReplicaDriver(Generic[BatchT]):
                     return ev.UpdateApplied(update, replica.digest(), refused=True)
                 return ev.UpdateRepeated(update, replica.digest())
             case ev.PutCopyBack(why, has_copy):
-                error = self._explain(why)
+                error = self.why_put_back = self._explain(why)
                 if has_copy and not self.hands_off:
                     replica.put_back()
                 return ev.CopyPutBack(effect, replica.digest(), error)

@@ -16,6 +16,8 @@ from importlib import import_module
 from types import FrameType
 from typing import Any
 
+from headrace.core.errors import HeadraceError
+
 # Those with which people, schedulers and timers end a job.
 ENDING = [
     signal.Signals[f"SIG{name}"] for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2", "ALRM", "XCPU")
@@ -99,6 +101,7 @@ class _Holds(threading.local):
 
 
 _holds = _Holds()
+hidden_errors: set[str] = set()  # the texts of those whose place a held handler's exception took
 
 
 @contextmanager
@@ -107,12 +110,15 @@ def held() -> Iterator[None]:
     if (outer and outer.is_on) or threading.current_thread() is not threading.main_thread():
         yield
         return
-    hold = _Hold()
+    hold, failure = _Hold(), ""
     try:
         _holds.innermost, hold.is_on = hold, True
         for number in hold.handlers:
             _plain.signal(number, hold.intercept)
         yield
+    except HeadraceError as error:
+        hidden_errors.add(failure := str(error))
+        raise
     finally:
         try:
             _holds.innermost = outer
@@ -121,6 +127,7 @@ def held() -> Iterator[None]:
                     _plain.signal(number, handler)
         finally:
             hold.lift()
+            hidden_errors.discard(failure)
 
 
 @contextmanager

@@ -11,6 +11,7 @@ from numbers import Integral, Real
 from headrace.core.errors import HeadraceError
 from headrace.core.messages.trainers import MOST_OUTSTANDING, WantBatch
 from headrace.trainer.batch import Batch
+from headrace.trainer.loop import signals
 from headrace.trainer.loop.leaving import Closer
 from headrace.trainer.loop.link import LOOK_UP_S, StagerLink
 from headrace.trainer.loop.modes import outside_modes
@@ -125,6 +126,9 @@ class BatchSupply:
         driver = self._driver
         if self._access.is_closed or driver.dismissed:
             return None
+        error, driver.why_put_back = driver.why_put_back, ""
+        if error in signals.hidden_errors:  # the loop got a Ctrl-C instead, and has gone on
+            raise HeadraceError(error)
         is_mid_gradient = self._outstanding.is_mid_gradient()
         if self._parts.version >= 0 and not is_mid_gradient:
             self._replica.refuse_unshared_change()
