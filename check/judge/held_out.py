@@ -7,7 +7,7 @@ from itertools import combinations
 from check.clients.data import PAIRED, target_steps
 from check.judge.evidence import UNKNOWN, Evidence
 
-FOR_TRAINING = ("used", "buffer_full", "thinned", "too_old", "skipped", "non_finite", "fatal", "rolled_back")
+FOR_TRAINING = ("used", "buffer_full", "thinned", "skipped", "non_finite", "fatal", "rolled_back")
 FAIR_TRIAL = 400  # versions, within which some must have been evaluated
 
 
@@ -91,15 +91,27 @@ def _losses(ev: Evidence) -> None:
         ev.check("H6", ev.final["scores"], f"none of {len(ev.listed)} versions has a held-out loss")
 
 
+def _expired(ev: Evidence) -> tuple[set[int], set[int]]:
+    """The steps with `too_old` samples, and those where a receipt rules out that a feeder dropped them."""
+    receipts = [] if ev.mix["attached"] else ev.events["staged"]  # among several, any run may have staged it
+    staged = {(ev.rank_of[e["by"]], *put) for e in receipts for put in e["puts"]}
+    old = [key for key, fate in ev.fates.items() if fate.reason == "too_old"]
+    arrived = (key for key in old if key in ev.put_of and (*key[:4], ev.put_of[key]["first"]) in staged)
+    return {key[2] for key in old}, {key[2] for key in arrived}
+
+
 def _share(ev: Evidence) -> None:
     """A step that was shed whole before it reached a stager shows neither side."""
     training = ev.mix["settings"]["training"]
     held = {step for _, step in ev.held_out_steps}
     for_training = {key[2] for key, fate in ev.fates.items() if (fate.reason or fate.state) in FOR_TRAINING}
     lost = {k[2] for k, f in ev.fates.items() if f.reason == "lost" and (f.process or "").startswith("t")}
-    shown = held | for_training | lost
+    expired, expired_in_stagers = _expired(ev)
+    for_training |= expired_in_stagers
+    shown = held | for_training | lost | expired
     share = ev.figures["held_out_share"] = round(len(held) / len(shown), 3)
-    ours, others = ({step // training["held_out_steps"] for step in side} for side in (held, shown - held))
+    sides = held, (for_training | lost) - held
+    ours, others = ({step // training["held_out_steps"] for step in side} for side in sides)
     # The record of a held-out sample may die with its stager, so a lost one does not split a stretch.
     split = ours & {step // training["held_out_steps"] for step in for_training - held}
     ev.check("H5", not split, f"only a part of the stretches {sorted(split)[:5]} is held out")

@@ -1,0 +1,25 @@
+"""A feeder may drop a held-out step as too old. A stager does so only with samples that are for training."""
+
+import pytest
+
+from check.judge import held_out
+from check.judge.evidence import Evidence, Record
+
+
+@pytest.mark.parametrize("is_staged", [False, True])
+def test_an_expired_step_splits_a_held_out_stretch_only_if_it_had_reached_a_stager(is_staged):
+    fates = [["held_out"], ["dropped", "too_old"], ["used"], ["used"]]
+    rank = [{"e": "start", "t": 0, "rank": 0}]
+    rank += [
+        {"e": "put", "t": 1, "rank": 0, "inc": 7, "step": step, "kind": "rows", "first": 0, "n": 1}
+        for step in range(4)
+    ]
+    rank += [{"e": "staged", "t": 2, "puts": [[7, 1, "rows", 0]]}] * is_staged
+    final = {
+        "closed": True,
+        "export": {"tally": [[1, 1.0]]},
+        "fates": [[[0, 7, step, "rows", 1], [[fate, [0]]]] for step, fate in enumerate(fates)],
+    }
+    mix = {"attached": 0, "settings": {"training": {"held_out_steps": 2, "held_out_share": 0.5}}}
+    held_out._share(ev := Evidence(Record(mix, {"rank-0.1": rank}, {"final": final})))
+    assert ev.found["H5"] == ["only a part of the stretches [0] is held out"] * is_staged
