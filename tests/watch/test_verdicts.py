@@ -152,6 +152,14 @@ def test_a_failed_network_card_is_an_incident(tmp_path):
     assert "node-0 does without the way to 10.1.0.2" in str(seen["verdict"])
 
 
+def test_a_closing_run_says_what_it_waits_for(tmp_path):
+    samples = {"offered": 5000, "used": 5000, "in_flight": 0}
+    status = {"live": True, "phase": "closing", "samples": samples, "loss": None, "exact": False}
+    status["waiting_for"] = "the last checkpoint: wait"
+    seen = compose(Run(tmp_path, Config(), b""), status, MetricsHistory(), 1.0)
+    assert seen["verdict"]["sentence"] == "Finishing: waiting for the last checkpoint; wait."
+
+
 CALM = Interval(10.0, {"offered": 100, "used": 100}, {"computing": 9.0, "exchanging": 1.0})
 SHEDDING = replace(CALM, counts={"offered": 100, "used": 50, "dropped/keep_rate": 50, "versions": 50})
 
@@ -199,6 +207,16 @@ def test_what_is_hard_to_bring_about_is_told_from_a_scene_made_by_hand(tmp_path,
         "verdict"
     ]
     assert verdict["level"] == level and words in verdict["sentence"]
+
+
+def test_undone_samples_are_not_blamed_on_a_crash_as_a_retrain_undoes_them_too(tmp_path):
+    samples = {"offered": 100, "used": 91, "unaccounted": 0}
+    status = {"live": True, "phase": "running", "samples": samples, "trainers": 1, "ranks": 1, "loss": 0.5}
+    lately = replace(CALM, counts=CALM.counts | {"dropped/rolled_back": 9})
+    history = MetricsHistory(current=CurrentState(lately=lately, overall=CALM, step_s=0.2))
+    seen = compose(Run(tmp_path, Config(), b""), status | {"exact": False}, history, 1.0)
+    (incident,) = seen["verdict"]["incidents"]
+    assert "9 samples undone by a restore or a retrain" in incident["sentence"]
 
 
 def test_slow_nodes_and_the_longest_gap_are_shown_with_their_reasons(tmp_path):

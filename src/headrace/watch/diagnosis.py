@@ -245,6 +245,9 @@ def _waiting(run: Situation) -> Finding | None:
     if status.get("training_on"):
         evidence = "the stream has ended, and batches come from the reservoirs"
         return Finding("finishing", "Training on", evidence, "wait, or end it with `headrace stop`")
+    if status["phase"] == "closing" and (awaited := status.get("waiting_for")):
+        evidence, _, advice = awaited.rpartition(": ")
+        return Finding("finishing", "Finishing", f"waiting for {evidence}", advice)
     if status["phase"] != "running":
         evidence = f"{plural(status['samples']['in_flight'], 'sample')} still in flight"
         return Finding("finishing", "Finishing", evidence, "wait for the last checkpoint")
@@ -312,7 +315,7 @@ def _incidents(run: Situation) -> Iterator[Finding]:
             advice = "the ledger lists the samples that went with it as lost"
             yield Finding("lost", f"{plural(len(lost), role)} lost", evidence, advice)
     if run.count(f"dropped/{Reason.ROLLED_BACK}"):
-        evidence = f"{plural(run.count('dropped/rolled_back'), 'sample')} undone when no replica was left"
+        evidence = f"{plural(run.count('dropped/rolled_back'), 'sample')} undone by a restore or a retrain"
         advice = "lower training.checkpoint_every_s to lose less"
         yield Finding("rolled_back", "rolled back", evidence, advice)
     if forgotten := describe_forgotten(status):
