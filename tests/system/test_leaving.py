@@ -278,6 +278,7 @@ def test_a_trainer_that_sees_no_keepers_directory_gets_the_final_version_after_a
 
 def test_a_trainer_that_is_far_behind_at_the_close_gets_the_final_version_or_raises(tmp_path):
     with launch(tmp_path, update_log_mb=1e-6) as run:
+        until(lambda: run.status()["live"])  # or trainers see no keeper, and their stager fetches the version
         site, constants = Site(run), [torch.nn.Parameter(torch.zeros(1)) for _ in range(2)]
         (model, _, main), (late_model, _, late) = (site.join(constant) for constant in constants)
         late.skip(next(late.batches(4)))
