@@ -94,6 +94,17 @@ class Causes:
         finished = {e["by"] for e in self.ev.of("rank", "closed")}
         return {last[life] for life in last.keys() - finished}
 
+    @cached_property
+    def left_in_outage(self) -> set[str]:
+        """The ranks from whose node nothing was staged in the second after their exit."""
+        ev = self.ev
+        staged = [(ev.node_of[e["by"]], e["t"]) for e in ev.events["staged"]]
+        return {
+            e["life"]
+            for e in ev.events["exit"]
+            if not any(node == e["node"] and e["t"] < t < e["t"] + 1 for node, t in staged)
+        }
+
     def check(self, key: Sample, fate: Fate) -> None:
         ev, put = self.ev, self.ev.put_of.get(key)
         ev.check("D3", put or perhaps_put(ev, key), "nobody put {}", key)
@@ -155,6 +166,8 @@ class Causes:
                 return _is_near(self.shedding_at, put) or _is_near(self.struck_at, put)
             case "lagged" if put and self.ev.mix["attached"]:
                 return _is_near(self.struck_at, put)
+            case "ring_full" if put and self.ev.mix["members"]:
+                return put["by"] in self.left_in_outage and _is_near(self.struck_at, put)
             case "fatal":
                 return self.deaths[key] >= FATAL_DEATHS
         return reason in SHED or (reason is not None and not put)  # with no receipt, a rank's own
