@@ -125,3 +125,13 @@ def test_one_that_is_relieved_for_its_slices_is_not_sidelined_for_one_pause():
         late_s[0] = 0.002 if slow.relieved else 0.2
         assert not slow.sidelined
     assert slow.relieved == {1}
+
+
+def test_a_peer_whose_own_longest_transit_is_excused_can_bear_witness():
+    """The leader crashed, as it took that peer to be late with somebody too."""
+
+    def transit_s(ends, _):
+        return 5.0 if ends == {2, 3} else 0.2 if ends in ({1, 2}, {1, 4}) else 0.05
+
+    *_, slow = rounds(16, transit_s, 5, lambda me: 5000 if me == 3 else 100)
+    assert slow.relieved == {1}

@@ -110,7 +110,6 @@ def delays_by_stager(
     guilt = {
         stager: (stager in known, len(peers), len(pairs[stager]) == 1, debts_s.get(stager, 0.0))
         for stager, peers in late.items()
-        if peers
     }
     explained = {
         stager: {pairs[stager][peer] for peer in late[stager] if guilt[peer] <= guilt[stager]} - counted
