@@ -1,3 +1,4 @@
+import errno
 import math
 import os
 import shutil
@@ -112,6 +113,28 @@ def test_only_the_latest_damaged_files_stay_set_aside(loop, disk, tmp_path):
     loop.call(disk.write, *new_file("checkpoint", 20))
     kept = sorted(path.read_bytes()[0] for path in (tmp_path / "damaged").iterdir())
     assert kept == list(range(4, 20)) and len(os.listdir(tmp_path / "checkpoint")) == 1
+
+
+def test_damaged_files_give_way_to_a_checkpoint_and_the_disk_tells_its_room(
+    loop, disk, tmp_path, monkeypatch
+):
+    def store():
+        writer = disk.begin(file)
+        return loop.call(writer.add, data) and loop.call(writer.finish)
+
+    def sync_unless_full(_):
+        if len(os.listdir(aside)) > 1:
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    (aside := tmp_path / "damaged").mkdir()
+    for name in "123":
+        (aside / name).touch()
+    monkeypatch.setattr(os, "fsync", sync_unless_full)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=9000, free=5000))
+    file, data = new_file("checkpoint")
+    assert not store() and disk.checkpoint_room() == 0
+    assert store() and os.listdir(aside) == ["3"]
+    assert disk.checkpoint_room() == 5000 + file.nbytes
 
 
 def test_a_directory_that_is_moved_to_a_keepers_path_is_left_alone(loop, tmp_path):

@@ -107,6 +107,32 @@ def test_a_keeper_whose_disk_was_full_fetches_all_that_it_missed_once_one_of_the
         run.until("it has them", lambda: all(map(disk.holds, missed & files_of(run))), 2 * SCRUB_S)
 
 
+@pytest.mark.parametrize("small", [(0, 1, 2), (0,), (1,), (2,)])
+def test_commits_go_on_and_every_copy_is_whole_on_disks_too_small_for_the_history(small, monkeypatch):
+    monkeypatch.setattr("headrace.protocol.log.checkpoint_history.SPARE_BYTES", 0)  # the model is tiny
+    with story(checkpoint_every_s=0.3) as run:
+        run.until("one is trained", lambda: len(run.pointer.history) > 1)
+        for index in small:
+            run.site.platters[index].room = int(8.5 * run.pointer.commit.file.nbytes)
+        run.until("many more are committed", lambda: run.pointer.history[-1].number > 2 * MOST_KEPT, 40)
+        run.close_and_audit()
+        run.until("all have exited", lambda: all(run.site.posts[name].retired for name in KEEPERS), 30)
+        assert is_on_every_disk(run) and len(files_of(run)) >= 6
+
+
+def test_a_disk_that_is_nearly_full_leaves_the_best_and_the_history_grows_again_afterwards():
+    history = new_history()
+    for version in range(100, 1100, 100):
+        history.add(commit_of(version), 0)
+        history.note_score(Evaluated(version, 8, abs(version - 300)))
+    history.note_room(3 * MB)
+    history.note_room(10_000 * MB)
+    history.add(commit_of(1100), 0)
+    assert [each.version for each in history.kept()] == [300, 1100]
+    history.add(commit_of(1200), 0)
+    assert len(history.kept()) == 3
+
+
 def test_no_restore_falls_back_to_one():
     with story(homes=(0,), checkpoint_every_s=1.0) as run:
         run.until("there are several", lambda: len(run.pointer.history) > 2)

@@ -99,6 +99,7 @@ class Platter:
         self.pointer: CommitPointer | None = None
         self.mark = Mark()
         self.full = 0  # how many faults say so
+        self.room = 0  # for checkpoints, in bytes, if it has a bound
         self.slow: list[float] = []
         self.slow_until = 0.0  # what is queued during such a fault stays slow after it
         self.unsynced_removals: dict[FileRef, bytes] = {}
@@ -107,6 +108,11 @@ class Platter:
 
     def holds(self, file: FileRef) -> bool:
         return file in self.files and checksum(self.files[file]) == file.digest
+
+    def fits(self, file: FileRef) -> bool:
+        if not self.room or file.kind != "checkpoint":
+            return True
+        return sum(each.nbytes for each in {*self.files, file} if each.kind == "checkpoint") <= self.room
 
     def lose_power(self) -> None:
         self.files = self.unsynced_removals | self.files
@@ -123,9 +129,13 @@ class Disk:
     def checkpoints(self) -> list[FileRef]:
         return [file for file in self._platter.files if file.kind == "checkpoint"]
 
+    def checkpoint_room(self) -> int:
+        return self._platter.room
+
     def write(self, file: FileRef, data: Bytes, done: Callable[[bool], None]) -> None:
         def work() -> bool:
-            if ok := not self._platter.full and (checksum(data), len(data)) == (file.digest, file.nbytes):
+            has_room = not self._platter.full and self._platter.fits(file)
+            if ok := has_room and (checksum(data), len(data)) == (file.digest, file.nbytes):
                 self._platter.files[file] = data.tobytes()
                 self._platter.on_synced(file, self._platter.files[file])
                 if file.kind == "checkpoint":  # which syncs that directory

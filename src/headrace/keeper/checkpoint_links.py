@@ -1,7 +1,6 @@
 """One checkpoint attempt's links to its donors and to the keepers. `protocol.checkpoint` decides for it."""
 
 from collections.abc import Callable
-from functools import partial
 
 from headrace.core.chunks import MAX_FILE_BYTES, Share
 from headrace.core.columns import Bytes
@@ -21,8 +20,10 @@ class CheckpointLinks(Receiver):
         peers: PeerLinks,
         ask: AskDonors,
         on_event: Callable[[CheckpointEvent], None],
+        on_room: Callable[[int], None],
     ) -> None:
         self._host, self._files, self._peers, self._on_event = host, files, peers, on_event
+        self._on_room = on_room
         self.machine, donors = ask.machine, ask.donors  # the machine is only read here
         self._sources = [(donor.address, donor.id) for donor in donors]
         # A donor keeps its share for as long as the link on which it was asked is open.
@@ -46,7 +47,10 @@ class CheckpointLinks(Receiver):
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if link in self._keepers:
             snapshot = self.machine.snapshot
-            self._collected(self._keepers[link], snapshot is not None and message == Stored(snapshot.file))
+            if isinstance(message, Stored) and snapshot and message.file == snapshot.file:
+                self._collected(self._keepers[link], True, message.room)
+            else:
+                self._collected(self._keepers[link], False)
         elif isinstance(message, Snapshot) and 0 < message.file.nbytes <= MAX_FILE_BYTES:
             self.step(Described(self._donors[link], message))
         else:
@@ -63,7 +67,8 @@ class CheckpointLinks(Receiver):
         sources = self._sources if holder is None else [(self._peers.addresses[holder], 0)]
         request = Collect(self.machine.snapshot.file, sources)
         if keeper == self._peers.index:
-            self._cancel[keeper] = self._files.collect(request, partial(self._collected, keeper)).cancel
+            copy = self._files.collect(request, lambda ok: self._collected(keeper, ok, self._files.room()))
+            self._cancel[keeper] = copy.cancel
         else:
             link = self._host.dial(self._peers.addresses[keeper], self)
             link.send(request)
@@ -73,7 +78,9 @@ class CheckpointLinks(Receiver):
         self._cancel.pop(keeper)()
         self._keepers = {link: other for link, other in self._keepers.items() if other != keeper}
 
-    def _collected(self, keeper: int, synced: bool) -> None:
+    def _collected(self, keeper: int, synced: bool, room: int = 0) -> None:
+        if synced and room:
+            self._on_room(room)
         self.stop_collecting(keeper)
         self.step(Collected(keeper, synced))
 

@@ -47,6 +47,7 @@ from headrace.protocol.log.commit_log_events import (
     Decide,
     FileSegment,
     KeepCheckpoint,
+    NoteRoom,
     RecordDigest,
     TermEnded,
 )
@@ -517,7 +518,12 @@ class Leader:
         match self._checkpoint_links, effect:
             case None, AskDonors():
                 self._checkpoint_links = CheckpointLinks(
-                    self._host, self._blobs.checkpoints, self._peers, effect, self._step_checkpoints
+                    self._host,
+                    self._blobs.checkpoints,
+                    self._peers,
+                    effect,
+                    self._step_checkpoints,
+                    lambda room: self.writer.step(NoteRoom(room)),
                 )
             case CheckpointLinks() as links, StartCollecting(keeper, holder):
                 links.start_collecting(keeper, holder)

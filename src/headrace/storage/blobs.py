@@ -293,6 +293,7 @@ Begin = Callable[[FileRef], ChunkWriter]
 class CheckpointFiles:
     def __init__(self, host: Host, disk: Disk, peers: PeerView) -> None:
         self._host, self.disk, self._peers = host, WatchedDisk(host, disk), peers
+        self.room = disk.checkpoint_room
         self._collection: CheckpointCopy | None = None
         self._furthest: tuple[FileRef | None, int] = None, 0  # the most bytes of a peer's copy written here
         self.progress = 0  # grows whenever such a copy gets further than any before it
@@ -370,7 +371,7 @@ class CheckpointFiles:
         if message.file.kind != "checkpoint" or not 0 < message.file.nbytes <= MAX_FILE_BYTES:
             link.close()
         elif isinstance(message, Collect):
-            answer = partial(_answer, link, message.file)
+            answer = partial(self._answer, link, message.file)
             link.receiver = CancelOnHangUp(self.collect(message, answer))
         elif self.disk.is_clogged(message.file):
             link.close()
@@ -378,9 +379,8 @@ class CheckpointFiles:
             link.receiver = ChunkServer(self.disk)
             link.receiver.on_message(link, message, payload)
 
-
-def _answer(link: Link, file: FileRef, synced: bool) -> None:
-    link.send(Stored(file) if synced else Unavailable())
+    def _answer(self, link: Link, file: FileRef, synced: bool) -> None:
+        link.send(Stored(file, self.room()) if synced else Unavailable())
 
 
 class CheckpointCopy:

@@ -12,10 +12,12 @@ The directory is reached through a descriptor, so one that is moved to its path 
 """
 
 import contextlib
+import errno
 import itertools
 import logging
 import os
 import re
+import shutil
 import time
 import weakref
 from collections import defaultdict, deque
@@ -105,6 +107,12 @@ class DamagedFiles:
                 if count and (count >= MOST_SET_ASIDE or nbytes > MOST_SET_ASIDE_BYTES):
                     _unlink(kept)
 
+    def give_way(self) -> None:
+        """On a full disk, only the latest stays set aside."""
+        with contextlib.suppress(OSError):
+            for kept in sorted(self._aside.iterdir())[:-1]:
+                _unlink(kept)
+
 
 class FileDisk:
     def __init__(self, directory: Path, host: RealHost) -> None:
@@ -113,6 +121,7 @@ class FileDisk:
         self._queued_bytes = dict.fromkeys(KINDS, 0)
         self._next_note: tuple[CommitPointer, list[Callable[[bool], None]]] | None = None
         self._noting = self._failing = False
+        self._checkpoint_room = 0
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         for kind in KINDS:
             (directory / kind).mkdir(exist_ok=True)
@@ -131,6 +140,9 @@ class FileDisk:
 
     def checkpoints(self) -> list[FileRef]:
         return list(self._checkpoints.values())
+
+    def checkpoint_room(self) -> int:
+        return self._checkpoint_room
 
     def write(self, file: FileRef, data: Bytes, done: Callable[[bool], None]) -> None:
         path, queued = self._path(file), self._queued_bytes[file.kind]
@@ -156,7 +168,11 @@ class FileDisk:
 
     def begin(self, file: FileRef) -> "FileWriter":
         path, queue = self._path(file), self._queues[file.kind]
-        return FileWriter(path, file, queue, self._damaged, lambda: self._checkpoints.update({path: file}))
+
+        def stored(room: int) -> None:
+            self._checkpoints[path], self._checkpoint_room = file, room
+
+        return FileWriter(path, file, queue, self._damaged, stored)
 
     def verify(self, file: FileRef, done: Callable[[bool], None]) -> None:
         def looked(good: bool) -> None:
@@ -257,9 +273,14 @@ class FileWriter:
     _numbers = itertools.count()  # two writers may be at work on one file
 
     def __init__(
-        self, path: Path, file: FileRef, queue: JobQueue, damaged: DamagedFiles, on_stored: Callable[[], None]
+        self,
+        path: Path,
+        file: FileRef,
+        queue: JobQueue,
+        damaged: DamagedFiles,
+        on_stored: Callable[[int], None],
     ) -> None:
-        self._damaged = damaged
+        self._damaged, self._room = damaged, 0
         self._path, self._file, self._queue, self._on_stored = path, file, queue, on_stored
         self._temporary = path.with_name(f"{path.name}.{next(self._numbers)}{TEMPORARY}")
         self._stream: BinaryIO | None = None
@@ -272,7 +293,7 @@ class FileWriter:
     def finish(self, done: Callable[[bool], None]) -> None:
         def finished(ok: bool) -> None:
             if ok:
-                self._on_stored()
+                self._on_stored(self._room)
             done(ok)
 
         self._queue.add(lambda: self._try(self._rename), finished)
@@ -287,6 +308,8 @@ class FileWriter:
         except OSError as error:
             log.error("Cannot write %s: %s", os.path.realpath(self._path), error.strerror)
             self._discard()
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                self._damaged.give_way()
         return not self._failed
 
     def _append(self, chunk: Bytes) -> None:
@@ -317,6 +340,7 @@ class FileWriter:
         self._damaged.set_aside(self._path)
         self._temporary.replace(self._path)
         _sync_directory(self._path.parent)
+        self._room = _room_in(self._path.parent)
 
     def _discard(self) -> None:
         self._failed = True
@@ -338,6 +362,14 @@ def _scan(directory: Path, kind: Kind) -> Iterator[FileRef]:
                     file = FileRef(kind, int(match[1]), int(match[2], 16), entry.stat().st_size)
                     if file.name == entry.name:
                         yield file
+
+
+def _room_in(directory: Path) -> int:
+    """What its files take, and what is free. 0 if the file system does not say."""
+    with contextlib.suppress(OSError):
+        if (usage := shutil.disk_usage(directory)).total:
+            return usage.free + sum(path.stat().st_size for path in directory.iterdir())
+    return 0
 
 
 def _prune(directory: Path, below: int, keep: Collection[FileRef], damaged: DamagedFiles) -> None:

@@ -76,6 +76,9 @@ class Disk(Protocol):
     def checkpoints(self) -> list[FileRef]:
         """Those that are there, going by the names. Answers at once."""
 
+    def checkpoint_room(self) -> int:
+        """The bytes that checkpoints took or could take, when the last was stored. 0 if that is unknown."""
+
     def write(self, file: FileRef, data: Bytes, done: Callable[[bool], None]) -> None:
         """False if the data does not match the digest, or the disk fails."""
 

@@ -60,6 +60,7 @@ class Collect(Message):
 
 class Stored(Message):
     file: FileRef
+    room: Natural = 0  # in answer to Collect: see `Disk.checkpoint_room`
 
 
 class WantFile(Message):

@@ -14,7 +14,7 @@ from statistics import fmean
 from msgspec.structs import replace
 
 from headrace.core.checkpoints import best_first
-from headrace.core.config import TrainingSettings
+from headrace.core.config import MB, TrainingSettings
 from headrace.core.measures import keep_latest
 from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, KeptCheckpoint, MeanScore
 
@@ -22,6 +22,9 @@ MOST_KEPT = 16  # every swap and every keeper's heartbeat carries the list
 LATEST_FEW, BEST_FEW = 3, 2  # the runner-up too, since the best may be scored by only some trainers so far
 LOSS_VERSIONS = 10  # a checkpoint's training loss is the mean over so many
 MOST_LOSSES, MOST_SCORES = 4096, 256  # enough for the versions that pass while a checkpoint is stored
+# What the earlier checkpoints leave of a disk. Only a commit thins them, so the next must always fit.
+SPARE_CHECKPOINTS = 3  # the latest, the next, and one that was given up or has yet to be removed
+SPARE_BYTES = 128 * MB  # for the ledger, and for etcd, whose log grows by 64 MB at a time
 
 
 class CheckpointHistory:
@@ -41,10 +44,15 @@ class CheckpointHistory:
         if pointer.commit and not self._kept:  # an earlier release kept no history
             self._kept = [KeptCheckpoint(pointer.commit, 1, used)]
         self.wanted: int | None = None  # a version that the next commit must leave
+        self._disk_room = math.inf  # the least that a keeper has told of since the last commit
         self._losses: OrderedDict[int, float] = OrderedDict()  # of this term's latest updates
         self._scores = {each.version: each for each in [*(k.score for k in self._kept if k.score), *scores]}
         self._named = deque[tuple[str, MeanScore]](maxlen=MOST_LOSSES)  # for a commit that is on its way
         self._note_restore(*restore)
+
+    def note_room(self, nbytes: int) -> None:
+        """Only from a disk that has just taken a checkpoint: one that is full for a while costs none."""
+        self._disk_room = min(self._disk_room, nbytes)
 
     def note_version(self, decision: Decision) -> None:
         if decision.restores is not None:
@@ -139,7 +147,9 @@ class CheckpointHistory:
 
     def _thin(self) -> None:
         kept = list(self.kept())
-        room = self._settings.history_bytes(max(each.commit.file.nbytes for each in kept))
+        largest = max(each.commit.file.nbytes for each in kept)
+        on_disk = max(self._disk_room - SPARE_CHECKPOINTS * largest - SPARE_BYTES, largest)  # the best stays
+        room, self._disk_room = min(self._settings.history_bytes(largest), on_disk), math.inf
         # If `best_by` is misspelt, or nobody gives that score, the held-out loss still keeps its best.
         best = (best_first(kept) or best_first(kept, by_loss=True))[:BEST_FEW]
         abandoned = kept[-1].commit.retraining.abandoned

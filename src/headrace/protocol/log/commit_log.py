@@ -62,6 +62,7 @@ from headrace.protocol.log.commit_log_events import (
     LogEvent,
     NameArchive,
     NoteLostNode,
+    NoteRoom,
     Published,
     RecordDigest,
     Resign,
@@ -219,6 +220,8 @@ class CommitLog:
             case NoteLostNode(name):
                 # One more, as a version that is being decided may yet reach it.
                 log_state.lost_nodes[name] = self.version + (self._proposed is not None)
+            case NoteRoom(nbytes):
+                self.history.note_room(nbytes)
             case KeepCheckpoint(version):
                 self.history.wanted = version
             case SetKeepRate(rate, doubted_load, period_s):

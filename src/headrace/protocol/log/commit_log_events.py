@@ -29,6 +29,13 @@ class SetLayout:
 
 
 @dataclass(slots=True)
+class NoteRoom:
+    """A keeper has stored a checkpoint, and its disk has this much room for all of them."""
+
+    nbytes: int
+
+
+@dataclass(slots=True)
 class KeepCheckpoint:
     """A retrain is about to need it, so the next commit leaves it in the history."""
 
@@ -80,6 +87,7 @@ Write = (
     | BatchesArrived
     | SetLayout
     | NoteLostNode
+    | NoteRoom
     | KeepCheckpoint
     | SetKeepRate
     | SetStop
