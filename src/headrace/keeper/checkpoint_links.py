@@ -67,7 +67,8 @@ class CheckpointLinks(Receiver):
         sources = self._sources if holder is None else [(self._peers.addresses[holder], 0)]
         request = Collect(self.machine.snapshot.file, sources)
         if keeper == self._peers.index:
-            copy = self._files.collect(request, lambda ok: self._collected(keeper, ok, self._files.room()))
+            room = self._files.disk.checkpoint_room
+            copy = self._files.collect(request, lambda synced: self._collected(keeper, synced, room()))
             self._cancel[keeper] = copy.cancel
         else:
             link = self._host.dial(self._peers.addresses[keeper], self)

@@ -293,7 +293,6 @@ Begin = Callable[[FileRef], ChunkWriter]
 class CheckpointFiles:
     def __init__(self, host: Host, disk: Disk, peers: PeerView) -> None:
         self._host, self.disk, self._peers = host, WatchedDisk(host, disk), peers
-        self.room = disk.checkpoint_room
         self._collection: CheckpointCopy | None = None
         self._furthest: tuple[FileRef | None, int] = None, 0  # the most bytes of a peer's copy written here
         self.progress = 0  # grows whenever such a copy gets further than any before it
@@ -380,7 +379,7 @@ class CheckpointFiles:
             link.receiver.on_message(link, message, payload)
 
     def _answer(self, link: Link, file: FileRef, synced: bool) -> None:
-        link.send(Stored(file, self.room()) if synced else Unavailable())
+        link.send(Stored(file, self.disk.checkpoint_room()) if synced else Unavailable())
 
 
 class CheckpointCopy:
