@@ -7,6 +7,7 @@ from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import Collect, Hello, Message, Snapshot, Stored, WantSnapshot
 from headrace.keeper.peers import PeerLinks
+from headrace.protocol.log.commit_log_events import NoteRoom
 from headrace.protocol.recovery.checkpoint import CheckpointEvent, Collected, Described, DonorLost
 from headrace.protocol.recovery.schedule_events import AskDonors
 from headrace.storage.blobs import CheckpointFiles
@@ -20,7 +21,7 @@ class CheckpointLinks(Receiver):
         peers: PeerLinks,
         ask: AskDonors,
         on_event: Callable[[CheckpointEvent], None],
-        on_room: Callable[[int], None],
+        on_room: Callable[[NoteRoom], None],
     ) -> None:
         self._host, self._files, self._peers, self._on_event = host, files, peers, on_event
         self._on_room = on_room
@@ -81,7 +82,7 @@ class CheckpointLinks(Receiver):
 
     def _collected(self, keeper: int, synced: bool, room: int = 0) -> None:
         if synced and room:
-            self._on_room(room)
+            self._on_room(NoteRoom(room))
         self.stop_collecting(keeper)
         self.step(Collected(keeper, synced))
 

@@ -47,7 +47,6 @@ from headrace.protocol.log.commit_log_events import (
     Decide,
     FileSegment,
     KeepCheckpoint,
-    NoteRoom,
     RecordDigest,
     TermEnded,
 )
@@ -517,14 +516,8 @@ class Leader:
     ) -> None:
         match self._checkpoint_links, effect:
             case None, AskDonors():
-                self._checkpoint_links = CheckpointLinks(
-                    self._host,
-                    self._blobs.checkpoints,
-                    self._peers,
-                    effect,
-                    self._step_checkpoints,
-                    lambda room: self.writer.step(NoteRoom(room)),
-                )
+                files, steps = self._blobs.checkpoints, (self._step_checkpoints, self.writer.step)
+                self._checkpoint_links = CheckpointLinks(self._host, files, self._peers, effect, *steps)
             case CheckpointLinks() as links, StartCollecting(keeper, holder):
                 links.start_collecting(keeper, holder)
             case CheckpointLinks() as links, StopCollecting(keeper):
