@@ -370,7 +370,7 @@ class CheckpointFiles:
         if message.file.kind != "checkpoint" or not 0 < message.file.nbytes <= MAX_FILE_BYTES:
             link.close()
         elif isinstance(message, Collect):
-            answer = partial(_answer, link, message.file)
+            answer = partial(self._answer, link, message.file)
             link.receiver = CancelOnHangUp(self.collect(message, answer))
         elif self.disk.is_clogged(message.file):
             link.close()
@@ -378,9 +378,8 @@ class CheckpointFiles:
             link.receiver = ChunkServer(self.disk)
             link.receiver.on_message(link, message, payload)
 
-
-def _answer(link: Link, file: FileRef, synced: bool) -> None:
-    link.send(Stored(file) if synced else Unavailable())
+    def _answer(self, link: Link, file: FileRef, synced: bool) -> None:
+        link.send(Stored(file, self.disk.checkpoint_room()) if synced else Unavailable())
 
 
 class CheckpointCopy:
