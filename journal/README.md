@@ -17,48 +17,54 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 ## What is open
 
-**Bugs with a test** are in [the known issues](../docs/known-issues.md): 790 and 797 end a trainer with an error, and 822 and 860 break other promises. 747 and 824 have no test.
+**Bugs with a test** are in [the known issues](../docs/known-issues.md): 822 and 860. 747 and 824 have no test.
 A step of over a million `Put`s through the plugin can still block for over 500 ms. That is [a stated limit](bugs/bug-706-plugin-many-blocks.md), since four fifths of the time for each is ADIOS2's own.
 
-**Faults that were seen, and have no test**
+**Reports that can be wrong, and have no test**
 
-- A rank that is frozen in opening, closing or offering to an absent feeder is [not excused](bugs/bug-321-frozen-rank.md), so the audit fails. On 64 machines one step was blocked for 550 ms, amid stalls of its host.
-- On crowded real links [a lossy node is relieved](own-links.md) only after 35 to 80 s, and a new leader forgets who is slow. A stager that is paused 18 ms in every 20 is sidelined only on and off. One of a node's several trainers is struck only at the round's end.
-- Seed 3102020 of the simulator fails "no new version in 10 s" at 05fb3a0e, and has drifted since. By our reading the judge is wrong: every loop fetched ahead, and a stretch of held-out steps began before any had enough batches to step.
+- A Python rank that is frozen while it converts a foreign argument, gives memory back or has a major fault is [not excused](bugs/bug-321-frozen-rank.md), so the audit fails. If the witness has no core for 50 ms during a real sleep, that time is wrongly excused.
+- A start that ended just before [a run's attaching](several-runs.md) reads `open` there if its feeder restarted in between. Scores that were given under a repeated restore's number are listed as undone.
+- The verdict once read "Not learning" for 10 s after a retrain. A model whose only weight changes its sign is called "diverging".
+
+**Other faults that were seen, and have no test**
+
+- [On 64 machines](crowded-links.md), a slow link, a lossy one and a pausing node still set the others' pace at 25 M. The lossy node was found after 16 s, 53 s and never. A killed leader left a gap of 15 s, one slow link delayed the close by 87 s, and one step was blocked for 550 ms, amid stalls of its host.
+- A stager that is paused 18 ms in every 20 is sidelined only on and off. One of a node's several trainers is struck only at the round's end.
+- The first thinning under overload [holds every stager for 90 ms](calm-stalls.md), and can cost that round half of its gradients. On crowded cores, keepers replace a healthy leader, and an attached run loses samples as `lagged`.
+- A trainer that sees no keeper's directory still raises at the close if its stager misses that too, or if a restore may have undone its version.
+- If other files take all spare room on two keepers' disks, commits wait until somebody makes room. The verdict says so, but `waiting_for` does not.
+- `headrace_close` from a signal's handler, during a put with no feeder, hung in 23 of 1,200 tries. The C library does not promise that it may be called there.
 - One teammate once never returned from its last `step`, in early code under heavy load ([teams](teams.md)). Under DDP, or FSDP in PyTorch 2.11, an error that the loop catches in `backward` ends the team.
-- An incarnation that ended within seconds of [a run's attaching](several-runs.md) reads `open` there, and `status` shows earlier members as `waiting`. On crowded cores an attached run lost samples as `lagged` and `link_lost` with no fault, which failed seed 37 of the outside check. Its stager was silent for seconds; we infer that it had no core.
-- A follower calls a restore committed, but the ledger lists that number as undone if the next restore repeats it. The weights are the same.
-- With no fault, a version of 25 M parameters sometimes takes [0.1 to 0.7 s longer](performance-history.md#stalls-with-no-fault), and a trainer misses it.
-- A paused peer is sometimes blamed on a network card, which then rests. An orderly close once warned that the keepers had given no word of the checkpoint.
-- Where ranks give one kind several shapes, `batches(2)` gives [some batches of one](huge-samples.md), and a replay can come twice in a batch.
-- Optimizer state in files or native code, or a number in a closure that first changes after the third step, is found only by a repeat or a peer. A count or timer that a step keeps in a global is refused, though it may be harmless. A fused SGD with `step_ahead=True` is refused for a misleading reason.
-- PyTorch 2.6 and 2.13 save a scheduler differently, so the one refuses to resume a scheduled run of the other, and asks for `restart_schedule=True`.
+- An orderly close once warned that the keepers had given no word of the checkpoint. `status` shows a failed card only if a striped link goes round it.
+- A batch of over two that is cut can have a replay twice. A run that was attached late evaluates only on the steps since, so its loss covers other steps than the first run's.
+- Optimizer state in files or native code, or a number in a closure that first changes after the third step, is found only by a repeat or a peer. A count or timer that a step keeps in a global is refused, though it may be harmless.
+- A run under `SWALR`, or a scheduler with its own `verbose`, resumes under another release of PyTorch only with `restart_schedule=True`.
 - An earlier release's run whose held-out stretch is too short for its pairs holds out almost no new pairs.
-- A burst's *fresh* samples are still too few; only [replays](replay-weights.md) make up for that, and they raised a toy model's loss outside the burst by 1.3 to 3 times. An overload's first 30 s are held in full, so they set the peak memory and the longest waits. What a drain then thins out is called `buffer_full`, although `unseen_mb` was not reached.
+- A burst's *fresh* samples are still too few; only [replays](replay-weights.md) make up for that, and they raised a toy model's loss outside the burst by 1.3 to 3 times. An overload's first 30 s are held in full, so they set the peak memory and the longest waits.
 - A rank that never puts a second step keeps its warmed pages until it closes. Once, on crowded cores, shedding seemed to begin [a minute late](arena.md).
-- With five or more nodes, an even split goes back to the last checkpoint. `headrace run` ends the simulation at a mistake in a program's first minute. A keeper writes its first notes by path, and not by its directory's descriptor.
+- With five or more nodes, an even split goes back to the last checkpoint. `headrace run` ends the simulation at a mistake in a program's first minute.
 - If the job of [an ensemble's simulation](two-jobs.md) is requeued, a finished member whose samples its feeder lost is run again only once the training restarts.
-- `plan` is too low on a team's checkpoints, and by 6 to 23% on a version among 64 machines. For particles matched by id it allowed 201 MB of ring where 268 were used. Its figures for GPUs, cards and attached runs are reasoning. A failed card shows in the log, and not in `status`.
+- `plan` is 40% too low on the delay from a team's checkpoint at 1 B, and by 6 to 23% on a version among 64 machines. For particles matched by id it allowed 201 MB of ring where 268 were used. Its figures for GPUs, cards and attached runs are reasoning.
 
 **Missed targets.** [Performance](../docs/performance.md) has the current figures.
 
 | Subject | What is missed | Entry |
 |---|---|---|
-| A calm version | Most ratios to DDP, a stager's processor time, and the copies of the model. With SGD or a fused AdamW on real models a step took 1.2 to 1.3 times DDP's. | [a native step](early-step.md), [votes](keepers-votes.md) |
+| A calm version | The ratios to DDP at 1 M, with real products and with a gradient that is known only at `step`; in some runs at 25 M too. A stager's processor time, and the copies of the model. With SGD or a fused AdamW on real models a step took 1.2 to 1.3 times DDP's. | [a native step](early-step.md), [stalls](calm-stalls.md), [votes](keepers-votes.md) |
 | Thin links | Both ratios with int8 | [int8](int8.md), [slices](cheap-slices.md) |
-| Bad links and weather | The fleet's share and its ratio to DDP, and one grey fault of fifteen | [strikes](strikes.md), [many faults](many-faults.md) |
-| Teams | Memory, joining and the cost of commits at 1 B | [teams](teams.md) |
-| Uneven work | The shares with ragged samples, huge samples and jitter, a starved trainer's busy share, and the easy regions' loss. In short runs, with snapshots and when accumulating, the longest waits and the bias by time too. Accumulating doubled a toy model's loss at equal time, so its gain does not count. | [uneven](uneven.md), [huge samples](huge-samples.md), [accumulating](accumulating.md) |
-| Several runs | A rank's time with four runs, in one run of three | [several runs](several-runs.md) |
-| Scale | The leader's load, the pace on 64 machines, the modelled pace with faults, the bias by rank, the cutting of small tiles, `stream`, and a full-rate slice, of which half was trained on | [control](control.md), [many faults](many-faults.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
+| Bad links and weather | The fleet's share and its ratio to DDP, and the worst grey faults | [strikes](strikes.md), [many faults](many-faults.md) |
+| Teams | Memory, joining and the cost of commits at 1 B. Joining meets its target at 125 M. | [teams](teams.md) |
+| Uneven work | The shares with ragged samples, huge samples and jitter, a starved trainer's busy share, and the easy regions' loss. With snapshots and when accumulating, the longest waits and the bias by time too. Accumulating raised a toy model's loss at equal time, so its gain does not count. | [uneven](uneven.md), [huge samples](huge-samples.md), [accumulating](accumulating.md) |
+| Several runs | A rank's time with four runs, in about one run of three. Its processor time is the same as with one. | [several runs](several-runs.md) |
+| Scale | The leader's load, the pace on 64 machines, the modelled pace with faults, the bias by rank, `stream`, and a full-rate slice in a new virtual machine. The cutting of small tiles is at its target's edge. | [control](control.md), [many faults](many-faults.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
 | Size | `src/` has 78,000 lines. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, a level above the relays, and the GPU's faster path. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
-**Not checked on the present code:** any GPU; 512 machines; 5,000 fresh seeds of the simulator; most mutants; `benchmarks check`, `soak`, `topology`, `stream`, the slice of 5.9 GB nodes, and `teams` at 100 M; 44 of the teams' 200 mixes.
-Followers have no mutant or TLA+ model, the simulator streams no shares, and the outside check has one card a node. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
-`test_fair_over_time.py` still judges some reasons only from second 36, and accepts 0.75 for a burst's share. The test of a small reservoir's sizes was eased as it was written (b46aaad0), and lets replays stray by 0.08.
+**Not checked on the present code:** any GPU; 512 machines; the slice of 5.9 GB nodes; teams at 1 B. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
+Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. Its F7 and D5 excuse too much in an attached run, and it accepts `thinned` from a buffer that is full in bytes. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
+`test_fair_over_time.py` accepts 0.75 for a burst's share. Two tests were eased as they were written: replays may stray by 0.08 in a small reservoir (b46aaad0), and by 0.05 among eight shapes.
 
 ## Every entry
 
