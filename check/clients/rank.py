@@ -111,7 +111,8 @@ class Rank:
             dropped={reason: receipt.indices(reason).tolist() for reason in +Counter(receipt.dropped)},
         )
         name = [receipt.incarnation, self.step, kind, asked["first"]]
-        self.unstaged = [*self.unstaged[-WATCHED_RECEIPTS:], (receipt, name)]
+        if receipt.offered:  # an empty put has the name of the next
+            self.unstaged = [*self.unstaged[-WATCHED_RECEIPTS:], (receipt, name)]
 
     def put_step(self, giant: bool = False) -> None:
         mix, salt, step = self.mix, self.salt, self.step

@@ -96,14 +96,24 @@ class Causes:
 
     @cached_property
     def left_in_outage(self) -> set[str]:
-        """The ranks from whose node nothing was staged in the second after their exit."""
+        """The ranks of which no trainer got a sample, and whose node staged none just after their exit."""
         ev = self.ev
-        staged = [(ev.node_of[e["by"]], e["t"]) for e in ev.events["staged"]]
+        taken = {key for e in ev.events["took"] for key in samples_of(e)}
+        staged = [
+            (ev.node_of[e["by"]], e["t"])
+            for e in ev.events["staged"]
+            if any(self._had_cargo((ev.rank_of[e["by"]], *put)) for put in e["puts"])
+        ]
         return {
             e["life"]
             for e in ev.events["exit"]
             if not any(node == e["node"] and e["t"] < t < e["t"] + 1 for node, t in staged)
-        }
+        } - {ev.put_of[key]["by"] for key in taken & ev.put_of.keys()}
+
+    def _had_cargo(self, put: Sample) -> bool:
+        """A put with nothing left to send is marked staged too."""
+        kept = ((*put[:4], put[4] + i) for i in self.ev.puts.get(put, {"kept": []})["kept"])
+        return any(self.ev.fates.get(key, UNKNOWN).reason not in OF_TARGETS for key in kept)
 
     def check(self, key: Sample, fate: Fate) -> None:
         ev, put = self.ev, self.ev.put_of.get(key)
