@@ -96,19 +96,26 @@ class Causes:
 
     @cached_property
     def left_in_outage(self) -> set[str]:
-        """The ranks of which no trainer got a sample, and whose node staged none just after their exit."""
+        """The ranks with no sign that a stager took samples, from their start to just after their exit."""
         ev = self.ev
-        taken = {key for e in ev.events["took"] for key in samples_of(e)}
+        began = {e["life"]: e["t"] for e in ev.events["spawn"]}
+        ended = {e["life"]: e["t"] + 1 for e in ev.of("cluster", "exit") if e["life"] in ev.rank_of}
         staged = [
             (ev.node_of[e["by"]], e["t"])
             for e in ev.events["staged"]
             if any(self._had_cargo((ev.rank_of[e["by"]], *put)) for put in e["puts"])
         ]
+        served = {
+            put["by"]
+            for e in ev.events["took"]
+            for key in samples_of(e)
+            if (put := ev.put_of.get(key)) and e["t"] < ended.get(put["by"], 0)
+        }
         return {
-            e["life"]
-            for e in ev.events["exit"]
-            if not any(node == e["node"] and e["t"] < t < e["t"] + 1 for node, t in staged)
-        } - {ev.put_of[key]["by"] for key in taken & ev.put_of.keys()}
+            life
+            for life in ended.keys() - served
+            if not any(node == ev.node_of[life] and began[life] < t < ended[life] for node, t in staged)
+        }
 
     def _had_cargo(self, put: Sample) -> bool:
         """A put with nothing left to send is marked staged too."""
