@@ -1557,3 +1557,32 @@ Seventeen passed. The other three each found a fault in the judge, and their kep
 Seeds 9433 and 9437, which also have attached runs, then passed.
 
 The planted `buffer_full` in `tests/check` was missed once on crowded cores. That run had 7,154 true ones, and the judge excuses a few more after those. The plant now also empties the buffers in the records.
+
+## Seeds 9501 to 9520, at commit bafda948
+
+**Twelve passed and eight failed.** No failure shows lost data or wrong weights. Two found bugs in the system, and one a fault in the judge.
+Other checks held the machine at a load of about 200 on 32 cores, so the ranks spent 0.82 to 0.99 of their calls waiting for a core.
+The first ten seeds ran four at a time in one of the kernel's scheduling groups, which got under 2 cores when it was measured, and six of the failures are theirs. The last ten had a group each.
+
+| Seed | Found | Cause |
+|---|---|---|
+| 9501 | C18, C1, Q2 | **A bug.** `retrain` gave each question one second, so it never heard a leader that took longer, and said that none was in charge. The retrain went ahead, which the judge took for lost commits. `stop` had the same limit. A try now has a third of the time without an answer, up to 5 s. With a keeper and the command taking turns of 0.7 s, the old code gave that error and the new one got its answer. |
+| 9507 | V15 | **A bug.** A script changed its weights, and a held Ctrl-C took the place of the error. The weights had been put back, so the loop went on rightly, but untold. A test that aims the Ctrl-C showed the same. The error now comes with the next batch. |
+| 9511 | H5 | The judge took every `too_old` sample for one that a stager kept for training, but feeders drop those too. It now needs a receipt that says staged. |
+| 9502 | R1 | After a kill of everything, the stager took 32 s to start, and the lead changed twice. The restore came at 52 s, with no new version by 60. |
+| 9506, 9514 | R1, F9, Q2 | No version within 90 s of the start. The first leaders came after about 67 and 90 s. In 9514, two of five etcds also panicked as they started, and their keepers began to join them again. That panic was not traced. |
+| 9513 | D5, M2 | `lagged` with no fault of that run's own, while leaders logged that they were paused or busy. It looks like seed 37's starvation, and was not traced further. |
+| 9517 | R7, R6, Q2 | The run opened 32 s after the resume, and no `status` showed it by 40 s. R6 was the tester's doing: ending the script that began the seeds orphaned their process group, and the kernel hung up a frozen feeder. That signal may have reached 9505, 9506 and 9514 too. |
+
+Each Q2 was of processes that were still there 2 s after the final kill: followers' own, which run at a low priority, and in 9514 the check's.
+Seeds 9502, 9506, 9513, 9514 and 9517 were not run again, so that they pass on free cores is not shown. After the mends, 9507 and 9511 passed once each, at 6702433a.
+
+Seed 9501 then got further, and failed D5 three times over the `ring_full` of what members leave with a feeder in an outage. The guide documents that drop, and the judge did not know it. Each was in a true outage, or as the run began.
+
+| Rule for it | Why it was wrong |
+|---|---|
+| Nothing from that node was marked staged in the second after the rank's exit | A put with nothing to send is marked staged too, and an empty one had the name of the next |
+| That, by puts with samples, and no trainer got any sample of that rank | An outage may end just as the ring is dropped. This refused 5 true drops in each of two runs. |
+| Nothing was staged from that node, or taken of that rank, from its start to a second after its exit | Kept. It passes the three records, once empty puts are left out. It would refuse that reason for 0.73 to 0.80 of their used samples, where the old judge refused it for all. |
+
+With that rule its fifth run passed, at 21ebb956. Faults depend on timing, so that run had no retrain.
