@@ -516,9 +516,8 @@ class Leader:
     ) -> None:
         match self._checkpoint_links, effect:
             case None, AskDonors():
-                self._checkpoint_links = CheckpointLinks(
-                    self._host, self._blobs.checkpoints, self._peers, effect, self._step_checkpoints
-                )
+                files, steps = self._blobs.checkpoints, (self._step_checkpoints, self.writer.step)
+                self._checkpoint_links = CheckpointLinks(self._host, files, self._peers, effect, *steps)
             case CheckpointLinks() as links, StartCollecting(keeper, holder):
                 links.start_collecting(keeper, holder)
             case CheckpointLinks() as links, StopCollecting(keeper):
