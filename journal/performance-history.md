@@ -8,6 +8,183 @@ public API with the ledger, checksums and authentication on. The raw results, ol
 
 Everything from [Before the streamed round](#before-the-streamed-round) on was measured with a round that began only when the backward pass had ended.
 
+## How bafda948 was measured
+
+[current.json](../benchmarks/results/current.json) has the main fields of every run. None failed a check, and none was left out. There was an hour of machine time, in three new virtual machines.
+
+- `goodput` had the first to itself, for windows of 30 s. The order, three times over, was 952add5a, d9f578cf, bafda948 and the peer. The first baseline's 459 MB/s was the machine's first work, on untouched memory, so trust its other two runs. The gain over d9f578cf is 5.6% on `layered.toml`. On `default.toml` it is 2%, and the ranges overlap.
+- In the other two machines, 64 and 96 GB of memory were touched first. `weather` ran as two halves side by side, and `step` alone.
+- `uneven`, `fanout`, `cutting`, `recover` and the second run of two grey faults ran side by side. The cores waited for their host for 8% of their working time then, and for 21% in `straggler`. In `weather` and `step` it was under 0.4%.
+- **A throttled leader costs more than it did:** 0.882 and 0.843, against 0.958 at 58470f84 and 0.922 at 81ecc42a. The commits did not run in turn, and the loss is not traced. A guess is d4823be8, since which a new leader hears every stager before it plans.
+- `uneven`'s wait of 13.7 steps first looked like a loss too, beside 2.4. It goes with the window: all six earlier runs of 30 s gave 12.6 to 14.4.
+- There was no time for `topology`, `teams` at 1 B, followers, `control` with kills, or the other cases of `step` and `uneven`.
+
+## Before the figures of bafda948
+
+What docs/performance.md said until then. Bold figures missed their targets.
+
+**Slow and failing nodes**
+
+`weather` at 75aa4c9c, and the last row at 58470f84: one run on 16 cores. Each node has a network namespace with a capped link, and every system meets the same faults.
+
+| Conditions | Headrace | Peer | Figure | Target |
+|---|---|---|---|---|
+| 16 trainers, 4 M parameters, 500 ms of compute, no faults | 28.9 MB/s | 29.5 | 0.98 times | |
+| The same with the pauses, slow nodes and congestion of a job on 2,048 nodes | A share of **0.84** | 0.71 | **1.19** times | 0.9; 1.25 |
+| The same, against SST into torchft | | 0.71 | 1.18 times | 1.15 |
+| 8 trainers, 25 M, 500 ms: the 30 s after one link falls from 10 to 1 Gbit/s | 10.7 MB/s | 5.1 | 2.10 times | 2 |
+| 8 trainers, 50 ms: the healthy nodes' pace over their calm one, under each of 15 slow, lossy, flapping or paused nodes and keepers | 0.94 to 1.00 under 14 | | **0.875** | 0.9 |
+
+The worst fault is one node after another pausing for 0.3 s. Earlier runs gave **0.84** to 0.91 for it, and **1.84** to 2.15 for the bad link.
+
+**Thin links**
+
+With `training.wire_dtype = "int8"`, gradients travel in 0.26 of float32's bytes. It needs the package's C extensions: NumPy packs 35 times more slowly.
+In the same run of `weather`, at 25 M parameters and 1 Gbit/s, goodput was **2.30** times DDP's (target 2.4), and **1.34** times that with DDP's 16-bit hook (1.45).
+
+At equal versions, held-out loss was 1.000 of float32's for the example, 1.003 for a small FNO and 1.002 for a small transformer (target 1.005; `rounding`, the means of three seeds; the worst seed gave 1.006).
+
+**Uneven work**
+
+`uneven` at 58470f84, and the light load at 75aa4c9c: one run of 60 s for each case, on 16 cores. A *bias* is the distance between the mix that was offered and the mix that was used, from 0 to 1.
+
+| Conditions | Figure | Headrace | Peer | Target |
+|---|---|---|---|---|
+| Samples of 1 KB to 1.6 MB, and 4 of 16 trainers 1.5 times slower | Share; over the peer's | **0.69; 1.50** | 0.46 | 0.8; 1.74 |
+| | Work discarded; bias by size; by time | 0.012; 0.013; 0.050 | | 0.05 |
+| | A sample's wait, 99th percentile, in steps | 2.4 | | 4 |
+| The same with a fifth of the load that trainers could take | Time spent computing | **0.69** | | 0.8 |
+| Snapshots of 10 to 96 MB, in batches of one | Share | **0.845** | | 0.85 |
+| Compute times with a spread of 0.3 | Share | 0.555 | 0.55, at 81ecc42a | |
+| The same in a loop that [accumulates](accumulating.md) | Share | **0.83**, near d9fc05cb | | 0.85 |
+
+With snapshots and accumulating, that wait is 11 and 14 steps, and the bias by time 0.08 and 0.11, chance included.
+Kills, a crash of everything, a burst and a late start [met their targets](performance-history.md#before-the-figures-of-75aa4c9c) at 81ecc42a.
+
+**Goodput**
+
+| Conditions | Headrace, MB/s | Peer | Ratio | Target | Benchmark, commit |
+|---|---|---|---|---|---|
+| A node pauses for 2 s every 10 s; 8 trainers, 25 M parameters, 500 ms | 46.6, 47.9, 47.5 | 44.6 | **1.06** | 1.2 | `goodput` on `layered.toml`, 78da1b0 |
+| The same on 16 cores, for 30 s | 38.3, 41.1, 42.4 | No result | | | 946c194b |
+| No pauses; 16 trainers, 1 M, 50 ms | 481 | | **0.83** | 1.0 | `goodput`, 674994e |
+| 16 machines with links of 800 Mbit/s; 25 M, 3 s | 16.8, 16.8, 16.8 | 16.8, 17.9 | **0.94** to 1.0 | 0.95 | `scaling` on `machines.toml`, bd7eaf9 |
+| The same, with the pauses | 14.5, 14.6 | 15.7 | **0.93** | 1.1 | The same |
+
+Whether the second row is lower for its cores or for its code is not known.
+On the default workload, for 30 s, 75aa4c9c gave 674, 678 and 676 MB/s, in turn with the last release's 603, 654 and 643. [On untouched memory](stream-speed.md#why-it-trained-on-half), `slice.toml` used 601 and 505 of 1,168 MB/s.
+
+**The time for a version**
+
+`step` at 75aa4c9c, with 8 trainers, fused Adam and no faults. Each figure is one run of Headrace's mean time over DDP's, so less is better.
+
+| Parameters, compute | Ratio | Target |
+|---|---|---|
+| 25 M, 500 ms | **1.19;** at 563d7217, 1.00, 0.99 and 0.98 of one run of DDP | 1.0 |
+| The same runs, over DDP that steps during the backward pass | 1.27; 1.08, 1.06, 1.05 | |
+| The same runs, over loops that exchange nothing | **1.28; 1.06,** 1.05, 1.04 | 1.05 |
+| 1 M, 50 ms | **1.20** | 1.0 |
+| 25 M in 300 tensors, known only at `step` | **1.20** | 1.0 |
+| 25 M, with real products and no core to spare | **1.43** | 1.1 |
+| 25 M, four trainers to a stager | 1.05 | 1.15 |
+
+Three of these runs had a version that took 0.3 to 0.7 s longer, and trainers missed rounds. [Thinning is one cause](calm-stalls.md). The first run's median version took 1.02 of DDP's.
+[`step_ahead=True`](early-step.md#it-is-not-the-default) gained 1.5% in the median, for three more copies of the model.
+
+A training node holds up to **6.7** more copies than a plain loop (target 6), and each further trainer **5.2** (2), in one run at 563d7217. Up to four trainer nodes also pay for [a copy of the state](../docs/reference/training.md#the-copy-of-the-state).
+
+An FNO and a transformer with an AdamW that is not fused took 0.85 to 1.02 of DDP's time. With SGD or a fused AdamW it was **1.21 to 1.32** ([one run](early-step.md#on-models-that-it-was-not-tuned-to) of `loops`, on five busy cores).
+
+**Pauses**
+
+The longest extra wait of any other trainer, when one process is frozen for 2 s. One run of `straggler` at 3537acd with 32 trainers, on a machine that also ran tests. The peers' run was on an idle Xeon.
+
+| What pauses | Headrace | Target | DDP | torchft, with 12 trainers |
+|---|---|---|---|---|
+| A trainer | 93 ms | 100 | | |
+| A whole node | 174 ms | 300 | 2,030 | 383 |
+| A keeper, or torchft's lighthouse | **1,697 ms;** 452 in a quieter run at 5e9dccb | 750 | | 2,030 |
+
+**How long the simulation is blocked**
+
+The longest that any rank spent in Headrace in one step, while nodes paused. The limit is 500 ms. Three runs of `goodput` each, at 78da1b0.
+
+| 64 ranks, together putting | Less waits for a core | With those waits | SST, on an idle Xeon |
+|---|---|---|---|
+| 100 MB a step | 6.6 to 6.8 ms | 20 to 26 ms | |
+| 2 GB a step | 79 to 137 ms | 128 to 231 ms | 1,217 to 1,834 ms |
+
+Through [the ADIOS2 plugin](adios2-plugin.md#blocking), in one run on a busy machine, a step of 64 MB took 13 ms, and at most 62 ms with the feeder paused or killed.
+With steps of 1 GB the longest was 402 ms. Through [the SST bridge](../docs/guides/adios2-and-openpmd.md#the-writers-settings), a pause of 2 s blocked the writer for **1.6 s**.
+
+**Teams**
+
+Two [teams](../docs/guides/teams.md) of four under FSDP2, against PyTorch's hybrid sharding, with 1 B parameters, a bfloat16 wire and 1 s of compute, under tcmalloc.
+These are the parts of `teams --only 1b --links 1`, each run once on 32 cores, before saves and joins were made faster.
+
+| | Headrace | Hybrid sharding | Figure | Target |
+|---|---|---|---|---|
+| A version, the median | 18.7 s | 19.3 s | 0.97 times | 1.0 |
+| A node's peak memory, through a join and commits | 44.7 GB | 20.3 GB | **3.1** more copies of the model, besides a small run's copy of the state | 2.5 |
+| The second team joins | 83 s | | **1.9** times a plain transfer of the state and two versions; 2.2 beside a commit | 1.5 |
+| A version, the mean, with a commit each minute | 22.6 s | | **0.83** of the goodput with none | 0.97 |
+
+The peer took 18.2 s in an earlier run, so the two are level. Both take many times as long as their compute, so this says little about GPUs. [The journal](teams.md#two-teams-at-a-billion-parameters) has more.
+
+**Several runs on one stream**
+
+With [four runs](../docs/guides/several-models.md), a rank's median put took 0.97, 1.02 and **1.21** times as long as with one (target 1.15). One run varies as much.
+While one was paused, killed or slowed, the worst other kept 0.986 to 0.999 of its goodput (0.95). Those are [three runs](several-runs.md) of `fanout`, at 1821a33c.
+
+**Followers**
+
+With 64 followers of a 25 M model, of which eight paused, training kept 0.99 to 1.01 of its goodput (target 0.97).
+A follower's lag at the 95th percentile was 1.4 to 1.7 s (2), and at worst 4.3. Those are [three runs](following.md) of `fanout`, of 12 s each.
+
+**Scale**
+
+**The leader's one thread limits a large run.** In `control`, puppets play the stagers and feeders. Each figure is one run, at 384fdafb or shortly before: see [the journal](control.md).
+
+| Stagers; feeders | The start, s | Versions a second (target 10) | Busiest thread (0.5): in calm; at the worst | Most sockets (256) |
+|---|---|---|---|---|
+| 512; 4,096 | 14 | **8.0** | **0.77; 0.96** | 117 |
+| 2,048; 8,192 | 24, 36 | **3.1, 1.9** | **0.91; 0.98** | 179 |
+
+**Is the mix fair, and does it learn?**
+
+| Conditions | Figure | Target | Benchmark, commit |
+|---|---|---|---|
+| Overload of 3 and 10 times, on 8 cores; two runs | Bias of what is used, by rank, time, size or kind: 0.005, 0.020 | 0.05 | `overload`, 78da1b0 |
+| | Bias of the worst trainer: 0.018, **0.068** | 0.05 | |
+| | Shed before it left the simulation: 99% of what was dropped | 90% | |
+| | Growth of memory: 4% | 5% | |
+| Turbulence, with stalling trainers | Held-out loss over shuffled offline training's: 1.05 in the hardest region | 1.15 | `learning` † |
+| | In the region where that ratio is largest: 1.29, **1.453, 1.47; 1.40** after training on | 1.45; 1.25 | 814f7303 |
+| The same with a fifth of the load that trainers could take; one run on a busy machine | 1.14 in the hardest region | 1.15 | [`learning`](slow-simulations.md) |
+| Five jobs on 1 to 4 nodes | Held-out loss in the worst third: 1.00 of one job's, and 2.00 if nothing is saved | 1.1 | [`learning`](carry-over.md) † |
+| | Error of the reported held-out loss: 0.04 | 0.1 | |
+| One job, with each stager killed twice | 1.00 of the undisturbed job's | 1.1 | † |
+| Diverged halfway, and retrained from the best checkpoint | 1.00 of a sound run's loss; the verdict after 14 versions; 0.6 s with no version | 1.15; 50; 5 s | [`recover`](retraining.md#what-it-gains) † |
+| 400 small trainings, some with wrong rates | "Diverging" within 50 versions: 50 of 50 with a squared error, and **39 of 49** with other losses. No false alarm in 189. | All | [`diverging --first 5000`](diverging.md) |
+
+† Seed 0, once, at 9b8686df, with the parts side by side on 6 to 9 cores each.
+
+**Several network cards**
+
+Two nodes exchanged 256 MB **1.88 to 1.93** times as fast on [two cards](../docs/guides/machines.md#several-network-cards) of 1 Gbit/s as on one (target 1.8): three runs of `teams --only stripes`, in network namespaces on 8 EPYC cores.
+Four nodes with 16 MB gained [only **1.3 and 1.5** times](stripes.md#two-capped-cards), on busy cores.
+
+**Moving samples**
+
+From ranks to shuffled batches, with no compute, a trainer got 1,332 and 1,555 MB/s. That is **1.5 and 1.7** times SST's (target 2), for **3.2 and 3.5** times the processor time of a TCP hop (2.5): two runs of `stream` at 432a5b3, on an idle Xeon.
+Putting took **1.52 to 1.68** times as long as a plain copy there (1.5; five runs of `handoff`), and 1.12 in one later run on 8 EPYC cores.
+By the tiles' shape, a feeder [cuts](cutting.md) **1.98** to 4.3 GB a second (2; one run, on a busy Xeon).
+
+**The ledger**
+
+With the records of 4,096 simulation nodes and 512 trainers, an audit was 5.1 times as fast as the run (target 4), and the ledger grew by 9.9 GB an hour, or 0.53 with `shrink_after_s`.
+Keepers on 8 cores could write 2.18 times that rate (2). On busy cores it was **1.07** and **0.68,** so give them idle ones. These are [single runs](performance-history.md#the-ledger) of `ledger`.
+
 ## Goodput at 75aa4c9c
 
 `goodput --no-peer` on 32 EPYC cores. The first two rows ran in turn, with `--seconds 30`. The promises held in every run.
@@ -645,169 +822,3 @@ slow rounds, so expect it to flatter large runs, and it knows of no accelerator.
 | A version beyond its compute, ms | 20 | 570 | 37 | 1,190 |
 | Goodput, GB/s | 123 | 8.0 | 395 | 20 |
 | Dropped | 59% | 97.3% | 67% | 98.3% |
-
-## Before the figures of bafda948
-
-What docs/performance.md said until then. Bold figures missed their targets.
-
-**Slow and failing nodes**
-
-`weather` at 75aa4c9c, and the last row at 58470f84: one run on 16 cores. Each node has a network namespace with a capped link, and every system meets the same faults.
-
-| Conditions | Headrace | Peer | Figure | Target |
-|---|---|---|---|---|
-| 16 trainers, 4 M parameters, 500 ms of compute, no faults | 28.9 MB/s | 29.5 | 0.98 times | |
-| The same with the pauses, slow nodes and congestion of a job on 2,048 nodes | A share of **0.84** | 0.71 | **1.19** times | 0.9; 1.25 |
-| The same, against SST into torchft | | 0.71 | 1.18 times | 1.15 |
-| 8 trainers, 25 M, 500 ms: the 30 s after one link falls from 10 to 1 Gbit/s | 10.7 MB/s | 5.1 | 2.10 times | 2 |
-| 8 trainers, 50 ms: the healthy nodes' pace over their calm one, under each of 15 slow, lossy, flapping or paused nodes and keepers | 0.94 to 1.00 under 14 | | **0.875** | 0.9 |
-
-The worst fault is one node after another pausing for 0.3 s. Earlier runs gave **0.84** to 0.91 for it, and **1.84** to 2.15 for the bad link.
-
-**Thin links**
-
-With `training.wire_dtype = "int8"`, gradients travel in 0.26 of float32's bytes. It needs the package's C extensions: NumPy packs 35 times more slowly.
-In the same run of `weather`, at 25 M parameters and 1 Gbit/s, goodput was **2.30** times DDP's (target 2.4), and **1.34** times that with DDP's 16-bit hook (1.45).
-
-At equal versions, held-out loss was 1.000 of float32's for the example, 1.003 for a small FNO and 1.002 for a small transformer (target 1.005; `rounding`, the means of three seeds; the worst seed gave 1.006).
-
-**Uneven work**
-
-`uneven` at 58470f84, and the light load at 75aa4c9c: one run of 60 s for each case, on 16 cores. A *bias* is the distance between the mix that was offered and the mix that was used, from 0 to 1.
-
-| Conditions | Figure | Headrace | Peer | Target |
-|---|---|---|---|---|
-| Samples of 1 KB to 1.6 MB, and 4 of 16 trainers 1.5 times slower | Share; over the peer's | **0.69; 1.50** | 0.46 | 0.8; 1.74 |
-| | Work discarded; bias by size; by time | 0.012; 0.013; 0.050 | | 0.05 |
-| | A sample's wait, 99th percentile, in steps | 2.4 | | 4 |
-| The same with a fifth of the load that trainers could take | Time spent computing | **0.69** | | 0.8 |
-| Snapshots of 10 to 96 MB, in batches of one | Share | **0.845** | | 0.85 |
-| Compute times with a spread of 0.3 | Share | 0.555 | 0.55, at 81ecc42a | |
-| The same in a loop that [accumulates](accumulating.md) | Share | **0.83**, near d9fc05cb | | 0.85 |
-
-With snapshots and accumulating, that wait is 11 and 14 steps, and the bias by time 0.08 and 0.11, chance included.
-Kills, a crash of everything, a burst and a late start [met their targets](performance-history.md#before-the-figures-of-75aa4c9c) at 81ecc42a.
-
-**Goodput**
-
-| Conditions | Headrace, MB/s | Peer | Ratio | Target | Benchmark, commit |
-|---|---|---|---|---|---|
-| A node pauses for 2 s every 10 s; 8 trainers, 25 M parameters, 500 ms | 46.6, 47.9, 47.5 | 44.6 | **1.06** | 1.2 | `goodput` on `layered.toml`, 78da1b0 |
-| The same on 16 cores, for 30 s | 38.3, 41.1, 42.4 | No result | | | 946c194b |
-| No pauses; 16 trainers, 1 M, 50 ms | 481 | | **0.83** | 1.0 | `goodput`, 674994e |
-| 16 machines with links of 800 Mbit/s; 25 M, 3 s | 16.8, 16.8, 16.8 | 16.8, 17.9 | **0.94** to 1.0 | 0.95 | `scaling` on `machines.toml`, bd7eaf9 |
-| The same, with the pauses | 14.5, 14.6 | 15.7 | **0.93** | 1.1 | The same |
-
-Whether the second row is lower for its cores or for its code is not known.
-On the default workload, for 30 s, 75aa4c9c gave 674, 678 and 676 MB/s, in turn with the last release's 603, 654 and 643. [On untouched memory](stream-speed.md#why-it-trained-on-half), `slice.toml` used 601 and 505 of 1,168 MB/s.
-
-**The time for a version**
-
-`step` at 75aa4c9c, with 8 trainers, fused Adam and no faults. Each figure is one run of Headrace's mean time over DDP's, so less is better.
-
-| Parameters, compute | Ratio | Target |
-|---|---|---|
-| 25 M, 500 ms | **1.19;** at 563d7217, 1.00, 0.99 and 0.98 of one run of DDP | 1.0 |
-| The same runs, over DDP that steps during the backward pass | 1.27; 1.08, 1.06, 1.05 | |
-| The same runs, over loops that exchange nothing | **1.28; 1.06,** 1.05, 1.04 | 1.05 |
-| 1 M, 50 ms | **1.20** | 1.0 |
-| 25 M in 300 tensors, known only at `step` | **1.20** | 1.0 |
-| 25 M, with real products and no core to spare | **1.43** | 1.1 |
-| 25 M, four trainers to a stager | 1.05 | 1.15 |
-
-Three of these runs had a version that took 0.3 to 0.7 s longer, and trainers missed rounds. [Thinning is one cause](calm-stalls.md). The first run's median version took 1.02 of DDP's.
-[`step_ahead=True`](early-step.md#it-is-not-the-default) gained 1.5% in the median, for three more copies of the model.
-
-A training node holds up to **6.7** more copies than a plain loop (target 6), and each further trainer **5.2** (2), in one run at 563d7217. Up to four trainer nodes also pay for [a copy of the state](../docs/reference/training.md#the-copy-of-the-state).
-
-An FNO and a transformer with an AdamW that is not fused took 0.85 to 1.02 of DDP's time. With SGD or a fused AdamW it was **1.21 to 1.32** ([one run](early-step.md#on-models-that-it-was-not-tuned-to) of `loops`, on five busy cores).
-
-**Pauses**
-
-The longest extra wait of any other trainer, when one process is frozen for 2 s. One run of `straggler` at 3537acd with 32 trainers, on a machine that also ran tests. The peers' run was on an idle Xeon.
-
-| What pauses | Headrace | Target | DDP | torchft, with 12 trainers |
-|---|---|---|---|---|
-| A trainer | 93 ms | 100 | | |
-| A whole node | 174 ms | 300 | 2,030 | 383 |
-| A keeper, or torchft's lighthouse | **1,697 ms;** 452 in a quieter run at 5e9dccb | 750 | | 2,030 |
-
-**How long the simulation is blocked**
-
-The longest that any rank spent in Headrace in one step, while nodes paused. The limit is 500 ms. Three runs of `goodput` each, at 78da1b0.
-
-| 64 ranks, together putting | Less waits for a core | With those waits | SST, on an idle Xeon |
-|---|---|---|---|
-| 100 MB a step | 6.6 to 6.8 ms | 20 to 26 ms | |
-| 2 GB a step | 79 to 137 ms | 128 to 231 ms | 1,217 to 1,834 ms |
-
-Through [the ADIOS2 plugin](adios2-plugin.md#blocking), in one run on a busy machine, a step of 64 MB took 13 ms, and at most 62 ms with the feeder paused or killed.
-With steps of 1 GB the longest was 402 ms. Through [the SST bridge](../docs/guides/adios2-and-openpmd.md#the-writers-settings), a pause of 2 s blocked the writer for **1.6 s**.
-
-**Teams**
-
-Two [teams](../docs/guides/teams.md) of four under FSDP2, against PyTorch's hybrid sharding, with 1 B parameters, a bfloat16 wire and 1 s of compute, under tcmalloc.
-These are the parts of `teams --only 1b --links 1`, each run once on 32 cores, before saves and joins were made faster.
-
-| | Headrace | Hybrid sharding | Figure | Target |
-|---|---|---|---|---|
-| A version, the median | 18.7 s | 19.3 s | 0.97 times | 1.0 |
-| A node's peak memory, through a join and commits | 44.7 GB | 20.3 GB | **3.1** more copies of the model, besides a small run's copy of the state | 2.5 |
-| The second team joins | 83 s | | **1.9** times a plain transfer of the state and two versions; 2.2 beside a commit | 1.5 |
-| A version, the mean, with a commit each minute | 22.6 s | | **0.83** of the goodput with none | 0.97 |
-
-The peer took 18.2 s in an earlier run, so the two are level. Both take many times as long as their compute, so this says little about GPUs. [The journal](teams.md#two-teams-at-a-billion-parameters) has more.
-
-**Several runs on one stream**
-
-With [four runs](../docs/guides/several-models.md), a rank's median put took 0.97, 1.02 and **1.21** times as long as with one (target 1.15). One run varies as much.
-While one was paused, killed or slowed, the worst other kept 0.986 to 0.999 of its goodput (0.95). Those are [three runs](several-runs.md) of `fanout`, at 1821a33c.
-
-**Followers**
-
-With 64 followers of a 25 M model, of which eight paused, training kept 0.99 to 1.01 of its goodput (target 0.97).
-A follower's lag at the 95th percentile was 1.4 to 1.7 s (2), and at worst 4.3. Those are [three runs](following.md) of `fanout`, of 12 s each.
-
-**Scale**
-
-**The leader's one thread limits a large run.** In `control`, puppets play the stagers and feeders. Each figure is one run, at 384fdafb or shortly before: see [the journal](control.md).
-
-| Stagers; feeders | The start, s | Versions a second (target 10) | Busiest thread (0.5): in calm; at the worst | Most sockets (256) |
-|---|---|---|---|---|
-| 512; 4,096 | 14 | **8.0** | **0.77; 0.96** | 117 |
-| 2,048; 8,192 | 24, 36 | **3.1, 1.9** | **0.91; 0.98** | 179 |
-
-**Is the mix fair, and does it learn?**
-
-| Conditions | Figure | Target | Benchmark, commit |
-|---|---|---|---|
-| Overload of 3 and 10 times, on 8 cores; two runs | Bias of what is used, by rank, time, size or kind: 0.005, 0.020 | 0.05 | `overload`, 78da1b0 |
-| | Bias of the worst trainer: 0.018, **0.068** | 0.05 | |
-| | Shed before it left the simulation: 99% of what was dropped | 90% | |
-| | Growth of memory: 4% | 5% | |
-| Turbulence, with stalling trainers | Held-out loss over shuffled offline training's: 1.05 in the hardest region | 1.15 | `learning` † |
-| | In the region where that ratio is largest: 1.29, **1.453, 1.47; 1.40** after training on | 1.45; 1.25 | 814f7303 |
-| The same with a fifth of the load that trainers could take; one run on a busy machine | 1.14 in the hardest region | 1.15 | [`learning`](slow-simulations.md) |
-| Five jobs on 1 to 4 nodes | Held-out loss in the worst third: 1.00 of one job's, and 2.00 if nothing is saved | 1.1 | [`learning`](carry-over.md) † |
-| | Error of the reported held-out loss: 0.04 | 0.1 | |
-| One job, with each stager killed twice | 1.00 of the undisturbed job's | 1.1 | † |
-| Diverged halfway, and retrained from the best checkpoint | 1.00 of a sound run's loss; the verdict after 14 versions; 0.6 s with no version | 1.15; 50; 5 s | [`recover`](retraining.md#what-it-gains) † |
-| 400 small trainings, some with wrong rates | "Diverging" within 50 versions: 50 of 50 with a squared error, and **39 of 49** with other losses. No false alarm in 189. | All | [`diverging --first 5000`](diverging.md) |
-
-† Seed 0, once, at 9b8686df, with the parts side by side on 6 to 9 cores each.
-
-**Several network cards**
-
-Two nodes exchanged 256 MB **1.88 to 1.93** times as fast on [two cards](../docs/guides/machines.md#several-network-cards) of 1 Gbit/s as on one (target 1.8): three runs of `teams --only stripes`, in network namespaces on 8 EPYC cores.
-Four nodes with 16 MB gained [only **1.3 and 1.5** times](stripes.md#two-capped-cards), on busy cores.
-
-**Moving samples**
-
-From ranks to shuffled batches, with no compute, a trainer got 1,332 and 1,555 MB/s. That is **1.5 and 1.7** times SST's (target 2), for **3.2 and 3.5** times the processor time of a TCP hop (2.5): two runs of `stream` at 432a5b3, on an idle Xeon.
-Putting took **1.52 to 1.68** times as long as a plain copy there (1.5; five runs of `handoff`), and 1.12 in one later run on 8 EPYC cores.
-By the tiles' shape, a feeder [cuts](cutting.md) **1.98** to 4.3 GB a second (2; one run, on a busy Xeon).
-
-**The ledger**
-
-With the records of 4,096 simulation nodes and 512 trainers, an audit was 5.1 times as fast as the run (target 4), and the ledger grew by 9.9 GB an hour, or 0.53 with `shrink_after_s`.
-Keepers on 8 cores could write 2.18 times that rate (2). On busy cores it was **1.07** and **0.68,** so give them idle ones. These are [single runs](performance-history.md#the-ledger) of `ledger`.

@@ -2,7 +2,7 @@
 
 The files beside this one hold every recorded run, oldest first. A record has the `commit`, the `machine`, the
 `args`, and as `result` the last line that the benchmark printed. To record a run, append it. The plot takes
-its runs from side-by-side.json.
+its runs from current.json.
 """
 
 import json
@@ -12,12 +12,12 @@ from statistics import median
 import matplotlib.pyplot as plt
 
 HERE = Path(__file__).parent
-RECORDS = json.loads((HERE / "side-by-side.json").read_text())
+RECORDS = json.loads((HERE / "current.json").read_text())
 AHEAD, BEHIND = "#2a6496", "#b9770e"
 
 
-def recorded(figure: str) -> list[float]:
-    return [run["result"][figure] for run in RECORDS if figure in run["result"]]
+def recorded(figure: str, args: str = "") -> list[float]:
+    return [run["result"][figure] for run in RECORDS if figure in run["result"] and args in run["args"]]
 
 
 def main() -> None:
@@ -25,11 +25,12 @@ def main() -> None:
     cases = {
         "Links of 1 Gbit/s, with int8 against float32": recorded("thin_ratio"),
         "One link at a tenth of its speed": recorded("bad_link_ratio"),
-        "Uneven samples, and 4 slow trainers of 16": recorded("peer_ratio"),
-        "Samples of 10 to 96 MB, two to a batch": recorded("large_peer_ratio"),
+        "Uneven samples, and 4 slow trainers of 16": recorded("peer_ratio", "calm peer"),
+        "A node pauses every 10 s, 1 M parameters": recorded("peer_ratio", "default.toml"),
         "The pauses and slow nodes of a large job": recorded("fleet_ratio_ddp"),
+        "A node pauses every 10 s, 25 M": recorded("peer_ratio", "layered.toml"),
         "Even work, no faults": [f["fleet_headrace"]["calm"] / f["fleet_ddp"]["calm"] for f in fleets],
-        "Compute times that vary at random": recorded("jitter_peer_ratio"),
+        "Steps a second with no faults, 1 M": [1 / ratio for ratio in recorded("ddp_ratio_1m")],
     }
     figure, axes = plt.subplots(figsize=(8.5, 3.6), layout="constrained")
     for y, runs in enumerate(cases.values()):
