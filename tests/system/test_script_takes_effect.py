@@ -1,6 +1,7 @@
 """A script's habits take effect or raise, with a real stager. The trainer is in the test's own process."""
 
 import signal
+import threading
 from types import SimpleNamespace
 
 import lightning as L
@@ -179,6 +180,19 @@ def test_extra_state_that_a_forward_pass_changes_is_refused(site):
     with pytest.raises(HeadraceError, match="extra state of a Counting"):
         trainer.step(loss)
     assert trainer.version == 0
+
+
+def test_a_loader_has_two_batches_ahead_if_its_transform_takes_longer_than_they_do(site):
+    def slow_transform(batch):
+        until(lambda: is_full.is_set() or len(trainer._outstanding.prefetched) == 3, "for two more batches")
+        is_full.set()
+        return batch
+
+    trainer, is_full, counts = site.trainer(model := nn.Linear(2, 1)), threading.Event(), []
+    for batch in headrace.Loader(4, slow_transform, prefetch=2, trainer=trainer):
+        counts.append(len(trainer._outstanding.prefetched))
+        trainer.step(backward(model, batch))
+    assert counts[0] == max(counts) == 2
 
 
 @pytest.mark.parametrize("prefetch", [1, 2])
