@@ -34,6 +34,23 @@ The first row did not run the 500 seeds or the other folders, which catch some o
 - **Neither side of a tie is trusted.** Only stories about commits had killed it, because they used a tie to get a restore.
 - **A segment is named only once two disks have it.** Without the guard the segment was reported twice, and an `assert` in the package fired first. That is not a kill.
 
+## Seven more at 414a25b2
+
+A whole run there took 3,272 s, and 7 of its 142 mutants survived. Each now has a story on one machine, which fails on its own assertion without the guard.
+Each was run once, against that file alone. The whole run was not repeated.
+
+| Guard | Why it survived | Its story is in |
+|---|---|---|
+| I20: only a retrain replaces what a live trainer may hold | `test_retrain.py` gave no result in 900 s, which is not a kill | `test_new_weights.py` |
+| I12: an old trainer's snapshot goes to no new one | The same | `test_new_weights.py` |
+| I18: a trainer whose wish is unknown does not wait for ever | The file that expects this refusal does not name I18 | `test_new_weights.py` |
+| I1: no round takes a new model's number | No story failed without it. The new one has gradients ready while first weights are on their way. | `test_new_weights.py` |
+| I3: neither side of an even split is trusted | Every tie in `test_vote.py` was one node against one, which the next guard refuses too. It takes two against two. | `test_vote.py` |
+| I3: nor a side whose rival has merely gone | A dead node's ballot stays counted, so its story was still a tie. The rival's own stager must withdraw it. | `test_vote.py` |
+| I3: damage from before the copy does not confirm itself | It is in the PyTorch replica, which the simulator does not run | `test_damaged_copy.py`, on that replica |
+
+These stories show that each machine needs its guard, and not that a whole run would go wrong without it. The first has a second check behind it, when the weights are about to be committed.
+
 ## Wrong guesses
 
 - **That any failing story is a kill.** The mutant without "two copies" was first killed by the story about heartbeats, which timed out because the run's timing had moved. Hence the rule that the file must name the invariant.

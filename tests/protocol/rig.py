@@ -60,7 +60,7 @@ class Leader:
         self.now, self.silent, self.proposed = 0.0, set[int](), []
         self._numbers = count(1)
         members = tuple(Member(n, f"node-{n}", "", "") for n in range(1, stagers + 1))
-        commit_log = SimpleNamespace(
+        self.commit_log = SimpleNamespace(
             pointer=SimpleNamespace(term=1, decision=Decision(0), state=recorded_state, commit=None),
             published=SimpleNamespace(layout=Layout(1, (members,), ModelSpec(elements, "float32", 0))),
             log_state=LogState(),
@@ -85,7 +85,7 @@ class Leader:
             answer_s=0.001,
             heartbeat_s=0.04,
         )
-        self.rounds = Coordinator(commit_log, self._membership, Config(), Random(0), self.now)
+        self.rounds = Coordinator(self.commit_log, self._membership, Config(), Random(0), self.now)
 
     def at(self, now: float, *statuses: Status) -> tuple[str, list[int] | None]:
         """These statuses arrive at that time. Returns the round's phase, and the partial sums in its plan."""

@@ -40,6 +40,7 @@ def count(*nodes: list[Ballot], vote: Vote | None = None, is_awaited: bool = Tru
         ([[twice(A)], [once(B)]], A, False),
         ([[twice(A)], [twice(B)]], 0, True),
         ([[twice(A)], [twice(B)], []], 0, False),
+        ([[once(A)], [once(A)], [once(B)], [once(B)]], 0, True),
         ([[twice(B)], [once(A)], [once(A)]], A, False),
         ([[twice(B)], [twice(A), once(A)]], A, False),
     ],
@@ -70,6 +71,12 @@ def test_one_side_of_a_split_does_not_win_once_the_other_has_gone_back():
 def test_nor_once_the_other_has_died_unless_a_second_node_agrees():
     vote = count([twice(A)], [twice(B)])
     assert count([twice(A)], vote=vote).state == 0 and vote.is_stuck
+    assert count([twice(A)], [once(A)], vote=vote).state == A
+
+
+def test_nor_once_the_others_stager_has_withdrawn_its_ballot():
+    vote = count([twice(A)], [twice(B)])
+    assert count([twice(A)], [], vote=vote).state == 0 and not vote.is_split
     assert count([twice(A)], [once(A)], vote=vote).state == A
 
 

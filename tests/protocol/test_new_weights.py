@@ -1,0 +1,71 @@
+"""Each machine's part when a script brings weights of its own, played on that machine (I1, I12, I18, I20)."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from headrace.core.layout import Layout
+from headrace.core.memory_budget import Budget
+from headrace.core.messages import Assignment, Attach, Snapshot
+from headrace.core.messages.assignment import RunWeights
+from headrace.core.records import CommitPointer, Decision, FileRef, FirstWeights, Retraining, RetrainRequest
+from headrace.protocol.log.log_state import LogState
+from headrace.protocol.recovery.offers import Offers
+from headrace.protocol.replica.first_weights import OLD_NEWS_S, OTHER_WEIGHTS, Newcomer
+from headrace.protocol.replica.remote_replica import RemoteReplica
+from headrace.protocol.replica.session_events import RunFacts, SnapshotAtHand
+from headrace.protocol.replica.speed import Speed
+from tests.protocol.machines import MODEL
+from tests.protocol.rig import STATE, Leader, filled, sealed, status
+
+
+def run_with(decision: Decision, weights: RunWeights) -> RunFacts:
+    assignment = filled(Assignment, decision=decision, state=STATE, weights=weights)
+    return RunFacts(1, 5.0, Budget(0, 0, 0, 2, 2, ""), assignment, MODEL, decision.version)
+
+
+def new_trainer(weights: FirstWeights) -> Attach:
+    return Attach(9, "trainer", MODEL, -1, weights.digest, 0, weights=weights)
+
+
+@pytest.mark.parametrize("other", ["holds the run's", "is unheard", "has no trainer"])
+def test_a_replacement_is_taken_only_if_no_other_node_can_have_the_runs_weights(other):
+    layout = Layout(model=MODEL)
+    commit_log = SimpleNamespace(
+        pointer=CommitPointer(decision=Decision(5)),
+        log_state=LogState(layout=layout),
+        is_starting_afresh=False,
+    )
+    offers = Offers(commit_log, SimpleNamespace(layout=layout))
+    offer = status(1, active=0, model=MODEL, weights=FirstWeights(11, replacement=1))
+    heard = [offer] if other == "is unheard" else [offer, status(2, active=int(other == "holds the run's"))]
+    offers.survey(heard, is_everybody_heard=len(heard) == 2)
+    assert offers.offering_weights(heard, is_saved=True) == ([offer] if other == "has no trainer" else [])
+
+
+def test_a_trainer_that_may_mean_to_join_or_to_correct_is_refused_once_the_news_is_sure():
+    run = run_with(Decision(0, restores=0), RunWeights(FirstWeights(STATE), is_held=False))
+    newcomer = Newcomer(new_trainer(FirstWeights(11)), 0.0)
+    assert newcomer.review(run, 0.0) == "" and newcomer.waits(run)
+    assert newcomer.review(run, OLD_NEWS_S) == OTHER_WEIGHTS
+
+
+def test_a_retrains_trainer_is_sent_no_snapshot_from_before_the_retrain():
+    request = RetrainRequest(1)
+    run = run_with(Decision(8, restores=8, replaces=True), RunWeights(retraining=Retraining(request, 8)))
+    replica = RemoteReplica(new_trainer(FirstWeights(11, request=request)), Speed())
+    before, after = (
+        SnapshotAtHand(Snapshot(FileRef("checkpoint", version, 1, 4), version, STATE), "bytes", 0, 4)
+        for version in (7, 8)
+    )
+    assert replica.load(before, run) is None
+    assert replica.load(after, run).version == 8
+
+
+def test_no_round_is_planned_while_first_weights_are_on_their_way_into_the_pointer():
+    leader = Leader(2)
+    leader.commit_log.is_starting_afresh = True
+    assert leader.at(0.0, sealed(1), sealed(2))[1] is None
+    assert leader.at(5.0)[1] is None
+    leader.commit_log.is_starting_afresh = False
+    assert leader.at(5.0) == ("SUMMING", [1, 2])
