@@ -1583,6 +1583,7 @@ Seed 9501 then got further, and failed D5 three times over the `ring_full` of wh
 |---|---|
 | Nothing from that node was marked staged in the second after the rank's exit | A put with nothing to send is marked staged too, and an empty one had the name of the next |
 | That, by puts with samples, and no trainer got any sample of that rank | An outage may end just as the ring is dropped. This refused 5 true drops in each of two runs. |
-| Nothing was staged from that node, or taken of that rank, from its start to a second after its exit | Kept. It passes the three records, once empty puts are left out. It would refuse that reason for 0.73 to 0.80 of their used samples, where the old judge refused it for all. |
+| Nothing was staged from that node, or taken of that rank, from its start to a second after its exit | It passes the three records, once empty puts are left out. It would refuse that reason for 0.73 to 0.80 of their used samples, where the old judge refused it for all. |
 
 With that rule its fifth run passed, at 21ebb956. Faults depend on timing, so that run had no retrain.
+A second reader found the rule less strict than the old one, so it is only `patches/ring-full-in-an-outage.patch`, for commit 24908438. The judge can therefore still fail a sound ensemble on D5.

@@ -37,7 +37,7 @@ from headrace.watch import timeline
 
 ROOT = Path(__file__).parents[2]
 ROLES = ("keeper", "simulation", "training")
-END_PATIENCE_S = 300.0  # a close waits for the last checkpoint to cross a slow link
+END_PATIENCE_S = 90.0
 STATUS_EVERY_S, RESTART_AFTER_S = 2.0, 0.5
 STOP_AFTER_S, DRAIN_S = 3.0, 10.0  # from the window's end, for a run that is not left to drain
 ASK_AHEAD_S = 1.0  # who leads

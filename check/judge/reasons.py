@@ -94,34 +94,6 @@ class Causes:
         finished = {e["by"] for e in self.ev.of("rank", "closed")}
         return {last[life] for life in last.keys() - finished}
 
-    @cached_property
-    def left_in_outage(self) -> set[str]:
-        """The ranks with no sign that a stager took samples, from their start to just after their exit."""
-        ev = self.ev
-        began = {e["life"]: e["t"] for e in ev.events["spawn"]}
-        ended = {e["life"]: e["t"] + 1 for e in ev.of("cluster", "exit") if e["life"] in ev.rank_of}
-        staged = [
-            (ev.node_of[e["by"]], e["t"])
-            for e in ev.events["staged"]
-            if any(self._had_cargo((ev.rank_of[e["by"]], *put)) for put in e["puts"])
-        ]
-        served = {
-            put["by"]
-            for e in ev.events["took"]
-            for key in samples_of(e)
-            if (put := ev.put_of.get(key)) and e["t"] < ended.get(put["by"], 0)
-        }
-        return {
-            life
-            for life in ended.keys() - served
-            if not any(node == ev.node_of[life] and began[life] < t < ended[life] for node, t in staged)
-        }
-
-    def _had_cargo(self, put: Sample) -> bool:
-        """A put with nothing left to send is marked staged too."""
-        kept = ((*put[:4], put[4] + i) for i in self.ev.puts.get(put, {"kept": []})["kept"])
-        return any(self.ev.fates.get(key, UNKNOWN).reason not in OF_TARGETS for key in kept)
-
     def check(self, key: Sample, fate: Fate) -> None:
         ev, put = self.ev, self.ev.put_of.get(key)
         ev.check("D3", put or perhaps_put(ev, key), "nobody put {}", key)
@@ -183,8 +155,6 @@ class Causes:
                 return _is_near(self.shedding_at, put) or _is_near(self.struck_at, put)
             case "lagged" if put and self.ev.mix["attached"]:
                 return _is_near(self.struck_at, put)
-            case "ring_full" if put and self.ev.mix["members"]:
-                return put["by"] in self.left_in_outage and _is_near(self.struck_at, put)
             case "fatal":
                 return self.deaths[key] >= FATAL_DEATHS
         return reason in SHED or (reason is not None and not put)  # with no receipt, a rank's own
