@@ -163,7 +163,7 @@ Each figure is one **measured** run, at 7507a194, with 90 s at 25 M. *Before* is
 The five promises held in every run but the two marked ¶, which could not be judged. No process had over 70 sockets, where the peer's had 132. The peer was still tuned for 16 nodes.
 
 - **The close is slow.** Bug 790 no longer shows. But the close now waits for the last checkpoint to cross the slow link, which took 87 s with 64 nodes and 86 s with 8, where its 302 MB need 30 s.
-  That stager's fetches from other stagers go on meanwhile, and left it a fifth of the link at first. The benchmark gave up on the runs marked ¶ after 90 s, and now waits for 300.
+  That stager's fetches from other stagers go on meanwhile, and left it a fifth of the link at first. The benchmark gave up on the runs marked ¶ after 90 s. Later runs were given 300, but that only hid the slow close, so the limit is 90 again.
 - **On these machines 64 nodes lose more in calm than the faults add.** Against 64 calm nodes, the faults leave 0.94 and 0.98 at 1 M, and 0.73 to 0.88 at 25 M.
 - **The gap at a change of leader** is traced in [crowded links](crowded-links.md#what-is-left). The third visit's other gap, of 13.8 s, did not come again, and is not explained.
 
