@@ -17,14 +17,14 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 ## What is open
 
-**Bugs with a test** are in [the known issues](../docs/known-issues.md): 822 and 860. 747 and 824 have no test.
+**Bugs with a test** are in [the known issues](../docs/known-issues.md): 822, 860 and 863. 747 and 824 have no test.
 A step of over a million `Put`s through the plugin can still block for over 500 ms. That is [a stated limit](bugs/bug-706-plugin-many-blocks.md), since four fifths of the time for each is ADIOS2's own.
 
 **Reports that can be wrong, and have no test**
 
 - A Python rank that is frozen while it converts a foreign argument, gives memory back or has a major fault is [not excused](bugs/bug-321-frozen-rank.md), so the audit fails. If the witness has no core for 50 ms during a real sleep, that time is wrongly excused.
 - A start that ended just before [a run's attaching](several-runs.md) reads `open` there if its feeder restarted in between. Scores that were given under a repeated restore's number are listed as undone.
-- The verdict once read "Not learning" for 10 s after a retrain. A model whose only weight changes its sign is called "diverging".
+- `headrace.status` gives a leader 1 s, and otherwise says that the run is not live. The verdict once read "Not learning" for 10 s after a retrain. A model whose only weight changes its sign is called "diverging".
 
 **Other faults that were seen, and have no test**
 
@@ -32,7 +32,7 @@ A step of over a million `Put`s through the plugin can still block for over 500 
 - A stager that is paused 18 ms in every 20 is sidelined only on and off. One of a node's several trainers is struck only at the round's end.
 - The first thinning under overload [holds every stager for 90 ms](calm-stalls.md), and can cost that round half of its gradients. On crowded cores, keepers replace a healthy leader, and an attached run loses samples as `lagged`.
 - A trainer that sees no keeper's directory still raises at the close if its stager misses that too, or if a restore may have undone its version.
-- If other files take all spare room on two keepers' disks, commits wait until somebody makes room. The verdict says so, but `waiting_for` does not.
+- If other files take all spare room on two keepers' disks, commits wait until somebody makes room. The verdict says so, but `waiting_for` does not. One nearly full disk thins the history to the best and the latest, and no log says so. On starved cores two etcds once panicked as they started.
 - `headrace_close` from a signal's handler, during a put with no feeder, hung in 23 of 1,200 tries. The C library does not promise that it may be called there.
 - One teammate once never returned from its last `step`, in early code under heavy load ([teams](teams.md)). Under DDP, or FSDP in PyTorch 2.11, an error that the loop catches in `backward` ends the team.
 - An orderly close once warned that the keepers had given no word of the checkpoint. `status` shows a failed card only if a striped link goes round it.
@@ -53,17 +53,17 @@ A step of over a million `Put`s through the plugin can still block for over 500 
 | A calm version | The ratios to DDP at 1 M, with real products and with a gradient that is known only at `step`; in some runs at 25 M too. A stager's processor time, and the copies of the model. With SGD or a fused AdamW on real models a step took 1.2 to 1.3 times DDP's. | [a native step](early-step.md), [stalls](calm-stalls.md), [votes](keepers-votes.md) |
 | Thin links | Both ratios with int8 | [int8](int8.md), [slices](cheap-slices.md) |
 | Bad links and weather | The fleet's share and its ratio to DDP, and the worst grey faults | [strikes](strikes.md), [many faults](many-faults.md) |
-| Teams | Memory, joining and the cost of commits at 1 B. Joining meets its target at 125 M. | [teams](teams.md) |
-| Uneven work | The shares with ragged samples, huge samples and jitter, a starved trainer's busy share, and the easy regions' loss. With snapshots and when accumulating, the longest waits and the bias by time too. Accumulating raised a toy model's loss at equal time, so its gain does not count. | [uneven](uneven.md), [huge samples](huge-samples.md), [accumulating](accumulating.md) |
-| Several runs | A rank's time with four runs, in about one run of three. Its processor time is the same as with one. | [several runs](several-runs.md) |
-| Scale | The leader's load, the pace on 64 machines, the modelled pace with faults, the bias by rank, `stream`, and a full-rate slice in a new virtual machine. The cutting of small tiles is at its target's edge. | [control](control.md), [many faults](many-faults.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
+| Teams | A version's time at 100 M. Memory, joining and the cost of commits at 1 B. Joining meets its target at 125 M. | [teams](teams.md) |
+| Uneven work | The shares with ragged samples, huge samples and, in most runs, jitter; a starved trainer's busy share, and the easy regions' loss. With snapshots and when accumulating, the longest waits and the bias by time too. Accumulating raised a toy model's loss at equal time, so its gain does not count. | [uneven](uneven.md), [huge samples](huge-samples.md), [accumulating](accumulating.md) |
+| Several runs | Nothing in the last three runs. Noise alone has put a rank's time with four runs over its target. | [several runs](several-runs.md) |
+| Scale | The leader's load, the pace on 64 machines, the modelled pace with faults, the bias by rank, `stream`, and a full-rate slice in a new virtual machine. The cutting of small tiles, in most runs. | [control](control.md), [many faults](many-faults.md), [own links](own-links.md), [cutting](cutting.md), [the stream](stream-speed.md) |
 | Held-out loss | One evaluation is off by up to 0.28. The mean of ten meets 0.1. | [carry-over](carry-over.md) |
-| Size | `src/` has 78,000 lines. It was to be near 55,000 before the new features, and was not. | |
+| Size | `src/` has 79,000 lines. It was to be near 55,000 before the new features, and was not. | |
 
 **Not built:** strikes that need no leader, a level above the relays, and the GPU's faster path. The keepers' votes and tagged row sums are patches: the first is unsafe, and the second gained nothing.
 
-**Not checked on the present code:** any GPU; 512 machines; the slice of 5.9 GB nodes; teams at 1 B. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
-Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. Its F7 and D5 excuse too much in an attached run, and it accepts `thinned` from a buffer that is full in bytes. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
+**Not checked on the present code:** any GPU; 512 machines; the slice of 5.9 GB nodes; teams at 1 B; `topology`; 20,000 seeds of the simulator. [The last checks](last-checks.md) says what was run, on which commit, and what failed.
+Followers have no TLA+ model, the simulator streams no shares, and the outside check has one card a node. It reaches 140 of 239 promises, and can fail a sound ensemble for a documented `ring_full`. Its F7 and D5 excuse too much in an attached run, and it accepts `thinned` from a buffer that is full in bytes. The ten single plants of `tests/check/test_planted.py` do not assert that nothing else is reported.
 `test_fair_over_time.py` accepts 0.75 for a burst's share. Two tests were eased as they were written: replays may stray by 0.08 in a small reservoir (b46aaad0), and by 0.05 among eight shapes.
 
 ## Every entry
@@ -85,7 +85,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the e
 | What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md), [unknown-in-reports](unknown-in-reports.md), [stored-runs](stored-runs.md), [retraining](retraining.md) |
 | Watching | [watching](watching.md), [tracing](tracing.md), [planning](planning.md), [diverging](diverging.md), [following](following.md) |
 | Plumbing | [tree](tree.md), [splitting-the-trainer](splitting-the-trainer.md), [long-vectors](long-vectors.md), [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [memory-setting](memory-setting.md), [launcher](launcher.md), [one-lifecycle](one-lifecycle.md), [two-jobs](two-jobs.md), [start-numbers](start-numbers.md), [honest-success](honest-success.md), [slurm](slurm.md), [keeper-machines](keeper-machines.md) |
-| Finding bugs | [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [one-check](one-check.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md) |
+| Finding bugs | [last-checks](last-checks.md), [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [one-check](one-check.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md) |
 | Speed | [measuring-goodput](measuring-goodput.md), [measuring-the-step](measuring-the-step.md), [measuring-the-weather](measuring-the-weather.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [uneven](uneven.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md), [full-size](full-size.md), [cost-of-credit](cost-of-credit.md), [cost-of-fixes](cost-of-fixes.md), [performance-history](performance-history.md) |
 | Many faults at once | [many-faults](many-faults.md) |
 | Slow nodes among crowded links | [crowded-links](crowded-links.md) |

@@ -15,7 +15,7 @@ Everything from [Before the streamed round](#before-the-streamed-round) on was m
 - `goodput` had the first to itself, for windows of 30 s. The order, three times over, was 952add5a, d9f578cf, bafda948 and the peer. The first baseline's 459 MB/s was the machine's first work, on untouched memory, so trust its other two runs. The gain over d9f578cf is 5.6% on `layered.toml`. On `default.toml` it is 2%, and the ranges overlap.
 - In the other two machines, 64 and 96 GB of memory were touched first. `weather` ran as two halves side by side, and `step` alone.
 - `uneven`, `fanout`, `cutting`, `recover` and the second run of two grey faults ran side by side. The cores waited for their host for 8% of their working time then, and for 21% in `straggler`. In `weather` and `step` it was under 0.4%.
-- **A throttled leader costs more than it did:** 0.882 and 0.843, against 0.958 at 58470f84 and 0.922 at 81ecc42a. The commits did not run in turn, and the loss is not traced. A guess is d4823be8, since which a new leader hears every stager before it plans.
+- **A throttled leader costs more than it did:** 0.882 and 0.843, against 0.958 at 58470f84 and 0.922 at 81ecc42a. The commits did not run in turn, and the loss is not traced. We guessed d4823be8, since which a new leader hears every stager before it plans, but [that was wrong](last-checks.md#wrong-guesses).
 - `uneven`'s wait of 13.7 steps first looked like a loss too, beside 2.4. It goes with the window: all six earlier runs of 30 s gave 12.6 to 14.4.
 - There was no time for `topology`, `teams` at 1 B, followers, `control` with kills, or the other cases of `step` and `uneven`.
 
