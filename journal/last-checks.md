@@ -10,18 +10,19 @@ What was run on the code with teams, followers and the new round, and what it fo
 | The adapters' tests | 414a25b2 | 206 of 207. The other asserted a count that load changes, and is now two tests. |
 | Mutants | 414a25b2 | 7 of 142 survived. [Each now has a scenario](mutants.md) that kills it. |
 | The simulator, from seed 175528 of each of five series | 414a25b2 | Two of the first 4,500 failed: 175727, by [a fault of the judge](simulator.md), and 2676396, by [bug 863](bugs/bug-863-restore-waits-for-failed-trainers.md). |
-| The outside check, 20 seeds | bafda948 | [12 passed](outside-checks.md). Two of the others found bugs, and one a fault of the judge. Five look starved of cores, which is not proved. |
+| The outside check, 20 seeds | bafda948 | [12 passed](outside-checks.md). Two of the others found bugs, and one a fault of the judge. Five looked starved of cores, and passed at 5967b1e9 under a quarter of the load. |
 | The 166 scripts of older bugs | 414e4fb0; ee4dc825 | 158 were right, one of them at its second run. 322 and 514 now meet a documented refusal. One script each of 603, 712, 715 and 717 could not tell, twice. 605 and 807 failed twice: see below. |
+| The teams' 200 mixes, against plain PyTorch | ee4dc825 | All passed |
 | The 14 faults met with other programs | Just before ee4dc825 | All right |
 | The tutorial from a wheel and from a git URL, and `make demo`, without root | dbadf44f | Passed |
 | The programs in d9f578cf's documents | fe5e395e and earlier | They run, or fail as CHANGELOG.md says. Not run: Slurm, CUDA, the physics examples, and openPMD through the plugin. |
 
 The script of 605 wants a put between a moment and the first step after it, and puts are 0.1 s apart. A copy that waits for both passes.
-That of 807 wants each ninth of a rank's boxes used within 1.5 times of the others. On crowded cores the deadline dropped nearly all, and the shares were 0.03 to 0.05. So it is not known whether that bug is back.
+That of 807 wants each ninth of a rank's boxes used within 1.5 times of the others. On crowded cores the deadline dropped nearly all, and the shares were 0.03 to 0.05. On freer cores they were 0.08 to 0.11, and it passed.
 
 ## Wrong guesses
 
-- **That the checks could share one machine.** Together they held 32 cores at a load of about 200. Each failure then had to be told from starvation, and five seeds never were.
+- **That the checks could share one machine.** Together they held 32 cores at a load of about 200. Each failure then had to be told from starvation.
 - **That starvation explained the chaos runs too.** Their commits stopped at about version 35 because the history of checkpoints had filled the disks.
 - **That a new leader's wait for all stagers had made a throttled leader cost more.** Alone on 32 cores and in turn, ee4dc825 kept 1.00, 0.97 and 0.96 of its calm pace, and 0.95, 0.89 and 0.98 without the wait.
 

@@ -1575,7 +1575,7 @@ The first ten seeds ran four at a time in one of the kernel's scheduling groups,
 | 9517 | R7, R6, Q2 | The run opened 32 s after the resume, and no `status` showed it by 40 s. R6 was the tester's doing: ending the script that began the seeds orphaned their process group, and the kernel hung up a frozen feeder. That signal may have reached 9505, 9506 and 9514 too. |
 
 Each Q2 was of processes that were still there 2 s after the final kill: followers' own, which run at a low priority, and in 9514 the check's.
-Seeds 9502, 9506, 9513, 9514 and 9517 were not run again, so that they pass on free cores is not shown. After the mends, 9507 and 9511 passed once each, at 6702433a.
+Seeds 9502, 9506, 9513, 9514 and 9517 passed once each at 5967b1e9, at a load of about 50. After the mends, 9507 and 9511 passed once each, at 6702433a.
 
 Seed 9501 then got further, and failed D5 three times over the `ring_full` of what members leave with a feeder in an outage. The guide documents that drop, and the judge did not know it. Each was in a true outage, or as the run began.
 

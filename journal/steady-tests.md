@@ -109,3 +109,8 @@ Nearly always the thread gave up first. With the outer wait at 0, all five tests
 ## Ranks ended before their new feeder had started
 
 The test of windows from three languages kills the feeder, and wants every put in the ledger. On busy cores two ranks closed before the next feeder ran, so their last puts were an open range, as promised. Now the ranks wait between their passes until the leader has the new feeder.
+
+## A gradient that was not finite met the close
+
+Seed 3 of the outside check once failed G4: such a gradient was called `missed`, and not `refused`. It was stepped 0.1 s after the run began to close, so its trainer got no slot, and never looked at it. It is in no version, which is all that G4 promises.
+The judge now excuses that only for a gradient on the last version of a closed run, once that version was committed.
