@@ -112,5 +112,5 @@ The test of windows from three languages kills the feeder, and wants every put i
 
 ## A gradient that was not finite met the close
 
-Seed 3 of the outside check once failed G4: such a gradient was called `missed`, and not `refused`. It was stepped 0.1 s after the run began to close, so its trainer got no slot, and never looked at it. It is in no version, which is all that G4 promises.
-The judge now excuses that only for a gradient on the last version of a closed run, once that version was committed.
+Seed 3 of the outside check once failed G4: such a gradient was called `missed`, and not `refused`. It was stepped 0.1 s after the run began to close, and its trainer probably withdrew it before looking at it. It is in no version, which is all that G4 promises.
+The judge now excuses that only for a gradient on the last version of a closed run, once that version was committed and no later `status` showed the run open.

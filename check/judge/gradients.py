@@ -103,8 +103,10 @@ def _fate(ev: Evidence, g: Event) -> None:
         # So is one that is overtaken by the update for which an interrupted step was waiting.
         cut_off = (x for x in ev.gradients.values() if x["by"] == g["by"] and x["c"] not in ev.outcomes)
         overtaken = outcome["holds"] > g["base"] and any(x["base"] == g["base"] for x in cut_off)
-        # And one on the last version of a run that was closing, as its trainer is given no slot.
-        is_too_late = ev.final.get("closed") and g["saved"] == g["base"] == max(ev.listed, default=None)
+        # And one on the last version of a run that was closing.
+        is_last = ev.final.get("closed") and g["saved"] == g["base"] == max(ev.listed, default=None)
+        seen_open = (e for e in ev.events["status"] if e.get("phase") in ("running", "draining"))
+        is_too_late = is_last and status == "missed" and all(e["asked"] < outcome["t"] for e in seen_open)
         ev.check(
             "G4",
             overtaken or is_too_late or g["saved"] > g["base"],
