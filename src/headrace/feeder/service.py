@@ -270,6 +270,8 @@ class FeederService:
         except OtherVersion as ring:  # its rank is told at its next call, and has put for nothing until then
             self.outlets.report_start(Started(ring.rank, 0))
             raise
+        if reader.last_feeder == self.feeder.id:  # its data is emptied once the rank is taken for gone
+            raise ValueError("its rank has hung up once already")
         return self.outlets.attach(reader, partial(self._empty, memory, reader))
 
     def _empty(self, memory: mmap.mmap, reader: RingReader, done: int = 0) -> None:

@@ -14,6 +14,7 @@ import time
 import weakref
 from collections.abc import Callable
 
+from headrace.core.handlers import raise_if_a_handlers
 from headrace.transport.machine import address_space_left
 
 ERRAND_S, AT_EXIT_S = 0.04, 10.0
@@ -35,7 +36,8 @@ def start_thread(start: Callable[[], object]) -> bool:
     try:
         _signal.pthread_sigmask(_signal.SIG_BLOCK, ALL_SIGNALS)
         start()
-    except RuntimeError:  # no thread can be started at exit, or beyond the system's limit
+    except RuntimeError as error:  # no thread can be started at exit, or beyond the system's limit
+        raise_if_a_handlers(error)
         return False
     finally:
         _signal.pthread_sigmask(_signal.SIG_SETMASK, before)

@@ -15,6 +15,7 @@ import numpy as np
 
 from headrace.core import columns
 from headrace.core.columns import LENGTH, Array, Bytes, Indices, Ragged, as_raw, encode_schema
+from headrace.core.handlers import raise_if_a_handlers
 from headrace.core.samples import MAX_COUNT
 
 CHUNK_BYTES = 4 << 20
@@ -243,7 +244,8 @@ def schema_of(*fields: tuple[str, np.dtype[Any], tuple[int, ...] | None, bool]) 
     for name, dtype, _, _ in fields:
         try:
             _ = dtype.descr
-        except ValueError:
+        except ValueError as error:
+            raise_if_a_handlers(error)
             raise ValueError(
                 f"Give `{name}` a dtype whose members are in order and do not overlap, "
                 "as `numpy.lib.recfunctions.repack_fields` makes."
@@ -380,7 +382,8 @@ def is_list(value: Any) -> bool:
         return False
     try:
         memoryview(value).release()
-    except (TypeError, ValueError, BufferError):
+    except (TypeError, ValueError, BufferError) as error:
+        raise_if_a_handlers(error)
         return True
     return False
 
@@ -407,6 +410,7 @@ def as_array(name: str, value: Any, least_axes: int = 1) -> Array:
             "training needs it: what lies under a mask would arrive as data."
         ) from None
     except (TypeError, ValueError, RuntimeError) as error:
+        raise_if_a_handlers(error)
         raise TypeError(f"Give `{name}` as a NumPy array or a tensor on the CPU ({error}).") from None
     if array.dtype.hasobject:
         raise TypeError(f"Give `{name}` a dtype that holds no Python objects, not {array.dtype}.")

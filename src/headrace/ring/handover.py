@@ -30,6 +30,7 @@ from collections.abc import Callable, Iterator
 from functools import lru_cache, partial
 from pathlib import Path
 
+from headrace.core.handlers import raise_if_a_handlers, tolerating
 from headrace.core.run import Run, node_name
 from headrace.ring.layout import MAGIC, OPENING, OTHER_SETTINGS, REFUSED
 from headrace.transport.local import same_user
@@ -56,8 +57,9 @@ def create_ring_file(least_bytes: int, most_bytes: int) -> tuple[int, mmap.mmap]
             os.ftruncate(fd, size)
             fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
             return fd, _map_undumped(fd)
-        except OSError:  # a limit on address space or on file size
+        except OSError as error:  # a limit on address space or on file size
             os.close(fd)
+            raise_if_a_handlers(error)
             size //= 2
             if size < least_bytes:
                 raise
@@ -78,14 +80,19 @@ class Sign:
 
 
 class Doorbell:
-    """The rank's end of the socket, which offers the ring and wakes the feeder. Nothing raises."""
+    """The rank's end of the socket, which offers the ring and wakes the feeder.
+
+    A feeder takes a rank that hangs up for dead, and empties its ring. So once a feeder may have the ring,
+    the rank hangs up only to close, or when that feeder has gone. Nothing raises but a signal's handler.
+    """
 
     def __init__(self, run: Run, node: str | None, ring_fd: int) -> None:
         self._address = socket_address(run, node)
         self._spare_address = lru_cache(1)(partial(run.spare_address, "feeder", node_name(node)))
         self._token = _token(run, os.fstat(ring_fd))
         self._file = os.fdopen(ring_fd, "rb", buffering=0)
-        self._socket: socket.socket | None = None
+        self._socket: socket.socket | None = None  # connected to a feeder
+        self._has_offered = False  # on that socket, for sure
         self._sign: Sign | None = None
         self.sign = ""  # its text, as `list_signs` gives it
 
@@ -107,7 +114,6 @@ class Doorbell:
         if self._send_byte():
             return True
         with watched():
-            self._hang_up()
             return not self._file.closed and self._offer()
 
     def is_answered(self, give_up_at: float) -> bool:
@@ -125,15 +131,15 @@ class Doorbell:
         return self._send_byte()  # a feeder's death empties the socket too
 
     def _send_byte(self) -> bool:
-        if self._socket is None:
+        if self._socket is None or not self._has_offered:
             return False
         try:
             self._socket.send(b"\0", socket.MSG_NOSIGNAL)
-        except BlockingIOError:
-            pass  # it is paused, and has been rung enough
-        except OSError:
-            return False
-        return True
+        except OSError as error:
+            raise_if_a_handlers(error)
+            if isinstance(error, ConnectionError):
+                self._hang_up()
+        return self._has_offered  # a feeder that is paused, or missed the byte, looks at its next tick
 
     def close(self) -> None:
         if self._sign is not None:
@@ -143,29 +149,41 @@ class Doorbell:
 
     def _offer(self) -> bool:
         if self._sign is None:  # first, so that a feeder that starts just now gets one or the other
-            with contextlib.suppress(OSError):  # then a late feeder waits for the next offer
+            with tolerating(OSError):  # then a late feeder waits for the next offer
                 self._sign = Sign(self._address, self._file.fileno(), self._token)
                 self.sign = self._sign.text
         rights = (socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [self._file.fileno()]))
-        with contextlib.suppress(OSError):
-            for address in self._address, "\0" + self._spare_address(int(time.time()))[1:]:
-                if self._socket is None:
-                    self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
-                    self._socket.setblocking(False)
-                    self._socket.shutdown(socket.SHUT_RD)
-                if self._socket.connect_ex(address):
-                    continue
-                if same_user(self._socket):
-                    self._socket.sendmsg([self._token], [rights], socket.MSG_NOSIGNAL)
-                    return True
-                self._hang_up()
+        with tolerating(OSError):
+            # An offer that was interrupted is made again on its socket. A feeder takes a second for ringing.
+            self._socket = self._socket or self._connect()
+            if self._socket:
+                self._socket.sendmsg([self._token], [rights], socket.MSG_NOSIGNAL)
+                self._has_offered = True
+                return True
         self._hang_up()  # no feeder yet: the next call offers again
         return False
 
+    def _connect(self) -> socket.socket | None:
+        with contextlib.ExitStack() as held:
+            peer = None
+            for address in self._address, "\0" + self._spare_address(int(time.time()))[1:]:
+                if peer is None:
+                    peer = held.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_STREAM))
+                    peer.setblocking(False)
+                    peer.shutdown(socket.SHUT_RD)
+                if peer.connect_ex(address):
+                    continue
+                if same_user(peer):
+                    held.pop_all()
+                    return peer
+                held.close()
+                peer = None
+        return None
+
     def _hang_up(self) -> None:
-        if self._socket is not None:
-            self._socket.close()
-            self._socket = None
+        peer, self._has_offered, self._socket = self._socket, False, None
+        if peer is not None:
+            peer.close()
 
 
 def receive_ring(run: Run, peer: socket.socket) -> tuple[int, mmap.mmap]:
@@ -227,7 +245,7 @@ def signed_ring_bytes(run: Run, sign: str) -> int | None:
     """The memory that a rank's ring takes. None if the sign is forged, or /proc hides the rank."""
     pid, ring_fd, pipe_fd, proof = sign.split("-")
     path = Path("/proc", pid, "fd", ring_fd)
-    with contextlib.suppress(OSError):
+    with tolerating(OSError):
         if os.readlink(path).startswith("/memfd:"):  # to look at any other file might block
             file = path.stat()
             if hmac.compare_digest(proof, _proof(_token(run, file), f"{pid}-{ring_fd}-{pipe_fd}")):
@@ -265,7 +283,7 @@ def _map(ring_fd: int) -> tuple[int, mmap.mmap]:
 def _map_undumped(ring_fd: int) -> mmap.mmap:
     with _aligned_gap(os.fstat(ring_fd).st_size):
         memory = mmap.mmap(ring_fd, 0)
-    with contextlib.suppress(OSError):  # a sandbox that refuses the advice must not stop the simulation
+    with tolerating(OSError):  # a sandbox that refuses the advice must not stop the simulation
         memory.madvise(mmap.MADV_DONTDUMP)  # a core dump would put samples on a disk
     return memory
 

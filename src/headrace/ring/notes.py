@@ -12,9 +12,9 @@ import math
 import os
 import re
 from collections.abc import Iterator
-from contextlib import suppress
 from pathlib import Path
 
+from headrace.core.handlers import tolerating
 from headrace.core.records import Started
 from headrace.core.run import Run
 
@@ -29,7 +29,7 @@ def leave_note(run: Run, node: str | None, rank: int, incarnation: int) -> None:
 def append_line(path: Path, line: bytes) -> None:
     """No failure here may stop a simulation."""
     flags = os.O_WRONLY | os.O_APPEND | os.O_CREAT | os.O_NONBLOCK
-    with suppress(OSError):
+    with tolerating(OSError):
         path.parent.mkdir(0o700, exist_ok=True)
         with io.FileIO(os.open(path, flags, 0o600), "a") as file:  # `open` is gone as the interpreter ends
             if os.fstat(file.fileno()).st_size < MOST_BYTES:

@@ -75,6 +75,11 @@ class RingReader:
         self._inherited: deque[Place] = deque()
         self.damaged = False  # some entry could not be read, so the rank's records are incomplete
 
+    @property
+    def last_feeder(self) -> int:
+        """The one that has taken it over, or 0."""
+        return self._own[ring.FEEDER]
+
     def take_over(self, feeder: int) -> int:
         """Record this feeder as the ring's reader, and return the previous one or 0.
 

@@ -13,6 +13,8 @@ import resource
 from collections.abc import Iterator
 from pathlib import Path
 
+from headrace.core.handlers import raise_if_a_handlers, tolerating
+
 RAM_BYTES = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
 NODES_VARIABLE, RANKS_VARIABLE = "HEADRACE_LOCAL_NODES", "HEADRACE_LOCAL_RANKS"
 MEETING_VARIABLE = "HEADRACE_TEAM_MEETING"  # the file at which a team starts its process group
@@ -46,7 +48,7 @@ def address_space_left() -> int | None:
     limit, used = resource.getrlimit(resource.RLIMIT_AS)[0], 0
     if limit == resource.RLIM_INFINITY:
         return None
-    with contextlib.suppress(OSError):
+    with tolerating(OSError):
         used = int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
     return max(0, limit - used)
 
@@ -81,14 +83,15 @@ def _cgroup_limits(root: Path) -> Iterator[tuple[Path, int]]:
     """The memory limits of this process's cgroup and of those above it, under either version of cgroups."""
     try:
         lines = (root / "proc/self/cgroup").read_text(errors="replace").splitlines()
-    except OSError:
+    except OSError as error:
+        raise_if_a_handlers(error)
         return
     for line in lines:
         controllers, _, path = line.partition(":")[2].partition(":")
         if controllers in ("", "memory"):
             name, own = "memory.limit_in_bytes" if controllers else "memory.max", Path(path.lstrip("/"))
             for group in (own, *own.parents):
-                with contextlib.suppress(OSError, ValueError):  # a container sees only its own; "max" is none
+                with tolerating(OSError, ValueError):  # a container sees only its own; "max" is none
                     yield group, int((root / "sys/fs/cgroup" / controllers / group / name).read_text())
 
 
