@@ -508,7 +508,8 @@ headrace_declaration Intake::declaration(const Kind &kind) const {
     std::copy(tile.begin(), tile.end(), declared.tile);
     std::copy(kind.halo.begin(), kind.halo.end(), declared.halo);
     std::copy(kind.ghosts.begin(), kind.ghosts.end(), declared.ghosts);
-    std::copy(kind.periodic.begin(), kind.periodic.end(), declared.periodic);
+    for (size_t axis = 0; axis < kind.periodic.size(); axis++) // see check_seams
+        declared.periodic[axis] = kind.periodic[axis] ? HEADRACE_WHOLE : 0;
     declared.axes = kind.axes.empty() ? nullptr : kind.axes.data();
     declared.edge = kind.repeats_edge ? HEADRACE_REPEAT : 0;
     declared.bunch = kind.bunch;

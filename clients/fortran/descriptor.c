@@ -9,6 +9,7 @@
 #include <headrace.h>
 #include <stddef.h>
 #include <stdlib.h>
+#include <string.h>
 #include BINDING_HEADER
 
 /* As in fields.f90. */
@@ -94,6 +95,10 @@ int headrace_describe(const CFI_cdesc_t *array, int components, headrace_field *
     }
     /* `a(*)` has this extent, and in gfortran so has `x(2:0)`. */
     return axes && array->dim[axes - 1].extent == -1 ? EMPTY_OR_UNBOUNDED : NONE;
+}
+
+bool headrace_is_complex_array(const headrace_field *field) {
+    return field->ndim && (!strcmp(field->dtype, HEADRACE_COMPLEX64) || !strcmp(field->dtype, HEADRACE_COMPLEX128));
 }
 
 /* Returns how many numbers there are, or 0 unless they are a list of up to HEADRACE_MAX_AXES integers. */

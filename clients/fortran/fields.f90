@@ -5,19 +5,22 @@ module headrace_fields
     use headrace_binding, only: c_field, max_axes
     implicit none
     private
-    public :: field_list, add_field, add_offsets, read_origin, mistake_in, is_in_doubt
+    public :: field_list, add_field, add_offsets, check_complex, check_unmoved, read_origin, mistake_in, is_in_doubt
 
     integer, parameter :: max_fields = 32, max_name = 255
     integer, parameter :: empty_or_unbounded = -1, none = 0, no_array = 1, bad_components = 3, no_last_bound = 4
-    integer, parameter :: bad_offsets = 6, bad_origin = 7
-    character(*), parameter :: fixes(none:bad_origin) = [character(120) :: "", &
+    integer, parameter :: bad_offsets = 6, bad_origin = 7, unsure_complex = 8, moved_axes = 9
+    character(*), parameter :: fixes(none:moved_axes) = [character(180) :: "", &
         "Follow each name with an array that is allocated or associated, and give the kind as `kind=`.", &
         "Give an array of real or complex of kind 4 or 8, or of integers; or one such number, or one logical.", &
         "Give `component_axes` an entry for each field: 0 or more, and fewer than its array has axes.", &
         "Give an assumed-size array its last bound, as `a(:, :m)`. If it is empty, allocate it as `1:0` or skip the put.", &
         "Put a component's pointer or a `transpose` in parentheses, as `(x(2:))`: gfortran may pass a wrong address.", &
         "Give `offsets` one more entry than samples for each set, and `ragged` for each field its set, or 0 for none.", &
-        "Give `origin` as a list of integers of 4 or 8 bytes, one for each axis that is cut."]
+        "Give `origin` as a list of integers of 4 or 8 bytes, one for each axis that is cut.", &
+        "Say how many of the put's arrays are complex, as `complex_arrays=1`, and write `real(state%psi)` for " &
+        //"`state%psi%re`: gfortran passes that as all of `state%psi`.", &
+        "Give `axes` in `declare` or `component_axes` in `put`, and not both: each says which axes are the mesh's."]
 
     !> It points into itself, so it must have the TARGET attribute.
     type :: field_list
@@ -41,6 +44,11 @@ module headrace_fields
             import :: c_int, c_int64_t, max_axes
             type(*), intent(in) :: numbers(..)
             integer(c_int64_t), intent(out) :: reversed(max_axes)
+        end function
+
+        logical(c_bool) function is_complex_array(field) bind(c, name="headrace_is_complex_array")
+            import :: c_bool, c_field
+            type(c_field), intent(in) :: field
         end function
 
         !> Without BIND(C), so that it gets gfortran's own descriptor.
@@ -102,6 +110,33 @@ contains
             list%fields(at)%offsets = c_loc(offsets(1 + (sets(at) - 1)*each))
             list%fields(at)%samples = each - 1
         end do
+    end subroutine
+
+    !> Nothing that gfortran passes tells a component's real part from the component. So the put must say.
+    subroutine check_complex(list, complex_arrays)
+        type(field_list), intent(inout) :: list
+        integer, intent(in), optional :: complex_arrays
+        integer :: at, found
+        if (list%mistake /= none) return
+        found = 0
+        do at = 1, list%count
+            if (is_complex_array(list%fields(at))) found = found + 1
+        end do
+        if (present(complex_arrays)) then
+            if (found /= complex_arrays) list%mistake = unsure_complex
+#ifdef FOR_GFORTRAN
+        else if (found > 0) then
+            list%mistake = unsure_complex
+#endif
+        end if
+    end subroutine
+
+    !> Components are moved behind the other axes, so a declaration's `axes` would then name the wrong ones.
+    subroutine check_unmoved(list, component_axes, has_axes)
+        type(field_list), intent(inout) :: list
+        integer, intent(in) :: component_axes(:)
+        logical, intent(in) :: has_axes
+        if (list%mistake == none .and. has_axes .and. any(component_axes /= 0)) list%mistake = moved_axes
     end subroutine
 
     !> In the C library's order of axes. A mistake is noted in `list`.

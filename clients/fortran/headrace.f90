@@ -19,6 +19,7 @@ module headrace
         type(c_ptr) :: handle = c_null_ptr
         logical :: has_given_up = .false.  ! a call without `stat` has failed
         logical :: has_doubt = .false.  ! such a put was refused, though its array may only have been empty
+        character(:), allocatable :: kinds_with_axes  ! each between two NULs of its own
     contains
         procedure :: open => open_producer, close => close_producer, member => member_of
         procedure :: reserve, staged, free
@@ -41,12 +42,22 @@ contains
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
         integer(c_int64_t) :: number, its_member
+        integer(c_int) :: ignored
         number = any_rank
         its_member = any_member
         if (present(member)) its_member = wide(member)
         if (present(rank)) number = wide(rank)
+        if (c_associated(self%handle)) call forget_rank(self)
         call report(self, c_open(abi, self%handle, c_text(run, ""), its_member, number, c_text(node, "")), stat, errmsg)
-        if (self%has_given_up) call self%close(abort=.true.)  ! it failed before there was a rank to abort
+        if (self%has_given_up) ignored = c_close(self%handle, aborted)  ! it failed before there was a rank to abort
+    end subroutine
+
+    !> One variable may serve one rank after another, as in an ensemble's driver.
+    subroutine forget_rank(self)
+        class(headrace_producer), intent(inout) :: self
+        self%has_given_up = .false.
+        self%has_doubt = .false.
+        if (allocated(self%kinds_with_axes)) deallocate (self%kinds_with_axes)
     end subroutine
 
     !> Counted from 0, and 0 unless the run is an ensemble.
@@ -64,44 +75,44 @@ contains
     end subroutine
 
     subroutine declare_at_int32(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, &
-                                attributes, stat, errmsg, axes, targets, edge)
+                                attributes, stat, errmsg, axes, targets, edge, whole)
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
         integer(c_int32_t), intent(in), optional :: origin(:)
-        logical, intent(in), optional :: periodic(:)
+        logical, intent(in), optional :: periodic(:), whole
         character(*), intent(in), optional :: match, attributes, edge
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
         integer(c_int64_t), allocatable :: widened(:)  ! absent, unless it is allocated
         if (present(origin)) widened = origin
         call declare(self, kind, tile, halo, ghosts, periodic, widened, bunch, target_after, match, attributes, &
-                     stat, errmsg, axes, targets, edge)
+                     stat, errmsg, axes, targets, edge, whole)
     end subroutine
 
     subroutine declare_at_int64(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, &
-                                attributes, stat, errmsg, axes, targets, edge)
+                                attributes, stat, errmsg, axes, targets, edge, whole)
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
         integer(c_int64_t), intent(in) :: origin(:)
-        logical, intent(in), optional :: periodic(:)
+        logical, intent(in), optional :: periodic(:), whole
         character(*), intent(in), optional :: match, attributes, edge
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
         call declare(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, attributes, &
-                     stat, errmsg, axes, targets, edge)
+                     stat, errmsg, axes, targets, edge, whole)
     end subroutine
 
     !> Lists are in the order of the array's own axes. `halo`, `ghosts` and `periodic` may have one entry for all.
     !> `axes` are those that the tile's sizes are for, counted from 1, or from -1 for the last.
     subroutine declare(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, attributes, &
-                       stat, errmsg, axes, targets, edge)
+                       stat, errmsg, axes, targets, edge, whole)
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
         integer(c_int64_t), intent(in), optional :: origin(:)
-        logical, intent(in), optional :: periodic(:)
+        logical, intent(in), optional :: periodic(:), whole
         character(*), intent(in), optional :: match, attributes, edge
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
@@ -109,6 +120,7 @@ contains
         character(:, c_char), allocatable, target :: json, ids
         integer(c_int64_t), target :: along(max_axes)
         integer :: cut
+        integer(c_int) :: status
         logical :: fits
         cut = 1
         if (present(tile)) cut = size(tile)
@@ -118,6 +130,9 @@ contains
         if (present(halo)) call reverse(int(halo, c_int64_t), declared%halo)
         if (present(ghosts)) call reverse(int(ghosts, c_int64_t), declared%ghosts)
         if (present(periodic)) call reverse(merge(1_c_int64_t, 0_c_int64_t, periodic), declared%periodic)
+        if (present(whole)) then
+            if (whole) declared%periodic = whole_axis*declared%periodic
+        end if
         if (present(origin)) then
             fits = fits .and. size(origin) == cut
             call reverse(origin, declared%origin)
@@ -139,8 +154,11 @@ contains
             json = c_text(attributes, "")
             declared%attributes = c_loc(json)
         end if
+        if (.not. fits) declared%mesh_axes = -1  ! the library must refuse it too, so as to refuse the kind's puts
+        status = c_declare(self%handle, c_text(kind, ""), declared)
+        if (status == HEADRACE_OK) call note_axes(self, kind, present(axes))
         if (fits) then
-            call report(self, c_declare(self%handle, c_text(kind, ""), declared), stat, errmsg)
+            call report(self, status, stat, errmsg)
         else
             call fail(self, HEADRACE_BAD_ARGUMENT, "Give `tile` 1 to 8 axes, `origin` and `axes` as many, and `halo`, " &
                       //"`ghosts` and `periodic` one value or as many.", stat, errmsg)
@@ -154,6 +172,28 @@ contains
         end subroutine
     end subroutine
 
+    subroutine note_axes(self, kind, are_given)
+        class(headrace_producer), intent(inout) :: self
+        character(*), intent(in) :: kind
+        logical, intent(in) :: are_given
+        integer :: at
+        if (are_given .eqv. has_axes(self, kind)) return
+        if (.not. allocated(self%kinds_with_axes)) self%kinds_with_axes = ""
+        at = index(self%kinds_with_axes, c_null_char//c_text(kind, ""))
+        if (are_given) then
+            self%kinds_with_axes = self%kinds_with_axes//c_null_char//c_text(kind, "")
+        else
+            self%kinds_with_axes = self%kinds_with_axes(:at - 1)//self%kinds_with_axes(at + len_trim(kind) + 2:)
+        end if
+    end subroutine
+
+    logical function has_axes(self, kind)
+        class(headrace_producer), intent(in) :: self
+        character(*), intent(in), optional :: kind
+        has_axes = allocated(self%kinds_with_axes)
+        if (has_axes) has_axes = index(self%kinds_with_axes, c_null_char//c_text(kind, "default")) > 0
+    end function
+
     !> Each field is a name and then its array, or a single number. The arrays may be reused once this returns.
     !>
     !> `origin`, of integers of 4 or 8 bytes, places this put alone, as one of several boxes.
@@ -161,6 +201,7 @@ contains
     !> With `offsets`, sample i of an array is `array(..., offsets(i) + 1 : offsets(i + 1))`. If the fields differ in
     !> that, `offsets` has several sets end to end, and `ragged` has the number of each field's, or 0 for none.
     !> `empty` says that an array which looks empty is so. gfortran passes an empty `particles%x` just as it does `a(0:*)`.
+    !> `complex_arrays` says how many arrays are complex. gfortran passes `state%psi%re` just as it does `state%psi`.
     subroutine put_fields(self, step, name1, array1, name2, array2, name3, array3, name4, array4, name5, array5, &
                           name6, array6, name7, array7, name8, array8, name9, array9, name10, array10, &
                           name11, array11, name12, array12, name13, array13, name14, array14, name15, array15, &
@@ -168,7 +209,7 @@ contains
                           name21, array21, name22, array22, name23, array23, name24, array24, name25, array25, &
                           name26, array26, name27, array27, name28, array28, name29, array29, name30, array30, &
                           name31, array31, name32, array32, kind, origin, component_axes, offsets, ragged, &
-                          receipt, stat, errmsg, empty)
+                          receipt, stat, errmsg, empty, complex_arrays)
         class(headrace_producer), intent(inout) :: self
         class(*), intent(in) :: step
         character(*), intent(in), optional :: name1, name2, name3, name4, name5, name6, name7, name8, name9, name10, &
@@ -180,7 +221,7 @@ contains
             array30, array31, array32
         character(*), intent(in), optional :: kind
         type(*), intent(in), optional, target :: origin(..)
-        integer, intent(in), optional :: component_axes(:), ragged(:)
+        integer, intent(in), optional :: component_axes(:), ragged(:), complex_arrays
         integer(c_int64_t), intent(in), optional, contiguous, target :: offsets(:)
         type(headrace_receipt), intent(out), optional :: receipt
         integer, intent(out), optional :: stat
@@ -235,6 +276,8 @@ contains
         call add_field(list, name31, array31, component_axes)
         call add_field(list, name32, array32, component_axes)
         call add_offsets(list, offsets, ragged)
+        call check_complex(list, complex_arrays)
+        if (present(component_axes)) call check_unmoved(list, component_axes, has_axes(self, kind))
         origin_axes = 0
         named = c_null_ptr
         placed = c_null_ptr
@@ -282,6 +325,7 @@ contains
         if (present(abort)) how = merge(aborted, finished, abort)
         if (self%has_doubt) how = aborted
         call report(self, c_close(self%handle, how), stat, errmsg)
+        if (.not. c_associated(self%handle)) call forget_rank(self)  ! its `open` failed
     end subroutine
 
     !> Optional, and without a deadline: gives the ring's address space back.
@@ -289,6 +333,7 @@ contains
         class(headrace_producer), intent(inout) :: self
         call c_free(self%handle)
         self%handle = c_null_ptr
+        call forget_rank(self)
     end subroutine
 
     !> An integer of any kind. Anything else becomes a number that every call refuses.

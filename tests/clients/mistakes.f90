@@ -7,6 +7,10 @@ program mistakes
     type :: particle
         real :: x = 0, v = 0
     end type
+    type :: wave
+        complex :: psi(6) = (1, 2)
+    end type
+    type(wave) :: state
     type(headrace_producer) :: out
     type(headrace_receipt) :: receipt
     type(particle) :: dust(6)
@@ -48,6 +52,23 @@ program mistakes
     call out%declare("mesh", tile=[2, 2], halo=[1], edge="repeat")
     call out%put(0, "phi", phi, kind="mesh", origin=[0.0, 1.0], stat=stat, errmsg=message)
     call expect("Give `origin`")
+    call out%declare("short", tile=[2, 2], origin=[0, 0, 0], stat=stat, errmsg=message)
+    call expect("`origin` and `axes` as many")
+    call out%put(0, "phi", phi, kind="short", stat=stat, errmsg=message)
+    call expect("Correct the declaration")
+    call out%declare("part", tile=[2, 2], halo=[1], periodic=[.true.], origin=[0, 6], stat=stat, errmsg=message)
+    call expect("split among ranks")
+    call out%declare("lines", tile=[2], axes=[1])
+    call out%declare("line", tile=[2], axes=[1])
+    call out%declare("line", tile=[8])
+    call out%put(0, "phi", phi, kind="lines", component_axes=[1], stat=stat, errmsg=message)
+    call expect("and not both")
+    call out%put(0, "phi", phi, kind="line", component_axes=[1], stat=stat, errmsg=message)
+    call expect("as large as its tile")
+    call out%put(0, "re", state%psi%re, kind="wave", stat=stat, errmsg=message)
+    call expect("`real(state%psi)`")
+    call out%put(0, "psi", state%psi, "re", state%psi(:)%re, kind="wave", complex_arrays=1, stat=stat, errmsg=message)
+    call expect("`real(state%psi)`")
 
     call out%put(0, "phi", phi, kind="default", receipt=receipt)
     do while (.not. out%staged(receipt))

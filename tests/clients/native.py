@@ -14,7 +14,7 @@ import numpy as np
 
 from headrace import HeadraceError, Ragged
 
-ABI, BAD_ARGUMENT, FINISHED, ABORTED = 5, 1, 1, 2
+ABI, BAD_ARGUMENT, FINISHED, ABORTED, WHOLE = 5, 1, 1, 2, 2
 REASONS = ("deadline", "ring_full", "run_ended", "keep_rate")
 Axes = c.c_int64 * 8
 
@@ -92,7 +92,7 @@ class NativeProducer:
 
     def declare(
         self, kind, *, tile=(), origin=None, bunch=None, target_after=None, match=None, attributes=None,
-        axes=None, targets=None, edge=None, **per_axis,
+        axes=None, targets=None, edge=None, whole=False, **per_axis,
     ):  # fmt: skip
         declared = Declaration(len(tile), Axes(*tile), bunch=bunch or 0, target_after=target_after or 0)
         declared.match = None if match is None else match.encode()
@@ -102,6 +102,8 @@ class NativeProducer:
         declared.origin = Axes(*np.atleast_1d(origin or 0))
         for name, value in per_axis.items():
             setattr(declared, name, Axes(*map(int, value if np.ndim(value) else [value] * (len(tile) or 1))))
+        if whole:
+            declared.periodic = Axes(*(WHOLE * flag for flag in declared.periodic))
         if attributes is not None:
             declared.attributes = (
                 attributes if isinstance(attributes, bytes) else json.dumps(attributes).encode()

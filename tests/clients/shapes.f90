@@ -53,14 +53,16 @@ program shapes
 
     call out%put(0, "x", tiles, "section", tiles(4:1:-2, 2:, :), receipt=receipt)
     if (receipt%kept /= 5 .or. sum(headrace_index(receipt, [1, 2, 3, 4, 5, 6])) /= 15) error stop "receipt"
-    call out%put(0_int64, "i1", i1, "i2", i2, "c4", c4, "c8", c8, "x", dust%x, "id   ", dust%id, kind="types")
-    call out%put(0, "psi", cells%psi, kind="cells")
+    call out%put(0_int64, "i1", i1, "i2", i2, "c4", c4, "c8", c8, "x", dust%x, "id   ", dust%id, kind="types", &
+                 complex_arrays=2)
+    call out%put(0, "psi", cells%psi, kind="cells", complex_arrays=1)
     call out%put(0, "x", i4, "end", ends(1:), kind="ragged", offsets=ends, ragged=[1, 0])
     call out%put(0, "x", i4, "t", 0.5, "y", i1, kind="sets", offsets=[ends(::3), 1_int64, 4_int64], ragged=[1, 0, 2])
     call out%put(0, "x", i4, "t", 0.5, kind="gaps", offsets=ends(::3))
     call out%put(0, "x", none, kind="empty", stat=stat)
     call expect(HEADRACE_OK)
     call out%declare("mesh", tile=[4, 2], halo=[1], ghosts=[1, 0], periodic=[.false., .true.], origin=[100, 7], &
+                     whole=.true., &
                      attributes='{"phi": {"unitSI": 1.5}}')
     call out%put(0, "phi", phi, "u", u, "v", v, kind="mesh", component_axes=[0, 1, 0])
     call out%declare("particles", bunch=3, origin=[2_int64**40])

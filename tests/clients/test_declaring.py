@@ -123,14 +123,3 @@ def test_a_paired_step_is_copied_only_if_it_is_kept_or_awaited(world):
         out.put(step, kind="k", x=np.ones((8, 8)))
         copied.append(reader.next()[1].first_chunk >= 0)
     assert copied == [False, True, False, True, False, False]
-
-
-def test_a_mesh_whose_declaration_failed_does_not_go_in_as_rows(world):
-    """A C program may not look at a call's status."""
-    out = world.producer()
-    with pytest.raises(ValueError, match="`halo`"):
-        out.declare("k", tile=(2, 2), halo=1)
-    with pytest.raises(ValueError, match="Correct the declaration of the kind 'k'"):
-        out.put(0, "k", u=np.ones((4, 6)))
-    out.declare("k", tile=(2, 2))
-    assert out.put(0, "k", u=np.ones((4, 6))).offered == 6

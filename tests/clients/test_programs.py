@@ -319,3 +319,15 @@ def test_a_put_of_an_assumed_size_array_does_not_compile(tmp_path, clients, boun
     command = ["gfortran", "-fsyntax-only", source, *clients.flags("headrace-fortran")]
     done = subprocess.run(command, capture_output=True, text=True, env=os.environ | {"LC_ALL": "C"})
     assert done.returncode and "upper bound in the last dimension must appear" in done.stderr
+
+
+@pytest.mark.parametrize("arguments", [[], ["free"]])
+def test_a_fortran_ranks_failure_does_not_pass_to_the_next_in_its_variable(world, clients, arguments):
+    need("gfortran", "pkg-config")
+    program = world.directory / "driver"
+    run("gfortran", HERE / "driver.f90", "-o", program, *clients.flags("headrace-fortran"))
+    printed = finish(world, program, *arguments, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node")
+    assert len(printed.splitlines()) == 3
+    world.until(lambda: len({row.rank for row in world.keeper.of(RankClosed)}) == 6)
+    assert {row.rank for row in world.keeper.of(RankClosed) if row.how == "finished"} == {0, 2, 4, 6}
+    world.until(lambda: world.keeper.counts["staged"] == 4 * 4)

@@ -16,6 +16,7 @@ def declarations(rank):
             "tile": (4, 8, 4),
             "halo": 2,
             "periodic": (False, True, True),
+            "whole": True,
             "origin": (10 * rank, 0, -5),
         }
         | {"origin": (10 * rank, 0, -5), "ghosts": (2, 0, 0), "attributes": UNITS},

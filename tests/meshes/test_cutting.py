@@ -40,7 +40,7 @@ def meshes(draw):
 
     tile, ghosts = each(st.integers(1, 4)), each(st.sampled_from([0, 0, 1, 2]))
     how = {"tile": tile, "ghosts": ghosts, "halo": each(st.integers(0, 6 - axes)), "edge": "repeat"}
-    how |= {"periodic": each(st.booleans()), "origin": each(st.integers(-50, 50))}
+    how |= {"periodic": each(st.booleans()), "origin": each(st.integers(-50, 50)), "whole": True}
     sizes = [t + 2 * g + draw(st.integers(0, 10 - 2 * axes)) for t, g in zip(tile, ghosts, strict=True)]
     fields = {name: draw(arrays(sizes)) for name in "ba"}
     if all(array.ndim > axes and array.shape[0] < array.shape[-1] for array in fields.values()):
@@ -129,7 +129,7 @@ def test_the_rules_at_the_edges_by_hand():
     bench = Bench()
     line = np.arange(5, dtype="u1")
     for kind, periodic in (("open", False), ("ring", True)):
-        bench.declare(kind, tile=(2,), edge="repeat", halo=1, periodic=periodic, origin=10)
+        bench.declare(kind, tile=(2,), edge="repeat", halo=1, periodic=periodic, origin=10, whole=True)
     receipts = [bench.put(0, kind, x=line) for kind in ("open", "ring")]
     bench.drain()
     got = [[(at, list(f["x"][2])) for _, (at, f) in sorted(bench.delivered(r).items())] for r in receipts]

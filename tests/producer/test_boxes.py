@@ -101,6 +101,7 @@ def test_scalars_arrive_with_samples_that_are_not_cut(world):
 def test_channels_keep_their_place_when_the_axes_are_named(world, monkeypatch, order, large):
     monkeypatch.setattr(cutter, "LARGE_BYTES", 0 if large else cutter.LARGE_BYTES)
     how = {"tile": (4, 3), "halo": (1, 2), "edge": "repeat", "periodic": (True, False), "origin": (5, 6)}
+    how["whole"] = True
     mesh = {"u": random((5, 9, 7)).copy(order), "phi": random((9, 7)), "f": random((2, 3, 9, 7)).copy(order)}
     world.feeder()
     out = world.producer()

@@ -28,6 +28,7 @@ def test_a_mesh_of_many_blocks_arrives_as_tiles_with_its_attributes(world, order
         "edge": "repeat",
         "periodic": (True, False, True),
         "origin": (0, 128, -7),
+        "whole": True,
     }
     random = np.random.default_rng(0).random
     mesh = {"n": random((70, 100, 90), "f4").copy(order), "u": random((70, 100, 90, 3)).copy(order)}
@@ -134,3 +135,30 @@ def test_a_halo_makes_up_no_cells_unless_it_is_told_to(world, how):
         out.declare("k", tile=(4, 4), edge="reflect", **how)
     out.declare("k", tile=(4, 4), edge="repeat", **how)
     out.declare("k", tile=(4, 4), halo=(1, 2), ghosts=(0, 2), periodic=(True, False))
+
+
+def test_a_mesh_whose_declaration_failed_does_not_go_in_as_rows(world):
+    """A program may not look at a call's status, or may only log an exception."""
+    out = world.producer()
+    with pytest.raises(ValueError, match="`halo`"):
+        out.declare("k", tile=(2, 2), halo=1)
+    with pytest.raises(ValueError, match="Correct the declaration of the kind 'k'"):
+        out.put(0, "k", u=np.ones((4, 6)))
+    out.declare("k", tile=(2, 2))
+    assert out.put(0, "k", u=np.ones((4, 6))).offered == 6
+
+
+def test_a_halo_wraps_round_no_part_of_an_axis(world):
+    out, mesh, how = world.producer(), np.ones((6, 6)), {"tile": (2, 2), "halo": 1, "periodic": True}
+    with pytest.raises(ValueError, match=r"split among ranks.*`origin` there is 32"):
+        out.declare("rank", origin=(32, 0), **how)
+    out.declare("boxes", **how)
+    with pytest.raises(ValueError, match=r"split among ranks.*`origin` there is -6"):
+        out.put(0, "boxes", origin=(0, -6), u=mesh)
+    for kind, more in {
+        "ghosts": {"ghosts": (1, 0)},
+        "flat": {"halo": (0, 1)},
+        "said": {"whole": True},
+    }.items():
+        out.declare(kind, origin=(32, 0), **how | more)
+        assert out.put(0, kind, u=mesh).kept and out.put(0, kind, origin=(64, 0), u=mesh).kept

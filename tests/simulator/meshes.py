@@ -11,7 +11,7 @@ from tests.meshes import reference
 from tests.simulator.simulation import RankLoop
 from tests.simulator.truth import Put
 
-TILES = {"tile": (2,), "halo": 1, "periodic": True, "origin": 7}
+TILES = {"tile": (2,), "halo": 1, "periodic": True, "origin": 7, "whole": True}
 BUNCHES = {"bunch": 3}
 
 

@@ -82,6 +82,10 @@ typedef struct {
 /* As `edge`: past the array and its ghosts, a halo repeats the outermost cells, as suits a wall. */
 #define HEADRACE_REPEAT 1
 
+/* As `periodic`: your word that the array spans that axis, though its origin there is not 0. With 1 that is
+ * refused, since a part of the axis would wrap round itself. Give a part `ghosts` instead. */
+#define HEADRACE_WHOLE 2
+
 /* How the feeder is to cut a kind's whole arrays into samples. Leave what does not apply at 0. */
 typedef struct {
     int64_t mesh_axes; /* tiles are cut along this many axes; the rest are components */

@@ -60,7 +60,7 @@ class Intake:
             if is_mesh and not self._kind.tile:
                 self._take_whole(next(iter(arrays.values())).shape)
             load = self._read(frame, arrays)
-            cut, origin, _ = declaration.declare(**load.options)
+            cut, origin, _, _ = declaration.declare(**load.options)
             if cut:
                 Whole(cut, origin, load.fields)
         except (TypeError, ValueError) as error:
@@ -123,7 +123,7 @@ class Intake:
         numbers = with_halo(rows, size, halo[0], periodic[0])
         origin[0], ghosts[0], periodic[0] = origin[0] + rows.start, halo[0], False
         cut = {"tile": tile, "halo": halo, "ghosts": ghosts, "periodic": periodic, "origin": origin}
-        cut["edge"] = kind.edge
+        cut |= {"edge": kind.edge, "whole": True}  # only the first axis is shared out
         fields = {name: array.read(numbers) for name, array in arrays.items()}
         return PutArguments(options | cut, fields, (*first.layout, *self._exact_window(arrays)))
 

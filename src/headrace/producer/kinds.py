@@ -31,6 +31,7 @@ class Kinds:
         self._config, self._rank, self._writer = config, rank, writer
         self.known: dict[str, Known] = {}
         self.declared: dict[str, Declaration] = {}
+        self.misdeclared: set[str] = set()  # their arrays were meant to be cut, and must not go in as rows
 
     def declare(self, kind: str, declaration: Declaration) -> None:
         self._check_kind(kind)
@@ -40,6 +41,17 @@ class Kinds:
         if declaration.cut:
             self._check_held_out(declaration.cut)
         self.declared[kind] = declaration
+        self.misdeclared.discard(kind)
+
+    def note_misdeclared(self, kind: Any) -> None:
+        if isinstance(kind, str) and kind not in self.known and not self.declared.get(kind, UNDECLARED).cut:
+            self.declared.pop(kind, None)
+            self.misdeclared.add(kind)
+
+    def undeclared(self, kind: str) -> Declaration:
+        if kind in self.misdeclared:
+            raise ValueError(f"Correct the declaration of the kind {kind!r}, which failed.")
+        return UNDECLARED
 
     def _check_held_out(self, cut: Cut) -> None:
         """A window is dropped if only some of its steps are held out, so enough must fit in a stretch.

@@ -7,7 +7,6 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from functools import partial, wraps
 from random import Random
 from types import TracebackType
@@ -17,6 +16,7 @@ from headrace.core.atomics import require_ordering
 from headrace.core.config import SimulationSettings
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
+from headrace.core.handlers import raise_if_a_handlers, tolerating
 from headrace.core.memory_budget import mappable_ring_bytes, ring_bytes
 from headrace.core.run import Run
 from headrace.core.samples import MAX_COUNT
@@ -134,6 +134,7 @@ class Producer:
         try:
             fd, self._memory = create_ring_file(self._data_at, self._data_at + most_bytes)
         except OSError as error:
+            raise_if_a_handlers(error)
             raise HeadraceError(
                 f"Cannot make this rank's shared memory ({error.strerror}): raise the limits in `ulimit -a`."
             ) from None
@@ -200,7 +201,8 @@ class Producer:
         self._footprint.reserve(nbytes)
         try:
             self._memory.madvise(MADV_POPULATE_WRITE, self._data_at, nbytes)
-        except (OSError, ValueError):
+        except (OSError, ValueError) as error:
+            raise_if_a_handlers(error)
             writer.data[:nbytes:PAGE_BYTES] |= 0
 
     @_alone
@@ -220,6 +222,7 @@ class Producer:
         targets: int | None = None,
         match: str | None = None,
         attributes: dict[str, Any] | None = None,
+        whole: bool = False,
     ) -> None:
         """Say how a kind's whole arrays are cut into samples.
 
@@ -236,7 +239,8 @@ class Producer:
             halo: Cells added at both ends of a tile, and of its target. This and the next two take one value,
                 or one for each axis.
             ghosts: Cells at both ends of the array that belong to a neighbour. Only halos read them.
-            periodic: If true, a halo that reaches beyond the array wraps round, ghosts not counted.
+            periodic: If true, a halo that reaches beyond the array wraps round, ghosts not counted. So the
+                array must span that axis, and an `origin` other than 0 along it is refused without `whole`.
             edge: `"repeat"` lets a halo repeat the array's outermost cells, as suits a wall. Without it, a
                 halo that is wider than `ghosts` is refused along any axis that is not `periodic`.
             bunch: Instead of `tile`, for particles: this many consecutive rows make a sample, and the last
@@ -250,13 +254,18 @@ class Producer:
                 identifies each row; or `"@row"`, your word that rows never change their order, come or go.
             attributes: A dictionary that JSON can hold, such as units; allowed alone too. At most 64 KiB,
                 since it travels with every block. Ranks whose attributes differ never share a batch.
+            whole: Your word that the array spans each `periodic` axis, though its `origin` there is not 0.
         """
         self._stopwatch.start()
-        declared = declaration.declare(
-            tile=tile, axes=axes, halo=halo, ghosts=ghosts, periodic=periodic, bunch=bunch, origin=origin,
-            edge=edge, target_after=target_after, targets=targets, match=match, attributes=attributes,
-        )  # fmt: skip
-        self._rank.declare(kind, declared)
+        try:
+            self._rank.declare(kind, declaration.declare(
+                tile=tile, axes=axes, halo=halo, ghosts=ghosts, periodic=periodic, bunch=bunch, origin=origin,
+                edge=edge, target_after=target_after, targets=targets, match=match, attributes=attributes,
+                whole=whole,
+            ))  # fmt: skip
+        except BaseException:
+            self._rank.note_misdeclared(kind)
+            raise
         self._rank.spend()
 
     def put(self, /, step: int, kind: str | None = None, **fields: Any) -> Receipt:
@@ -298,7 +307,7 @@ class Producer:
         )
         if self._rank.budget.left_s > SHRINK_S and (spare := self._footprint.give_back()):
             self._stopwatch.may_sleep()
-            with suppress(OSError):  # memory that is locked stays, as the simulation asked
+            with tolerating(OSError):  # memory that is locked stays, as the simulation asked
                 self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))
         return self._rank.spend()
 

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from headrace.core.columns import Ragged, checksum
 from headrace.core.config import MB, Config
 from headrace.core.extents import aligned
+from headrace.core.handlers import raise_if_a_handlers
 from headrace.core.host import new_id
 from headrace.core.records import Reason
 from headrace.core.samples import MAX_COUNT, Permutation, PutId
@@ -136,6 +137,9 @@ class Rank:
     def declare(self, kind: str, declaration: Declaration) -> None:
         self._kinds.declare(kind, declaration)
 
+    def note_misdeclared(self, kind: Any) -> None:
+        self._kinds.note_misdeclared(kind)
+
     def put(
         self,
         step: int,
@@ -166,7 +170,8 @@ class Rank:
         earlier = (self._earlier.get(kind) if step == self.step else None) or Earlier()
         series = f"{(number := earlier.looked_at)} {kind}"
         stop_at = began + budget.allowance_s(series)
-        cutting, origin, _ = self._kinds.declared.get(kind, UNDECLARED)
+        declared = self._kinds.declared.get(kind) or self._kinds.undeclared(kind)
+        cutting, origin, _, _ = declared
         if is_unnamed and kind not in self._kinds.known and kind not in self._kinds.declared and values:
             self._kinds.check_unnamed(values)
         fields = Whole(cutting, origin, values) if cutting else Fields(values, lambda: self._now() >= stop_at)
@@ -174,6 +179,7 @@ class Rank:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
         box = earlier.puts
         if isinstance(fields, Whole):
+            declared.check_origin(fields.origin)
             box = _box(fields.cut, fields.origin, earlier.puts, layout)
         if step == self.step and f"{box} {kind}" in self._boxes:
             raise ValueError(
@@ -303,7 +309,7 @@ class Rank:
         if not budget.is_late(series):
             return None
         cutting = self._kinds.declared.get(kind, UNDECLARED).cut
-        if (cutting or is_unnamed) and kind not in self._kinds.known:
+        if kind not in self._kinds.known and (cutting or is_unnamed or kind in self._kinds.misdeclared):
             return None
         if (found := self._outline(kind, earlier, values, layout)) is None:
             return None
@@ -376,7 +382,7 @@ class Rank:
         self, kind: str, earlier: Earlier, values: Mapping[str, Any], layout: Sequence[int]
     ) -> tuple[Outline, Cut | None, int] | None:
         """With the kind's cut and the put's box. None unless the put is of plain arrays, and seems right."""
-        cutting, origin, _ = self._kinds.declared.get(kind, UNDECLARED)
+        cutting, origin, _, _ = self._kinds.declared.get(kind, UNDECLARED)
         box = earlier.puts
         if cutting:
             if not has_plain_origin(values):
@@ -525,7 +531,8 @@ def _need(fields: Fields | Whole, wanted: int, is_target: bool) -> Need:
 def checked_step(step: Any) -> int:
     try:
         number = operator.index(step)
-    except TypeError:
+    except TypeError as error:
+        raise_if_a_handlers(error)
         raise TypeError(f"Give the step as an integer, not {type(step).__name__}.") from None
     if not 0 <= number < 1 << 63:
         raise ValueError(f"Give a step from 0 to 2**63 - 1, not {number}.")

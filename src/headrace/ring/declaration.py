@@ -16,6 +16,7 @@ import numpy as np
 from msgspec import Struct
 
 from headrace.core.columns import LENGTH, POSITION, Field, encode_schema, parse_schema
+from headrace.core.handlers import raise_if_a_handlers
 
 MAX_AXES = 8
 MAX_TARGETS = 256
@@ -156,6 +157,17 @@ class Declaration(NamedTuple):
     cut: Cut | None = None
     origin: tuple[int, ...] = ()
     attributes: bytes = b""  # JSON
+    from_zero: tuple[int, ...] = ()  # the axes along which a halo wraps, on no word that the array is whole
+
+    def check_origin(self, origin: Sequence[int]) -> None:
+        """Raises ValueError if a halo would wrap round what seems to be only a part of a periodic axis."""
+        for axis in self.from_zero:
+            if origin[axis]:
+                raise ValueError(
+                    "Give `ghosts` as wide as the `halo` along an axis that is split among ranks or boxes: "
+                    f"`periodic` wraps round this array alone, and its `origin` there is {origin[axis]}. "
+                    "If the array does span that axis, say `whole=True`."
+                )
 
     def schema(self, plain: bytes) -> bytes:
         """From a schema that is only a list of fields."""
@@ -180,6 +192,7 @@ def declare(
     targets: Any = None,
     match: Any = None,
     attributes: Any = None,
+    whole: Any = False,
 ) -> Declaration:
     """Checks the arguments of `Producer.declare`. Raises TypeError or ValueError if they are wrong."""
     if tile is None and (np.any(halo) or np.any(ghosts) or np.any(periodic) or axes is not None or edge):
@@ -196,6 +209,8 @@ def declare(
     axes = 0 if tile is None else len(tile)
     if any(not isinstance(flag, bool | np.bool_) for flag in _each(periodic, axes)):
         raise TypeError("Give `periodic` as True or False, or as one of these for each axis.")
+    if not isinstance(whole, bool | np.bool_):
+        raise TypeError("Give `whole` as True or False: it holds for every periodic axis.")
     cut = Cut(
         tuple(_integer("tile", size, 1) for size in _each(tile, axes)),
         tuple(_integer("halo", size, 0) for size in _each(halo, axes)),
@@ -209,7 +224,10 @@ def declare(
     )
     cut.check_edge(edge)
     origin = (0,) * cut.axes if origin is None else checked_origin(cut, origin)
-    return Declaration(cut, origin, _as_json(attributes))
+    wrapped = [axis for axis in range(axes) if cut.periodic[axis] and cut.halo[axis] > cut.ghosts[axis]]
+    declared = Declaration(cut, origin, _as_json(attributes), () if whole else tuple(wrapped))
+    declared.check_origin(origin)
+    return declared
 
 
 def checked_origin(cut: Cut, origin: Any) -> tuple[int, ...]:
@@ -243,6 +261,7 @@ def _as_json(attributes: Any) -> bytes:
         text = json.dumps(attributes, allow_nan=False, default=lambda value: value.tolist())
         canonical = _canonical(msgspec.json.decode(text))
     except (TypeError, ValueError, AttributeError, RecursionError) as error:
+        raise_if_a_handlers(error)
         raise TypeError(f"Give `attributes` only what JSON can hold, and finite numbers ({error}).") from None
     if len(canonical) > MAX_ATTRIBUTES_BYTES:
         raise ValueError(f"Keep `attributes` within {MAX_ATTRIBUTES_BYTES} bytes, not {len(canonical)}.")
