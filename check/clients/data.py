@@ -26,6 +26,7 @@ RULES: dict[str, dict[str, Any]] = {
         "axes": (-2, -1),
         "halo": (1, 1),
         "periodic": (True, True),
+        "whole": True,
         "attributes": UNITS,
     },
     "parts": {"bunch": BUNCH, "match": "id"},
@@ -34,6 +35,7 @@ RULES: dict[str, dict[str, Any]] = {
         "halo": (2, 3),
         "ghosts": (0, 1),
         "periodic": (False, True),
+        "whole": True,
         "edge": "repeat",
     },
 }

@@ -122,6 +122,8 @@ class Producer:
         match: str = "",
         **rules: Any,
     ) -> None:
+        if rules.pop("whole", False):
+            rules["periodic"] = tuple(2 * flag for flag in rules["periodic"])  # HEADRACE_WHOLE
         declaration = Declaration(
             edge=rules.pop("edge", None) == "repeat",
             mesh_axes=len(rules.get("tile", ())),
