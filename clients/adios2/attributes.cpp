@@ -1,14 +1,9 @@
 #include "attributes.h"
 
-#include <algorithm>
 #include <charconv>
 #include <cstdio>
-#include <tuple>
 
 namespace headrace_adios2 {
-namespace {
-
-constexpr size_t FIELD_BYTES = 56 * 1024, STREAM_BYTES = 4 * 1024;
 
 std::string json_of(const std::string &text) {
     std::string json = "\"";
@@ -20,6 +15,10 @@ std::string json_of(const std::string &text) {
     }
     return json + '"';
 }
+
+namespace {
+
+using headrace_adios2::json_of;
 
 template <class T> std::string json_of(const std::complex<T> &) { return "?"; }
 
@@ -38,6 +37,7 @@ template <class T> void read(Attribute &out, const adios2::Attribute<T> &attribu
         out.json += (out.json.empty() ? "" : ",") + json_of(value);
         if constexpr (std::is_arithmetic_v<T>) out.numbers.push_back(static_cast<double>(value));
     }
+    out.is_real = std::is_floating_point_v<T>;
     if (!attribute.IsValue()) out.json = "[" + out.json + "]";
     if (!hr_is_json_object(("{\"\":" + out.json + "}").c_str())) out.json.clear();
     if (values.size() != 1) return;
@@ -54,35 +54,6 @@ Attribute::Attribute(adios2::IO io, const std::string &path) {
 #define READ(T)                                                                                              \
     if (type == adios2::GetType<T>()) read(*this, io.InquireAttribute<T>(path));
     ADIOS2_FOREACH_ATTRIBUTE_STDTYPE_1ARG(READ)
-}
-
-Names attribute_paths(adios2::IO io) {
-    Names paths;
-    for (const auto &entry : io.AvailableAttributes()) paths.push_back(entry.first);
-    return paths;
-}
-
-std::string to_json(const Attributes &attributes) {
-    std::vector<std::tuple<size_t, std::string, std::string>> by_size;
-    std::map<std::string, std::string> members;
-    size_t field_bytes = 0, stream_bytes = 0;
-    for (const auto &[owner, own] : attributes) {
-        members[owner];
-        field_bytes += owner.size() + 6;
-        for (const auto &[name, json] : own) {
-            std::string member = json_of(name) + ":" + json;
-            if (hr_is_json_object(("{" + member + "}").c_str()))
-                by_size.emplace_back(member.size() + 1, owner, member);
-        }
-    }
-    std::sort(by_size.begin(), by_size.end());
-    for (const auto &[size, owner, member] : by_size)
-        if (owner == STREAM ? (stream_bytes += size) <= STREAM_BYTES : (field_bytes += size) <= FIELD_BYTES)
-            members[owner] += (members[owner].empty() ? "" : ",") + member;
-    std::string json;
-    for (const auto &[owner, own] : members)
-        json += (json.empty() ? "" : ",") + json_of(owner) + ":{" + own + "}";
-    return "{" + json + "}";
 }
 
 } // namespace headrace_adios2

@@ -1,7 +1,6 @@
 // Reads an IO's attributes: as numbers, as text, and as the JSON that a kind is declared with.
 #pragma once
 #include <adios2.h>
-#include <map>
 #include <optional>
 
 #include "common.h"
@@ -12,20 +11,13 @@ namespace headrace_adios2 {
 struct Attribute {
     std::optional<Scalar> scalar;
     std::vector<double> numbers;
+    bool is_real = false; // they are no integers
     std::string text;
     std::string json; // also empty for what JSON cannot hold, such as NaN or a complex number
 
     Attribute(adios2::IO io, const std::string &path);
 };
 
-Names attribute_paths(adios2::IO io);
-
-// The JSON of each attribute, by its owner and then its name.
-using Attributes = std::map<std::string, std::map<std::string, std::string>>;
-
-inline const std::string &STREAM = *new std::string("/"); // the owner of those that belong to no field
-
-// Keeps the shortest, as many as a declaration has room for. A program may attach its whole input file.
-std::string to_json(const Attributes &attributes);
+std::string json_of(const std::string &text);
 
 } // namespace headrace_adios2

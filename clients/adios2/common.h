@@ -3,6 +3,7 @@
 #include <complex>
 #include <cstdint>
 #include <cstring>
+#include <set>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -28,6 +29,18 @@ struct Mistake : std::runtime_error {
 
 inline std::string quoted(const std::string &name) { return "'" + name + "'"; }
 inline bool starts_with(const std::string &text, const std::string &start) { return !text.rfind(start, 0); }
+
+inline std::string listed(const std::set<std::string> &names) {
+    constexpr size_t MOST_NAMED = 20;
+    std::string text;
+    size_t count = 0;
+    for (const std::string &name : names)
+        if (count++ < MOST_NAMED) text += (text.empty() ? "" : ", ") + quoted(name);
+    return count > MOST_NAMED ? text + " and more" : count ? text : "nothing";
+}
+
+// The record's name, for one of its components.
+inline std::string record_of(const std::string &component) { return component.substr(0, component.find('/')); }
 
 struct Type {
     const char *dtype = nullptr; // NULL for text and long double, which no sample can hold

@@ -393,8 +393,9 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
             if (!iteration.empty() || !settings.step.empty()) latest = std::max(latest, step);
         }
         put_in_order(frames, latest);
-        if (frames.empty() && single_values.count(settings.step))
-            process.follow(settings, step_of(frame_of("")));
+        if (!frames.empty()) return;
+        process.note_attributes(frame_of(openpmd::is_series(m_IO) ? openpmd::latest_iteration(m_IO) : ""));
+        if (single_values.count(settings.step)) process.follow(settings, step_of(frame_of("")));
     }
 
     Frame frame_of(const std::string &iteration) {

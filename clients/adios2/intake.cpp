@@ -4,37 +4,10 @@
 #include <numeric>
 #include <string_view>
 
-#include "openpmd.h"
 #include "overlaps.h"
 
 namespace headrace_adios2 {
 namespace {
-
-constexpr size_t MOST_NAMED = 20;
-
-std::string listed(const std::set<std::string> &names) {
-    std::string text;
-    size_t count = 0;
-    for (const std::string &name : names)
-        if (count++ < MOST_NAMED) text += (text.empty() ? "" : ", ") + quoted(name);
-    return count > MOST_NAMED ? text + " and more" : count ? text : "nothing";
-}
-
-// The record's name, for one of its components.
-std::string record_of(const std::string &component) { return component.substr(0, component.find('/')); }
-
-// The attribute's name, if it belongs to `owner`.
-std::string name_under(const std::string &owner, const std::string &path) {
-    bool belongs = starts_with(path, owner + "/") && path.find('/', owner.size() + 1) == path.npos;
-    return belongs ? path.substr(owner.size() + 1) : "";
-}
-
-bool gives_meaning(std::string name) {
-    for (char &letter : name) letter |= 0x20;
-    for (size_t at = 0; (at = name.find("unit", at)) != name.npos; at++)
-        if (name[at + 4] != 'y') return true; // `immunity` is no unit
-    return starts_with(name, "grid") || name == "position";
-}
 
 // The axes along which samples are cut from this block: the tile's, or else the first.
 Numbers cut_axes(const Kind &kind, size_t tile_axes, const std::string &name, const Block &block) {
@@ -87,7 +60,7 @@ void refuse_joined(const Kind &kind, const Arrays &arrays) {
 // The kind's openPMD components that are constant.
 std::set<std::string> constants_of(const Kind &kind, const Frame &frame, const std::string &root) {
     std::set<std::string> names;
-    for (const std::string &path : attribute_paths(frame.io))
+    for (const std::string &path : frame.attribute_paths())
         if (size_t end = path.rfind('/'); starts_with(path, root) && path.substr(end) == "/value")
             names.insert(name_in_kind(frame.io, frame.iteration, kind, path.substr(0, end)));
     names.erase("");
@@ -193,40 +166,50 @@ int64_t identity_of(const Numbers &words) {
 
 // A block of a global array is known by where it starts, in an array of which size: the same cells of another
 // grid are another part of the domain.
-int64_t global_identity(const Matched &matched, size_t at, Numbers words) {
+int64_t global_identity(const Matched &matched, size_t at, const Numbers &common, Numbers words) {
+    const Matched::Array &first = matched.arrays[0];
+    Numbers sizes = along(first.axes, common.empty() ? *first[at].shape : common);
     for (const Matched::Array &array : matched.arrays)
-        words.insert(words.end(), array[at].shape.begin(), array[at].shape.end());
+        for (size_t axis = 0; axis < sizes.size(); axis++)
+            sizes[axis] = std::min(sizes[axis], array[at].shape[static_cast<size_t>(array.axes[axis])]);
+    words.insert(words.end(), sizes.begin(), sizes.end());
     return identity_of(words);
 }
 
 // Stands for where a moving mesh is, exactly. Its origin does not show a move of less than a cell.
-int64_t window_identity(adios2::IO io, const std::string &root, const Arrays &arrays) {
+int64_t window_identity(adios2::IO io, const std::string &root, const std::set<std::string> &fields) {
     Numbers words;
-    for (const auto &entry : arrays)
-        for (double offset : Attribute(io, root + record_of(entry.first) + "/gridGlobalOffset").numbers) {
+    for (const std::string &field : fields)
+        for (double offset : Attribute(io, root + record_of(field) + "/gridGlobalOffset").numbers) {
             offset += 0.0; // which makes -0.0 into 0.0
             std::memcpy(&words.emplace_back(), &offset, sizeof offset);
         }
     return identity_of(words);
 }
 
-Block cropped(Block block, const Numbers &axes, const Numbers &size) {
-    Numbers count = block.count;
+Block cropped(Block block, const Numbers &axes, const Numbers &size, const Numbers &common) {
+    Numbers count = common.empty() ? *block.count : common; // it has all of an axis that is not cut
     for (size_t axis = 0; axis < axes.size(); axis++) count[static_cast<size_t>(axes[axis])] = size[axis];
     if (count != *block.count) block.count = std::move(count);
     return block;
 }
 
-std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_axes, const Arrays &arrays) {
+// `common` is the shape to which a staggered mesh is cropped, or empty.
+std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_axes, const Numbers &common,
+                              const Arrays &arrays) {
     const Matched matched(kind, tile_axes, arrays);
     const Matched::Array &first = matched.arrays[0];
     std::vector<Box> boxes(first.blocks.size());
-    std::vector<Numbers> sizes = measure(kind, matched, !frame.iteration.empty() && tile_axes, boxes);
+    bool may_be_staggered = !common.empty() || (!frame.iteration.empty() && tile_axes);
+    std::vector<Numbers> sizes = measure(kind, matched, may_be_staggered, boxes);
+    const Numbers ends = common.empty() ? common : along(first.axes, common);
     std::map<Numbers, const Box *> late_by_size;
     std::set<int64_t> identities;
     int64_t rows = 0; // a rank's local blocks lie end to end, and its joined ones along their axis
     for (size_t at = 0; at < boxes.size(); at++) {
         Box &box = boxes[at];
+        for (size_t axis = 0; axis < ends.size(); axis++)
+            sizes[at][axis] = std::min(sizes[at][axis], ends[axis] - box.origin[axis]);
         if (std::any_of(matched.arrays.begin(), matched.arrays.end(),
                         [&](auto &array) { return array[at].is_late; }))
             if (auto [earlier, is_new] = late_by_size.emplace(sizes[at], &box); !is_new)
@@ -234,12 +217,12 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
         if (!box.stand_in)
             for (const Matched::Array &array : matched.arrays)
                 box.fields.emplace_hint(box.fields.end(), array.name,
-                                        cropped(array[at], array.axes, sizes[at]));
+                                        cropped(array[at], array.axes, sizes[at], common));
         for (size_t axis = 0; axis < box.origin.size() && axis < kind.ghosts.size(); axis++)
             box.origin[axis] += kind.ghosts[axis];
         if (!box.origin.empty()) {
             if (kind.target_after && !is_matched_by_id(kind))
-                box.identity = global_identity(matched, at, box.origin);
+                box.identity = global_identity(matched, at, common, box.origin);
             if (box.identity && !identities.insert(box.identity).second)
                 throw Mistake("Start each block of " + quoted(first.name) +
                               " at a place of its own: that is how it finds its target.");
@@ -251,6 +234,10 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
         auto axis = static_cast<size_t>(joined == first.axes.end() ? 0 : joined - first.axes.begin());
         box.origin[axis] = rows;
         rows += sizes[at][axis] - (kind.ghosts.empty() ? 0 : 2 * kind.ghosts[axis]);
+    }
+    for (size_t at = 0; at < boxes.size() && kind.target_after; at++) {
+        int64_t start = tile_axes ? identity_of(boxes[at].origin) : boxes[at].origin[0];
+        boxes[at].place = {start, tile_axes ? start : start + sizes[at][0] - 1};
     }
     return boxes;
 }
@@ -272,7 +259,7 @@ const Written *common_leader(const Variables &variables, bool has_ghosts) {
 
 // As match_blocks, for variables that have a common leader. A late box costs no more for having many.
 std::vector<Box> match_followers(const Kind &kind, const Frame &frame, size_t tile_axes,
-                                 const Variables &variables, const Written &leader) {
+                                 const Numbers &common, const Variables &variables, const Written &leader) {
     std::vector<size_t> in_time(static_cast<size_t>(leader.puts)); // variables, by a block's number
     for (const auto &[name, own] : variables)
         for (const Block &block : own->blocks) in_time[static_cast<size_t>(block.number)] += !block.is_late;
@@ -281,12 +268,15 @@ std::vector<Box> match_followers(const Kind &kind, const Frame &frame, size_t ti
         block.is_late = in_time[static_cast<size_t>(block.number)] < variables.size();
         block.among = leader.puts;
     }
-    std::vector<Box> boxes = match_blocks(kind, frame, tile_axes, one);
+    std::vector<Box> boxes = match_blocks(kind, frame, tile_axes, common, one);
     for (Box &box : boxes) {
         if (box.stand_in) continue;
         const Block of_leader = box.fields.begin()->second;
-        for (const auto &[name, own] : variables)
-            (box.fields[name] = own->block_like(of_leader)).among = leader.puts;
+        for (const auto &[name, own] : variables) {
+            Block &block = box.fields[name] = own->block_like(of_leader);
+            block.among = leader.puts;
+            block.count = of_leader.count;
+        }
     }
     return boxes;
 }
@@ -303,24 +293,9 @@ std::string name_in_kind(adios2::IO io, const std::string &iteration, const Kind
                : "";
 }
 
-Scalar Frame::scalar(const std::string &name, const Block *block) const {
-    if (auto found = single_values.find(name); found != single_values.end()) {
-        const ScalarPuts &puts = *found->second;
-        if (!puts.unlike_first) return puts.values[0];
-        if (block && block->among == static_cast<int64_t>(puts.values.size()))
-            return puts.values[static_cast<size_t>(block->number)];
-        std::string fix = name == settings.step ? "" : ", or one for each block, with arrays in one order";
-        throw Mistake("Put one value of " + quoted(name) + " in a step" + fix + ": it has " +
-                      std::to_string(puts.values.size()) + ", which differ.");
-    }
-    for (const std::string &path : {iteration + "/" + name, name, "/" + name})
-        if (std::optional<Scalar> found = Attribute(io, path).scalar) return *found;
-    throw Mistake("Write " + quoted(name) +
-                  " on every rank, as a single value or as an attribute with one number.");
-}
-
 void Intake::follow(int64_t step) {
     rewinds += step < latest_step;
+    if (step != latest_step) places.clear();
     latest_step = step;
 }
 
@@ -328,12 +303,15 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
     bool is_openpmd = !frame.iteration.empty();
     if (!is_openpmd && (kind.moving || !kind.species.empty()))
         throw Mistake("Give `species` and `moving` only for openPMD.");
-    std::string root = is_openpmd ? openpmd::root(frame.io, frame.iteration, kind) : "";
+    std::string root = frame.root(kind);
     Variables variables;
     for (const auto &[variable, written] : frame.blocks.by_variable) {
         std::string name = name_in_kind(frame.io, frame.iteration, kind, variable);
         if (!name.empty() && !written.blocks.empty()) variables[name] = &written;
     }
+    if (is_openpmd && !variables.empty() && frame.io.AttributeType("/openPMD").empty())
+        throw Mistake("Let every rank write the attributes, which have the units and the constants: leave out "
+                      "`attribute_writing_ranks`.");
     if (!has_names && (!kind.optional || !variables.empty())) check_names(kind, frame, root);
     if (variables.empty()) return {};
     bool has_ghosts = std::any_of(kind.ghosts.begin(), kind.ghosts.end(), [](int64_t n) { return n; });
@@ -351,36 +329,88 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
     for (const auto &[name, blocks] : arrays)
         if (is_whole && blocks[0].count != blocks[0].shape)
             throw Mistake("Give a `tile`: a block has only a part of " + quoted(name) + ".");
-    std::vector<Box> boxes = leader ? match_followers(kind, frame, tile_axes, variables, *leader)
-                                    : match_blocks(kind, frame, tile_axes, arrays);
+    const Numbers common = is_openpmd ? find_constants(kind, frame, root, arrays) : Numbers();
+    std::vector<Box> boxes = leader ? match_followers(kind, frame, tile_axes, common, variables, *leader)
+                                    : match_blocks(kind, frame, tile_axes, common, arrays);
     const Numbers size = boxes[0].fields.begin()->second.count;
     if (!has_begun) tile = is_whole ? size : kind.tile;
     if (is_whole && size != tile) throw Mistake("Give a `tile` to a mesh that changes its size.");
-    if (!has_begun && is_openpmd) {
-        components = constants_of(kind, frame, root);
-        for (const auto &entry : arrays) components.insert(entry.first);
-    }
-    check_units(frame, root);
+    has_begun = true;
+    std::set<std::string> fields;
+    for (const auto &entry : arrays) fields.insert(entry.first);
+    for (const auto &entry : constants) fields.insert(entry.first);
+    attributes = description.of_step(kind, frame, fields);
     scalars.clear();
     if (kind.moving) {
         const auto &[name, blocks] = *arrays.begin();
         Numbers axes = cut_axes(kind, tile.size(), name, blocks[0]);
-        Numbers cells = openpmd::window(frame.io, root + record_of(name), blocks[0].count.size(), axes);
-        int64_t window = window_identity(frame.io, root, arrays);
+        Numbers cells =
+            openpmd::window(frame.io, root + record_of(*fields.begin()), blocks[0].count.size(), axes);
+        int64_t window = window_identity(frame.io, root, fields);
         for (Box &box : boxes) {
             for (size_t axis = 0; axis < axes.size(); axis++) box.origin[axis] += cells[axis];
             if (box.identity) box.identity = identity_of({box.identity, window});
         }
     }
     for (Box &box : boxes) {
-        if (rewinds && is_matched_by_id(kind)) // only the upper half is shared with targets: see docs/ring.md
-            box.identity = (static_cast<int64_t>(rewinds + 1) << 32) + (&box - boxes.data());
-        else if (rewinds && kind.target_after)
-            box.identity = identity_of({box.identity ? box.identity : &box - boxes.data(), rewinds});
         if (!box.stand_in) complete(kind, frame, root, box);
         else if (box.stand_in->origin.empty()) box.origin.clear();
     }
     return boxes;
+}
+
+// Several IOs may each write their own blocks of a step. Blocks in the same place are another attempt at it.
+bool Intake::is_again(const Kind &kind, const Frame &frame, const std::vector<Box> &boxes) {
+    if (places.empty()) return false;
+    const auto &written = frame.blocks.by_variable;
+    if (boxes.empty()) // then its blocks may have become empty
+        return std::any_of(written.begin(), written.end(), [&](const auto &entry) {
+            return !name_in_kind(frame.io, frame.iteration, kind, entry.first).empty();
+        });
+    std::sort(places.begin(), places.end(), [](Place one, Place other) { return one.last < other.last; });
+    return std::any_of(boxes.begin(), boxes.end(), [&](const Box &box) {
+        auto next = std::partition_point(places.begin(), places.end(),
+                                         [&](Place place) { return place.last < box.place.first; });
+        return next != places.end() && next->first <= box.place.last;
+    });
+}
+
+void Intake::join_history(const Kind &kind, std::vector<Box> &boxes, bool is_again) {
+    rewinds += is_again;
+    if (is_again) places.clear();
+    for (Box &box : boxes) {
+        if (kind.target_after) places.push_back(box.place);
+        if (rewinds && is_matched_by_id(kind)) // only the upper half is shared with targets: see docs/ring.md
+            box.identity = (static_cast<int64_t>(rewinds + 1) << 32) + (&box - boxes.data());
+        else if (rewinds && kind.target_after)
+            box.identity = identity_of({box.identity ? box.identity : &box - boxes.data(), rewinds});
+    }
+}
+
+// Returns the shape that a mesh's components have in common, if they have one.
+Numbers Intake::find_constants(const Kind &kind, const Frame &frame, const std::string &root,
+                               const Arrays &arrays) {
+    std::vector<Numbers> shapes;
+    for (const auto &entry : arrays) shapes.push_back(entry.second[0].shape);
+    bool is_global_mesh = kind.species.empty() && !shapes[0].empty();
+    constants.clear();
+    for (const std::string &name : constants_of(kind, frame, root)) {
+        if (arrays.count(name)) continue;
+        std::optional<openpmd::Constant> constant = openpmd::constant(frame.io, root + name, frame.adios2_step);
+        if (!constant) continue;
+        auto like = arrays.begin();
+        if (is_global_mesh && !constant->shape.empty()) {
+            shapes.push_back(constant->shape);
+            like = std::find_if(arrays.begin(), arrays.end(), [&](const auto &entry) {
+                return !openpmd::common_shape({constant->shape, entry.second[0].shape}).empty();
+            });
+        }
+        if (like == arrays.end())
+            throw Mistake("Give the constant " + quoted(name) + " the shape of one of the kind's arrays, or " +
+                          "leave it out of `take`.");
+        constants.emplace(name, Filled{constant->value, like->first});
+    }
+    return is_global_mesh ? openpmd::common_shape(shapes) : Numbers();
 }
 
 // A rank may have no block of an array, so only a name that the program has not even defined is a mistake.
@@ -409,12 +439,8 @@ void Intake::complete(const Kind &kind, const Frame &frame, const std::string &r
     bool has_one_number = std::all_of(box.fields.begin(), box.fields.end(), [&](const auto &field) {
         return field.second.number == first.number && field.second.among == first.among;
     });
-    for (const std::string &name : components)
-        if (auto value = openpmd::constant(frame.io, root + name, frame.adios2_step);
-            value && !box.fields.count(name))
-            box.fields[name] = repeated(*value, first.count);
-    if (!has_begun) learn_attributes(kind, frame, root, box);
-    has_begun = true;
+    for (const auto &[name, constant] : constants)
+        box.fields[name] = repeated(constant.value, box.fields.at(constant.like).count);
 
     std::map<std::string, Block> fields;
     auto add = [&](const std::string &name, const Block &block) {
@@ -427,8 +453,7 @@ void Intake::complete(const Kind &kind, const Frame &frame, const std::string &r
             add(name, block);
             continue;
         }
-        std::string offset = "positionOffset" + name.substr(record_of(name).size());
-        if (record_of(name) == "position" && openpmd::is_offset(kind, offset) && box.fields.count(offset))
+        if (std::string offset = openpmd::offset_of(kind, name); box.fields.count(offset))
             add(name, openpmd::absolute(frame.io, root + name, block, root + offset, box.fields[offset],
                                         frame.blocks));
         else if (!openpmd::is_offset(kind, name)) add(name, block);
@@ -442,64 +467,6 @@ void Intake::complete(const Kind &kind, const Frame &frame, const std::string &r
         box.origin.clear();
     }
     box.fields = std::move(fields);
-}
-
-// A kind keeps the attributes of its first step. A component's own override its record's.
-void Intake::learn_attributes(const Kind &kind, const Frame &frame, const std::string &root, const Box &box) {
-    adios2::IO io = frame.io;
-    bool is_openpmd = !frame.iteration.empty();
-    Names paths = attribute_paths(io);
-    Attributes all{{STREAM, {}}};
-    for (const auto &entry : box.fields) {
-        const std::string &field = entry.first;
-        if (openpmd::is_offset(kind, field)) continue;
-        auto &own = all[kind.renamed(field)];
-        for (const std::string &owner : {is_openpmd ? record_of(field) : field, field})
-            for (const std::string &path : paths) {
-                std::string name = name_under(root + owner, path);
-                if (name.empty() || (is_openpmd && (name == "value" || name == "shape"))) continue;
-                Attribute attribute(io, path);
-                own[name] = attribute.json;
-                if (kind.moving && name == "gridGlobalOffset") { // it is in each sample's position instead
-                    own[name] = "[0.0";
-                    for (size_t axis = 1; axis < attribute.numbers.size(); axis++) own[name] += ",0.0";
-                    own[name] += "]";
-                } else if (gives_meaning(name)) {
-                    units[path.substr(root.size())] = attribute.json;
-                }
-            }
-        std::string offset = "positionOffset" + field.substr(record_of(field).size());
-        if (record_of(field) == "position" && box.fields.count(offset) && openpmd::is_offset(kind, offset))
-            own["unitSI"] = "1.0";
-    }
-    for (const std::string &path : is_openpmd ? openpmd::series_attributes(frame.iteration) : paths) {
-        std::string name = is_openpmd ? path.substr(path.rfind('/') + 1) : path;
-        // Samples whose attributes differ never share a batch, and a scalar may differ between an ensemble's
-        // members.
-        if ((!is_openpmd && !io.VariableType(path.substr(0, path.rfind('/'))).empty()) ||
-            frame.settings.is_scalar(name))
-            continue;
-        const std::string &json = all[STREAM][name] = Attribute(io, path).json;
-        if (!json.empty() && gives_meaning(name.substr(name.rfind('/') + 1))) stream_units[name] = json;
-    }
-    attributes = to_json(all);
-}
-
-void Intake::check_units(const Frame &frame, const std::string &root) const {
-    for (const auto &[path, was] : units) {
-        std::string now = Attribute(frame.io, root + path).json;
-        if (now.empty() || now == was) continue;
-        bool has_moved = path.find("gridGlobalOffset") != path.npos;
-        throw Mistake((has_moved ? "Set `moving` for " : "Keep steady ") + quoted(path) + ": it was " + was +
-                      ", and is now " + now + ".");
-    }
-    for (const auto &[name, was] : stream_units) {
-        std::string path = frame.iteration.empty() ? name : frame.iteration + "/" + name;
-        std::string now = Attribute(frame.io, path).json;
-        if (!now.empty() && now != was)
-            throw Mistake("Keep steady " + quoted(name) + ", or name it among `scalars`: it was " + was +
-                          ", and is now " + now + ".");
-    }
 }
 
 headrace_declaration Intake::declaration(const Kind &kind) const {

@@ -13,11 +13,16 @@
 
 #include "common.h"
 
-// ADIOS2's library exports this function, and no installed header declares it.
+// ADIOS2's library exports these functions, and no installed header declares them.
 namespace adios2::core {
 class Engine {
   public:
     bool BetweenStepPairs() const;
+};
+class AttributeBase;
+class IO {
+  public:
+    const std::map<std::string, std::unique_ptr<AttributeBase>> &GetAttributes() const noexcept;
 };
 } // namespace adios2::core
 
@@ -174,6 +179,12 @@ bool is_in_our_adios2(const void *address) {
            theirs.dli_fbase == ours.dli_fbase;
 }
 
+std::string next_attribute_path(const adios2::IO &io, const std::string &after) {
+    const auto &attributes = core_of<adios2::core::IO>(&io).GetAttributes();
+    auto next = attributes.upper_bound(after);
+    return next == attributes.end() ? "" : next->first;
+}
+
 void check_layout() {
     adios2::ADIOS adios;
     adios2::IO rows = adios.DeclareIO("rows"),
@@ -195,6 +206,9 @@ void check_layout() {
            put.name == "x";
     if (fits) lend(variable, reinterpret_cast<char *>(memory), 0);
     fits = fits && &span[2] == &memory[2];
+    rows.DefineAttribute<int>("one", 1);
+    const auto &attributes = core_of<adios2::core::IO>(&rows).GetAttributes();
+    fits = fits && attributes.size() == 1 && attributes.begin()->first == "one";
     engine.Close();
     if (!fits) throw unknown_adios2();
 }

@@ -26,6 +26,10 @@ void keep_between_step_pairs();
 
 bool is_column_major(const adios2::IO &io);
 
+// The first in the alphabet after this one, or nothing. AvailableAttributes would make text of every value, and a
+// series keeps those of all its iterations.
+std::string next_attribute_path(const adios2::IO &io, const std::string &after);
+
 // What a Put is about. The interface has most of it, but makes copies that cost more than a small block does.
 struct Selection {
     const std::string &name;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "internals.h"
+
 namespace headrace_adios2::openpmd {
 namespace {
 
@@ -28,6 +30,18 @@ bool is_series(adios2::IO io) {
 std::string iteration_of(const std::string &variable) {
     size_t first = DATA.size() + 1, end = variable.find_first_not_of("0123456789", first);
     return end != variable.npos && end > first && variable[end] == '/' ? variable.substr(0, end) : DATA;
+}
+
+std::string latest_iteration(adios2::IO io) {
+    std::string latest = DATA;
+    // In the alphabet, those with equally many digits are in order.
+    for (std::string after = DATA + "/0";;) {
+        std::string path = internals::next_attribute_path(io, after);
+        std::string iteration = starts_with(path, DATA + "/") ? iteration_of(path) : DATA;
+        if (iteration == DATA) return latest;
+        if (iteration.size() >= latest.size()) latest = iteration;
+        after = iteration + "/\xff";
+    }
 }
 
 int64_t iteration_number(adios2::IO io, const std::string &iteration) {
@@ -68,10 +82,32 @@ bool is_offset(const Kind &kind, const std::string &component) {
            kind.takes("position" + component.substr(OFFSET.size()));
 }
 
-std::optional<Scalar> constant(adios2::IO io, const std::string &path, size_t adios2_step) {
+std::string offset_of(const Kind &kind, const std::string &component) {
+    std::string record = record_of(component), offset = OFFSET + component.substr(record.size());
+    return record == "position" && is_offset(kind, offset) ? offset : "";
+}
+
+std::optional<Constant> constant(adios2::IO io, const std::string &path, size_t adios2_step) {
     std::vector<double> written_in = Attribute(io, "__openPMD_groups" + path).numbers;
     if (!written_in.empty() && written_in[0] != static_cast<double>(adios2_step)) return {};
-    return Attribute(io, path + "/value").scalar;
+    std::optional<Scalar> value = Attribute(io, path + "/value").scalar;
+    if (!value) throw Mistake("The constant " + quoted(path) + " is not a number: leave it out of `take`.");
+    Constant found{*value, {}};
+    for (double size : Attribute(io, path + "/shape").numbers) found.shape.push_back(static_cast<int64_t>(size));
+    return found;
+}
+
+Numbers common_shape(const std::vector<Numbers> &shapes) {
+    Numbers least = shapes[0], most = shapes[0];
+    for (const Numbers &shape : shapes) {
+        if (shape.size() != least.size()) return {};
+        for (size_t axis = 0; axis < shape.size(); axis++) {
+            least[axis] = std::min(least[axis], shape[axis]);
+            most[axis] = std::max(most[axis], shape[axis]);
+            if (most[axis] - least[axis] > 1) return {};
+        }
+    }
+    return least;
 }
 
 Block absolute(adios2::IO io, const std::string &position_path, const Block &position,

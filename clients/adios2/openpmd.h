@@ -14,6 +14,7 @@ bool is_series(adios2::IO io);
 
 // The path of the iteration that has this variable.
 std::string iteration_of(const std::string &variable);
+std::string latest_iteration(adios2::IO io); // of which it has attributes
 int64_t iteration_number(adios2::IO io, const std::string &iteration);
 
 // Empty unless the iteration has its number in its path.
@@ -28,9 +29,18 @@ Names series_attributes(const std::string &iteration);
 // Whether the kind has this component as a field, and whether it is instead added to a position.
 bool is_field(const Kind &kind, const std::string &component);
 bool is_offset(const Kind &kind, const std::string &component);
+std::string offset_of(const Kind &kind, const std::string &component); // that is added to it, or nothing
+
+struct Constant {
+    Scalar value;
+    Numbers shape;
+};
 
 // Attributes outlive their step, so this is empty for a constant that an earlier step wrote.
-std::optional<Scalar> constant(adios2::IO io, const std::string &path, size_t adios2_step);
+std::optional<Constant> constant(adios2::IO io, const std::string &path, size_t adios2_step);
+
+// What is left of a mesh's components if those with one more node lose the last. Empty if they differ by more.
+Numbers common_shape(const std::vector<Numbers> &shapes);
 
 // Position plus offset, in SI and double precision, since their units and sizes may differ widely.
 Block absolute(adios2::IO io, const std::string &position_path, const Block &position,

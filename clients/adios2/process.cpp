@@ -114,6 +114,10 @@ void Process::follow(const Settings &settings, int64_t step) {
     for (const Kind &kind : settings.kinds) intakes[kind.name].follow(step);
 }
 
+void Process::note_attributes(const Frame &frame) {
+    for (const Kind &kind : frame.settings.kinds) intakes[kind.name].note_attributes(kind, frame);
+}
+
 void Process::note_io(const std::string &name, const Settings &settings) {
     std::string io = name;
     for (const Kind &kind : settings.kinds) io += '\0' + kind.name;
@@ -144,16 +148,25 @@ void Process::check_order(const Frame &frame, int64_t step, bool has_boxes) {
 
 void Process::put(const Frame &frame, int64_t step) {
     follow(frame.settings, step);
+    note_attributes(frame);
     // All the gathering comes first, since the puts may use all the time that is left.
     std::vector<std::vector<Box>> boxes;
+    bool is_again = false;
     for (const Kind &kind : frame.settings.kinds)
         for_kind(kind, step, [&] {
             boxes.push_back(intakes[kind.name].boxes(kind, frame, hr_rank_in_member(out)));
-            if (boxes.back().empty() || !declared.insert(kind.name).second) return;
+            is_again |= intakes[kind.name].is_again(kind, frame, boxes.back());
+            if (boxes.back().empty()) return;
             headrace_declaration declaration = intakes[kind.name].declaration(kind);
+            if (!declared.insert(kind.name).second)
+                return check(hr_revise_attributes(out, kind.name.c_str(), declaration.attributes));
             lap();
             check(headrace_declare(out, kind.name.c_str(), &declaration));
         });
+    for (size_t at = 0; at < boxes.size(); at++) {
+        const Kind &kind = frame.settings.kinds[at];
+        intakes[kind.name].join_history(kind, boxes[at], is_again);
+    }
     check_order(frame, step, std::any_of(boxes.begin(), boxes.end(), [](auto &own) { return !own.empty(); }));
     Blocks &blocks = frame.blocks;
     double allowed_s = gathering_allowance_s(frame.settings);

@@ -44,6 +44,7 @@ class Process {
 
     void put(const Frame &frame, int64_t step);
     void follow(const Settings &settings, int64_t step); // in place of `put`, if the step has no array
+    void note_attributes(const Frame &frame);            // likewise
 
   private:
     void check_order(const Frame &frame, int64_t step, bool has_boxes);

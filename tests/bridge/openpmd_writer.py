@@ -39,6 +39,8 @@ for number, line in enumerate(sys.stdin):
     store(field["x"], values("Ex", step, (MESH[0], MESH[1] + 1), "f4"), unit=1e9 / 7)
     store(field["y"], values("Ey", step, (MESH[0] + 1, MESH[1]), "f4"), unit=1e9 / 7)
     store_constant(field["z"], np.float32(step + 0.1), MESH)
+    if "complex" in line:
+        store_constant(iteration.meshes["A"]["y"], np.complex128(1j), MESH)
     field["x"].position, field["y"].position, field["z"].position = [0.5, 0.0], [0.0, 0.5], [0.0, 0.0]
 
     density = iteration.meshes["rho"]  # in a window that moves by three cells an iteration

@@ -129,5 +129,13 @@ def test_a_unit_in_doubt_is_withheld_until_it_is_heard_anew_and_stays_in_the_not
     assert step.attributes("T") == {}
     assert trusting(note, 7).complete(step := Heard(6)) == has_note
     assert step.attributes("T") == ({"unit": "V"} if has_note else {})
-    assert not second.complete(step := InSight(6, "kV"))  # since samples keep the first step's attributes
+    assert not second.complete(step := InSight(6, "kV"))
     assert step.attributes("T") == {"unit": "kV"}
+
+
+def test_a_note_has_the_latest_of_any_attribute(tmp_path):
+    first = trusting(note := tmp_path / "note", 7)
+    for number, dt in enumerate([1.0, 0.5]):
+        first.complete(Heard(number, T={"dt": dt}))
+    trusting(note, 7).complete(step := Heard(5))
+    assert step.inherited == {"T": {"dt": 0.5}}

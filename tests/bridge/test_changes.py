@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from headrace.bridge.intake import GIVES_MEANING
+from headrace.bridge.description import GIVES_MEANING
 from headrace.bridge.rewinds import Rewinds
 from tests.bridge.rig import LOOPBACK
 from tests.bridge.test_skips import recorded_steps
@@ -128,6 +128,7 @@ def test_a_window_in_fortran_order_lists_its_fastest_axis_first(rig):
     series(rig, [[1.0, 0.0], [1.0, 8.0]], order="F")
     rig.finish(rig.launch(rig.bridge("[kinds.k]\nmoving = true")))
     assert {sample.step: list(sample.position) for sample in rig.samples("k")} == {0: [0, 0], 1: [8, 0]}
+    assert rig.samples("k")[0].attributes["rho"]["axisLabels"] is None  # SST loses a list of texts
 
 
 @pytest.mark.parametrize("vouched", ["", "fixed_pace = true"])

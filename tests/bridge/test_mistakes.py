@@ -24,6 +24,7 @@ CASES = [
     ("adios", ["openPMD 3.0.0 snapshot"], GOOD, "follows openPMD 3.0.0"),
     ("group_based", ["", "retyped"], E + "species = 'electrons'", "it was uint64, and is now int32"),
     ("variable_based", ["", "grown"], E + "take = ['B']", "it was (4, 4), and is now (5, 4)"),
+    ("variable_based", ["complex"], "[kinds.bad]", "A/y' is not a number with a shape, or is complex"),
     ("variable_based", [""], "[kinds.bad]\nspecies = 'muons'", "and has 'electrons', 'ions'"),
     (
         "variable_based",

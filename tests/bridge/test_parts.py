@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from headrace import HeadraceError
 from headrace.bridge import long_double
 from headrace.bridge.bridge import Reservation
-from headrace.bridge.intake import _differ
+from headrace.bridge.description import _differ
 from headrace.bridge.settings import BridgeSettings, RowShare
 from headrace.bridge.step import Step, WriterBlock, fill, requests
 from headrace.bridge.stream import claim_name

@@ -132,6 +132,12 @@ def test_progress_is_synced_and_goes_round_a_name_that_is_taken(tmp_path, monkey
     assert Progress([other], 7).due == 4
 
 
+def test_no_step_is_put_whose_progress_cannot_be_noted(tmp_path):
+    (tmp_path / "file").touch()
+    with pytest.raises(headrace.HeadraceError, match="would put this step again"):
+        Progress([tmp_path / "file" / "beside", tmp_path / "file" / "note"], 7).begin(3)
+
+
 @pytest.mark.parametrize("format", KINDS)
 def test_a_bridge_whose_writer_dies_has_not_finished_and_a_new_pair_goes_on(rig, format):
     run = rig.launch(training=False, settings={"simulation": {"ranks": 1}})

@@ -22,13 +22,16 @@ int dladdr1(const void *address, Dl_info *info, void **extra, int flags) {
 """
 
 
-def run_calls(rig, parameters, calls, **variables):
-    """Returns each sample's step and fields, as one number each."""
+def run_calls(rig, parameters, calls, changed=None, **variables):
+    """Returns each sample's step and fields, as one number each. `changed` names an attribute that does."""
     running = rig.serve(1)
     writer = rig.rank(0, rig.built / "calls", rig.xml(0, output=parameters), **variables)
     writer.write(line=f"{calls} ack")
     until(lambda: rig.notes.read("sample"))
-    assert writer.close() == ""
+    told = f"headrace: The kind 'k' has None for '{changed}', which changed: "
+    assert writer.close() == (
+        told + "name a number among `scalars` to have each step's.\n" if changed else ""
+    )
     rig.finish(running)
     return sorted(
         (sample.step, *(np.unique(sample.fields[name]).item() for name in sorted(sample.fields)))
@@ -239,7 +242,7 @@ def test_a_change_of_the_streams_own_unit_is_refused(rig, start, name, array):
 
 def test_a_unit_that_is_a_scalar_may_change_and_so_may_a_time(rig):
     calls = " ".join(f"begin attribute unit {step} attribute t {step} put a 1 0 end" for step in range(2))
-    assert run_calls(rig, ROW | {"kinds.k.scalars": "unit"}, calls) == [(0, 0, 0), (1, 0, 1)]
+    assert run_calls(rig, ROW | {"kinds.k.scalars": "unit"}, calls, "t") == [(0, 0, 0), (1, 0, 1)]
 
 
 def test_a_rewind_to_a_step_with_no_block_pairs_no_two_histories(rig):
@@ -303,7 +306,7 @@ def test_a_group_gives_its_arrays_though_it_has_a_global_value_too(rig):
 
 def test_a_name_that_only_spells_unit_may_change(rig):
     calls = " ".join(f"begin attribute immunity {step} put a 1 0 end" for step in range(2))
-    assert run_calls(rig, ROW, calls) == [(0, 0), (1, 0)]
+    assert run_calls(rig, ROW, calls, "immunity") == [(0, 0), (1, 0)]
 
 
 def test_a_single_value_that_is_taken_arrives_if_it_is_a_scalar_too(rig):
@@ -393,3 +396,15 @@ def test_a_series_that_only_lags_behind_another_is_no_rewind(rig, other, steps, 
     calls = " ".join(f"io {io} series begin {iteration(step)} end" for io, step in turns)
     said = refusal(rig, ROW, f"{calls} io other close io output", other={f"kinds.{other}.tile": "1, 1024"})
     assert "Close each iteration" in said if is_refused else said == ""
+
+
+def test_a_rank_of_a_series_that_writes_no_attributes_is_refused(rig):
+    calls = f"attribute __openPMD_internal/useModifiableAttributes 0 begin {iteration(0)} end"
+    assert "leave out `attribute_writing_ranks`" in refusal(rig, ROW, calls)
+
+
+def test_a_rank_follows_the_attributes_of_steps_in_which_it_puts_nothing(rig):
+    """Or it would have a `dt` where its neighbours have None, and never share a batch with them."""
+    steps = [f"begin attribute /data/{n}/dt {min(n, 9)} {iteration(n) * (n == 11)} end" for n in range(8, 12)]
+    assert run_calls(rig, ROW, " ".join(["series", *steps]), "dt") == [(11, 11)]
+    assert rig.samples("k")[0].attributes["/"]["dt"] is None

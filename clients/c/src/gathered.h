@@ -14,6 +14,9 @@ typedef struct {
 /* It holds for the next put. */
 void hr_note_gathering(headrace *out, Gathering gathering);
 
+/* For a kind that was declared with attributes: its later puts have these instead. */
+headrace_status hr_revise_attributes(headrace *out, const char *kind, const char *attributes);
+
 int64_t hr_rank_in_member(const headrace *out);
 bool hr_holds_steps_out(const headrace *out);
 double hr_deadline_s(const headrace *out);

@@ -213,3 +213,20 @@ headrace_status hr_learn_schema(Kind *kind, const Fields *fields, Writer *writer
     else kind->schema = schema;
     return status;
 }
+
+headrace_status hr_revise(Kind *kind, const char *attributes, Writer *writer) {
+    if (!strcmp(attributes, kind->declared.attributes)) return HEADRACE_OK;
+    char *copy = strdup(attributes), *schema = NULL;
+    headrace_status status = copy ? HEADRACE_OK : hr_no_memory();
+    if (!status && kind->schema) {
+        const char key[] = "],\"attributes\":", *old = strstr(kind->schema, key) + strlen(key);
+        if (asprintf(&schema, "%.*s%s%s", (int)(old - kind->schema), kind->schema, attributes,
+                     old + strlen(kind->declared.attributes)) < 0)
+            schema = NULL;
+        status = schema ? hr_add_name(writer, kind->name, schema, &kind->name_at) : hr_no_memory();
+    }
+    free(status ? copy : (char *)kind->declared.attributes);
+    free(status ? schema : kind->schema);
+    if (!status) kind->declared.attributes = copy, kind->schema = schema;
+    return status;
+}

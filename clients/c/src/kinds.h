@@ -95,5 +95,8 @@ headrace_status hr_check_unnamed(const Kinds *kinds, const Fields *fields);
 
 headrace_status hr_declare(Kind *kind, const headrace_declaration *declaration);
 
+/* See hr_revise_attributes in gathered.h. */
+headrace_status hr_revise(Kind *kind, const char *attributes, Writer *writer);
+
 /* At a kind's first put, writes its schema in the ring. At later ones, holds the fields against that. */
 headrace_status hr_learn_schema(Kind *kind, const Fields *fields, Writer *writer);

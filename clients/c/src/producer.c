@@ -247,6 +247,13 @@ headrace_status headrace_declare(headrace *out, const char *name, const headrace
     return status;
 }
 
+headrace_status hr_revise_attributes(headrace *out, const char *name, const char *attributes) {
+    Kind *kind;
+    TRY(check_open(out));
+    TRY(hr_find_kind(&out->rank.kinds, name, &kind));
+    return hr_revise(kind, attributes, &out->rank.writer);
+}
+
 headrace_status headrace_put(headrace *out, int64_t step, const char *kind, const headrace_field *fields,
                              int field_count, headrace_receipt *receipt) {
     return headrace_put_at(out, step, kind, NULL, 0, fields, field_count, receipt);

@@ -59,6 +59,7 @@ class Frame(NamedTuple):
     step: int
     attributes: Attributes  # those that belong to no array
     arrays: Callable[[Kind], dict[str, Array]]  # empty for an optional kind that this step lacks
+    scalar: Callable[[str], np.generic]
     is_openpmd: bool
     has_all_attributes: bool = True
 

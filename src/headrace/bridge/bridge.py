@@ -7,12 +7,14 @@ is in, and the ledger concludes which were skipped. service.py decides how the r
 import logging
 
 from headrace.bridge import openpmd
-from headrace.bridge.arrays import Array, Frame, choose, listed
+from headrace.bridge.arrays import Frame
 from headrace.bridge.intake import Intake, PutArguments
+from headrace.bridge.plain import PlainFrames
 from headrace.bridge.progress import Progress
 from headrace.bridge.remembered import RememberedAttributes
 from headrace.bridge.rewinds import Rewinds
-from headrace.bridge.settings import BridgeSettings, Kind, RowShare
+from headrace.bridge.scalars import StreamScalars
+from headrace.bridge.settings import BridgeSettings, RowShare
 from headrace.bridge.step import Step
 from headrace.bridge.stream import SstStream
 from headrace.core.errors import HeadraceError
@@ -22,31 +24,6 @@ log = logging.getLogger(__name__)
 
 STEPS = 2  # one on its way out, and one coming in
 HEADROOM = 1.125  # so that slow growth does not reserve in every step
-
-
-def plain_frames(step: Step, step_variable: str | None, has_all_attributes: bool) -> list[Frame]:
-    """Read a stream that is not openPMD: each variable is a field, and each step a simulation step."""
-    names = {name.strip("/"): name for name in step.variables}
-    counter = step_variable and step_variable.strip("/")
-
-    def arrays(kind: Kind) -> dict[str, Array]:
-        if kind.species or kind.moving:
-            raise HeadraceError("This stream is not openPMD: remove `species` and `moving` from its kinds.")
-        offered = [name for name in names if kind.take or (name != counter and step.is_array(names[name]))]
-        return {name: step.array(names[name]) for name in choose(offered, kind, f"Step {step.number}")}
-
-    number: int | None = step.number
-    if counter is not None:
-        name = names.get(counter)
-        number = step.integer(name) if name else None
-    if number is None or not 0 <= number < 1 << 63:
-        raise HeadraceError(
-            f"Set `step` to a variable that is one integer from 0 on, not {step_variable!r}: "
-            f"step {step.number} of the stream has {listed(names)}."
-        )
-    return [
-        Frame(number, step.attributes(""), arrays, is_openpmd=False, has_all_attributes=has_all_attributes)
-    ]
 
 
 class Reservation:
@@ -78,57 +55,63 @@ class Reservation:
 
 
 class Bridge:
-    def __init__(
-        self,
-        out: Producer,
-        settings: BridgeSettings,
-        share: RowShare,
-        remembered: RememberedAttributes,
-        progress: Progress,
-    ) -> None:
-        self._out, self._settings, self._remembered, self._progress = out, settings, remembered, progress
-        self._intakes = [Intake(name, kind, share) for name, kind in settings.kinds.items()]
-        self._reservation, self._rewinds = Reservation(), Rewinds(settings.fixed_pace)
-        self._last_step: int | None = None
+    """It outlasts a stream, since a writer may open another of the same name."""
 
-    def relay(self, stream: SstStream) -> None:
+    def __init__(
+        self, out: Producer, settings: BridgeSettings, share: RowShare, *, holds_steps_out: bool
+    ) -> None:
+        self._out, self._settings = out, settings
+        self._intakes = [Intake(name, kind, share) for name, kind in settings.kinds.items()]
+        self._scalars = StreamScalars(settings.scalars)
+        self._plain = PlainFrames(settings, self._scalars, holds_steps_out=holds_steps_out)
+        self._reservation, self._rewinds = Reservation(), Rewinds(settings.fixed_pace)
+        self._last_step = self._earlier_steps = 0  # the simulation's, and how many earlier streams had
+
+    def relay(self, stream: SstStream, remembered: RememberedAttributes, progress: Progress) -> None:
         """Put every step of the stream, until the writer closes it."""
-        due = self._progress.due
+        due = progress.due
         for step in stream.steps():
+            count = self._earlier_steps + step.number
             try:
                 if step.number < due:
-                    self._remembered.pass_over(step)
+                    remembered.pass_over(step)
                     stream.release()
                     continue
-                frames = self._frames(step)
+                self._scalars.hear(step, count)
+                frames = self._frames(step, remembered)
                 loads = [(frame.step, self._read(frame)) for frame in frames]
                 stream.release()
             except RuntimeError:  # how ADIOS2 says that a read failed
                 raise stream.broken() from None
-            self._progress.begin(step.number)
+            progress.begin(step.number)
             if self._settings.step is not None or all(frame.is_openpmd for frame in frames):
-                self._rewinds.follow(step.number, [frame.step for frame in frames])
+                self._rewinds.follow(count, [frame.step for frame in frames])
             for number, by_kind in loads:
+                self._rewinds.note_kinds(number, by_kind.keys())
                 self._put(number, by_kind)
-            self._out.relayed(stream.id, step.number, self._last_step or 0)
+            self._out.relayed(stream.id, step.number, self._last_step)
             _tell_of_gap(due, step.number)
             due = step.number + 1
-        self._remembered.forget()
-        self._progress.forget()
+        remembered.forget()
+        progress.forget()
         if stream.length is not None:
             self._out.relayed(stream.id, max(due, stream.length), None)
             _tell_of_gap(due, stream.length)
+        self._earlier_steps += (
+            due + 1 if stream.length is None else max(due, stream.length)
+        )  # in doubt, a gap
 
-    def _frames(self, step: Step) -> list[Frame]:
+    def _frames(self, step: Step, remembered: RememberedAttributes) -> list[Frame]:
         if not openpmd.is_openpmd(step):
-            return plain_frames(step, self._settings.step, self._remembered.complete(step))
+            return [self._plain.of(step, remembered.complete(step))]
         if self._settings.step is not None:
             raise HeadraceError("Remove `step` from the bridge's file: an openPMD iteration has its number.")
-        return openpmd.frames(step)
+        return openpmd.frames(step, self._scalars)
 
     def _read(self, frame: Frame) -> dict[str, PutArguments]:
-        if frame.step == self._last_step:
-            raise HeadraceError(f"The stream has the step {frame.step} twice running: number each anew.")
+        scalars = self._settings.scalars  # they may differ between an ensemble's members, which share batches
+        own = {name: value for name, value in frame.attributes.items() if name.strip("/") not in scalars}
+        frame = frame._replace(attributes=own)
         return {intake.name: load for intake in self._intakes if (load := intake.read(frame))}
 
     def _put(self, step: int, loads: dict[str, PutArguments]) -> None:
@@ -139,9 +122,7 @@ class Bridge:
         if nbytes := self._reservation.to_reserve(step, puts):
             self._out.reserve(nbytes)
         for kind, load in loads.items():
-            # The bridges have shared out the first axis, so there is no doubt that it is the mesh's.
-            axes = range(len(tile)) if (tile := load.options.get("tile")) else None
-            self._out.declare(kind, axes=axes, **load.options)
+            self._out._redeclare(kind, load.declared)
         for kind, load in loads.items():
             self._out._put_part(step, kind, load.fields, (self._rewinds.possible, *load.layout))
         self._last_step = step

@@ -4,30 +4,20 @@ cut.
 Everything that could make a put fail is found here, so that a step goes in with all its kinds or none.
 """
 
-import json
-import logging
 import math
-import re
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from headrace.bridge.arrays import Array, Attributes, Frame, Values, listed
+from headrace.bridge.description import STREAM_KEY, Description
 from headrace.bridge.settings import Kind, RowShare, with_halo
 from headrace.core.columns import MISSED, POSITION
 from headrace.core.errors import HeadraceError
 from headrace.producer.whole import Whole
 from headrace.ring import declaration
 
-log = logging.getLogger(__name__)
-
-STREAM_KEY = "/"  # in `samples.attributes`, for those that belong to no field
-MOST_STREAM_BYTES = 4096  # of those attributes, which travel with every block
-MOST_FIELD_BYTES = declaration.MAX_ATTRIBUTES_BYTES - 2 * MOST_STREAM_BYTES
 RESERVED = ("self", "step", "kind", POSITION, MISSED, STREAM_KEY)
-# A difference of two large numbers may keep only half of their digits.
-SINGLE_ROUNDING, ROUNDING = (float(np.finfo(dtype).eps) ** 0.5 for dtype in ("f4", "f8"))
-GIVES_MEANING = re.compile("unit(?!y)|^grid|^position$", re.IGNORECASE)  # `immunity` is no unit
 
 
 class PutArguments(NamedTuple):
@@ -38,6 +28,12 @@ class PutArguments(NamedTuple):
     layout: tuple[int, ...] = ()  # of the stream's whole array: see `Array.layout`
 
     @property
+    def declared(self) -> declaration.Declaration:
+        # The bridges have shared out the first axis, so there is no doubt that it is the mesh's.
+        axes = range(len(tile)) if (tile := self.options.get("tile")) else None
+        return declaration.declare(axes=axes, **self.options)
+
+    @property
     def nbytes(self) -> int:
         return sum(values.nbytes for values in self.fields.values())
 
@@ -45,22 +41,26 @@ class PutArguments(NamedTuple):
 class Intake:
     def __init__(self, name: str, kind: Kind, share: RowShare) -> None:
         self.name, self._kind, self._share = name, kind, share
-        self._attributes: dict[str, Attributes] = {}
-        self._units: dict[tuple[str, str], object] = {}  # as first heard, also those with no room in a sample
+        self._description = Description(name)
         self._layout: dict[str, tuple[str, tuple[int, ...]]] = {}
         self._tile = kind.tile
 
     def read(self, frame: Frame) -> PutArguments | None:
         """None if the kind is optional and not in this frame, or is a mesh with no cells."""
-        arrays = self._renamed(frame.arrays(self._kind))
+        self._description.note(STREAM_KEY, frame.attributes)
+        arrays = frame.arrays(self._kind)
         is_mesh = self._kind.tile or (frame.is_openpmd and not self._kind.species and not self._kind.bunch)
         if not arrays or (is_mesh and all(0 in array.shape for array in arrays.values())):
             return None
+        names = self._new_names([*arrays, *self._kind.scalars])
+        arrays = {names[name]: array for name, array in arrays.items()}
+        scalars = {names[name]: np.asarray(frame.scalar(name)) for name in self._kind.scalars}
         try:
             if is_mesh and not self._kind.tile:
                 self._take_whole(next(iter(arrays.values())).shape)
-            load = self._read(frame, arrays)
-            cut, origin, _, _ = declaration.declare(**load.options)
+            load = self._read(frame, arrays, scalars)
+            load.fields.update(scalars)
+            cut, origin, _, _ = load.declared
             if cut:
                 Whole(cut, origin, load.fields)
         except (TypeError, ValueError) as error:
@@ -76,7 +76,7 @@ class Intake:
                 f"Give a `tile` to a mesh that changes its size: it was {self._tile}, and is now {shape}."
             )
 
-    def _read(self, frame: Frame, arrays: dict[str, Array]) -> PutArguments:
+    def _read(self, frame: Frame, arrays: dict[str, Array], scalars: dict[str, Values]) -> PutArguments:
         kind, first = self._kind, next(iter(arrays.values()))
         axes = len(self._tile or (1,))
         meshes = {(array.shape[:axes], array.blocks) for array in arrays.values()}
@@ -85,10 +85,11 @@ class Intake:
             raise ValueError(
                 f"Take arrays that agree in their first {axes} axes and their blocks, not {shapes}."
             )
-        self._check_layout({name: (array.dtype.name, array.shape[axes:]) for name, array in arrays.items()})
+        every: dict[str, Array | Values] = {**arrays, **scalars}
+        self._check_layout({name: (one.dtype.name, one.shape[axes:]) for name, one in every.items()})
         pairing = {"target_after": kind.target_after, "targets": kind.targets, "match": kind.matched_by}
         missed = {} if frame.has_all_attributes else {MISSED: True}
-        options = {"attributes": self._steady_attributes(frame, arrays) | missed, **pairing}
+        options = {"attributes": self._attributes(frame, arrays) | missed, **pairing}
         if self._tile:
             return self._read_mesh(self._tile, arrays, options)
         rows = self._share.rows(first.shape[0], kind.bunch or 1, overlap=False)
@@ -153,17 +154,18 @@ class Intake:
             cells.reverse()
         return [0] * (axes - len(cells)) + cells  # azimuthal modes come first, and have no spacing
 
-    def _renamed(self, arrays: dict[str, Array]) -> dict[str, Array]:
+    def _new_names(self, names: list[str]) -> dict[str, str]:
         rename = self._kind.rename
-        if arrays and (unknown := rename.keys() - arrays.keys()):
+        if unknown := rename.keys() - set(names):
             raise HeadraceError(
-                f"Rename only {listed(arrays)} in the kind {self.name!r}, not {listed(sorted(unknown))}."
+                f"Rename only {listed(names)} in the kind {self.name!r}, not {listed(sorted(unknown))}."
             )
-        renamed = {rename.get(name, name): array for name, array in arrays.items()}
-        if len(renamed) < len(arrays) or renamed.keys() & RESERVED:
+        renamed = {name: rename.get(name, name) for name in names}
+        reserved = (*RESERVED, *{"origin"}.intersection(renamed[name] for name in self._kind.scalars))
+        if len(set(renamed.values()).difference(reserved)) < len(names):
             raise HeadraceError(
                 f"Use `rename` to give each field of the kind {self.name!r} a name of its own, "
-                f"other than {listed(RESERVED)}."
+                f"other than {listed(reserved)}."
             )
         return renamed
 
@@ -174,39 +176,12 @@ class Intake:
             if was != now:
                 raise ValueError(f"Keep {name!r} as it began: it was {was}, and is now {now}.")
 
-    def _steady_attributes(self, frame: Frame, arrays: dict[str, Array]) -> dict[str, Attributes]:
-        """A kind keeps its first step's attributes, so those that give its values a meaning must stay."""
+    def _attributes(self, frame: Frame, arrays: dict[str, Array]) -> dict[str, Attributes]:
         own = {name: dict(array.attributes) for name, array in arrays.items()}
         if self._kind.moving:
             for attributes in own.values():
                 attributes["gridGlobalOffset"] = [0.0] * np.size(attributes.get("gridGlobalOffset", ()))
-        streams = {STREAM_KEY: frame.attributes}
-        if not self._attributes:
-            self._attributes = _shortest(own, MOST_FIELD_BYTES) | _shortest(streams, MOST_STREAM_BYTES)
-        for name, attributes in (own | streams).items():
-            for key, now in attributes.items():
-                if GIVES_MEANING.search(key) and _differ(
-                    was := self._units.setdefault((name, key), now), now, key, attributes
-                ):
-                    has_moved = key == "gridGlobalOffset" and name != STREAM_KEY
-                    fix = "Set `moving = true` for" if has_moved else "Keep steady"
-                    owner = "the stream" if name == STREAM_KEY else repr(name)
-                    raise ValueError(f"{fix} the {key} of {owner}: it was {was}, and is now {now}.")
-        return self._attributes
-
-
-def _differ(was: Any, now: Any, key: str, beside: Attributes) -> bool:
-    """By more than rounding. Codes work a spacing out again, from the ends of a window that has moved."""
-    old, new = np.asarray(was), np.asarray(now)
-    if old.shape != new.shape or old.dtype.kind != "f" or new.dtype.kind != "f":
-        return bool(was != now)
-    scale, spacing = abs(old), np.asarray(beside.get("gridSpacing"))
-    if key == "gridGlobalOffset" and spacing.shape == old.shape and spacing.dtype.kind == "f":
-        scale = abs(spacing)  # an offset may be zero, or many cells
-    is_single = all(
-        abs(each).max(initial=0) < 1e38 and (each == each.astype("f4")).all() for each in (old, new)
-    )
-    return bool((abs(new - old) > scale * (SINGLE_ROUNDING if is_single else ROUNDING)).any())
+        return self._description.of_step(own | {STREAM_KEY: frame.attributes})
 
 
 def _describe(field: tuple[str, tuple[int, ...]] | None) -> str:
@@ -214,21 +189,3 @@ def _describe(field: tuple[str, tuple[int, ...]] | None) -> str:
         return "absent"
     dtype, components = field
     return f"{dtype} with further axes {components}" if components else dtype
-
-
-def _shortest(owners: dict[str, Attributes], room: int) -> dict[str, Attributes]:
-    """The shortest attributes, as many as fit.
-
-    A stream may carry its whole input file, and a mesh its coordinates.
-    """
-    kept: dict[str, Attributes] = {owner: {} for owner in owners}
-    room, left_out = room - len(json.dumps(kept)), []
-    sizes = [(len(json.dumps({key: own[key]})), owner, key) for owner, own in owners.items() for key in own]
-    for size, owner, name in sorted(sizes):
-        if (room := room - size) >= 0:
-            kept[owner][name] = owners[owner][name]
-        else:
-            left_out.append(f"{owner}/{name}".lstrip("/"))
-    if left_out:
-        log.warning("There is no room for the attributes %s.", listed(sorted(left_out)))
-    return kept

@@ -12,6 +12,7 @@ from functools import partial
 import numpy as np
 
 from headrace.bridge.arrays import Array, Frame, Values, choose, listed
+from headrace.bridge.scalars import StreamScalars
 from headrace.bridge.settings import Kind
 from headrace.bridge.step import Step
 from headrace.core.errors import HeadraceError
@@ -26,7 +27,7 @@ def is_openpmd(step: Step) -> bool:
     return step.attribute("/openPMD") is not None or step.attribute(LAYOUT) is not None
 
 
-def frames(step: Step) -> list[Frame]:
+def frames(step: Step, scalars: StreamScalars) -> list[Frame]:
     standard, snapshots = step.attribute("/openPMD"), step.attribute("/data/snapshot")
     if step.attribute(LAYOUT) or snapshots is None:
         raise HeadraceError(
@@ -48,7 +49,8 @@ def frames(step: Step) -> list[Frame]:
         base = "/data" if has_one_path else f"/data/{index}"
         times = {name: value for name, value in step.attributes(base).items() if name in ITERATION_ATTRIBUTES}
         if _is_current(step, base):
-            found.append(Frame(index, series | times, partial(_arrays, step, base, index), is_openpmd=True))
+            arrays, scalar = partial(_arrays, step, base, index), partial(scalars.read, step, base)
+            found.append(Frame(index, series | times, arrays, scalar, is_openpmd=True))
     return found
 
 
@@ -81,10 +83,19 @@ def _arrays(step: Step, base: str, index: int, kind: Kind) -> dict[str, Array]:
 def _components(step: Step, root: str) -> set[str]:
     constants = (
         path
-        for path, names in step.owners.items()
-        if path.startswith(root) and f"{path}/value" in names and _is_current(step, path)
+        for path in step.owners
+        if path.startswith(root) and _is_constant(step, path) and _is_current(step, path)
     )
     return {path.removeprefix(root) for path in (*step.variables, *constants) if path.startswith(root)}
+
+
+def _is_constant(step: Step, path: str) -> bool:
+    """SST carries no complex attribute, so of such a constant only the shape arrives."""
+    if f"{path}/value" in step.owners[path]:
+        return True
+    shape = np.asarray(step.attribute(f"{path}/shape"))
+    has_cells = shape.dtype.kind in "iu" and bool(shape.all())
+    return has_cells and not any(name.startswith(f"{path}/") for name in (*step.variables, *step.owners))
 
 
 def _is_current(step: Step, path: str) -> bool:
@@ -101,7 +112,10 @@ def _component(step: Step, root: str, name: str) -> Array:
         return replace(step.array(path), attributes=attributes)
     value, shape = step.attribute(f"{path}/value"), step.attribute(f"{path}/shape")
     if not isinstance(value, np.generic) or shape is None:
-        raise HeadraceError(f"The constant {path!r} is not a number with a shape: leave it out of `take`.")
+        raise HeadraceError(
+            f"The constant {path!r} is not a number with a shape, or is complex, which SST does not carry: "
+            "write it as an array, or leave it out of `take`."
+        )
     return Array(
         tuple(np.atleast_1d(shape).tolist()), value.dtype, lambda _, out: out.fill(value), attributes
     )

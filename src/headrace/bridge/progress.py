@@ -9,21 +9,19 @@ contact file, which every bridge must see, and in the run directory only if it c
 
 import errno
 import json
-import logging
 import os
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
 from headrace.core.checksums import seal_json, unseal_json
-
-log = logging.getLogger(__name__)
+from headrace.core.errors import HeadraceError
 
 
 class Progress:
     def __init__(self, paths: Sequence[Path], stream_id: int) -> None:
         """`paths` are the places for the note, the best first."""
-        self._paths, self._stream_id, self._has_warned = paths, stream_id, False
+        self._paths, self._stream_id = paths, stream_id
         self._named: Path | None = None  # the note whose name has been synced
         self.due = 0  # the first step of the stream that no bridge of this rank has begun to put
         for path in paths:
@@ -41,9 +39,10 @@ class Progress:
                 return self._write(path, note)
             except OSError as error:
                 why = error.strerror
-        if not self._has_warned:
-            log.warning("Cannot write %s (%s): a later bridge may repeat steps.", path, why)
-        self._has_warned = True
+        raise HeadraceError(
+            f"Cannot write {path} ({why}), without which a later bridge would put this step again: "
+            "make room there, or beside the stream."
+        )
 
     def forget(self) -> None:
         for path in self._paths:

@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from headrace.bridge.arrays import Attributes
-from headrace.bridge.intake import GIVES_MEANING
+from headrace.bridge.description import GIVES_MEANING
 from headrace.bridge.step import Step
 from headrace.core.checksums import seal_json, unseal_json
 
@@ -28,9 +28,9 @@ class RememberedAttributes:
         """A writer that `keeps_first_step` sends it to each reader, however old it is by then."""
         self._path, self._stream_id = path, stream_id
         self._fixed_units, self._keeps_first_step = fixed_units, keeps_first_step
-        self._has_all: bool | None = None  # in this bridge's first step, whose attributes its samples keep
+        self._has_all: bool | None = None  # in this bridge's first step
         self._inherited = self._read()
-        self._noted: dict[tuple[str, str], object] | None = None
+        self._noted: dict[str, Attributes] | None = None
         self._outdated: dict[str, Attributes] = {}
 
     def pass_over(self, step: Step) -> None:
@@ -62,14 +62,8 @@ class RememberedAttributes:
         owners = {owner: noted.get(owner, {}) | own for owner, own in given.items()}
         if self._has_all is None:
             self._has_all = given == owners
-        # Others, such as a time, may change in every step, and are not worth a write each.
-        gist = {
-            (owner, name): value if GIVES_MEANING.search(name) else None
-            for owner, own in owners.items()
-            for name, value in own.items()
-        }
-        if gist != self._noted:
-            self._noted = gist
+        if owners != self._noted:
+            self._noted = owners
             self._write(owners)
         return self._has_all
 

@@ -8,7 +8,7 @@ That holds only for a writer whose outputs are always equally far apart. Any oth
 ahead within one gap. So no gap is bridged unless the user has vouched for the writer with `fixed_pace`.
 """
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from fractions import Fraction
 
 
@@ -19,6 +19,7 @@ class Rewinds:
         self._latest: tuple[int, int] | None = None  # the stream's count, and the simulation's step
         self._paces: set[Fraction] = set()  # simulation steps for each of the stream's; two, if they vary
         self._due, self._has_gap = 0, False  # the stream's next count; whether any was missed since `_latest`
+        self._step, self._kinds = -1, set[str]()  # the latest that was put, and with which kinds
 
     def follow(self, count: int, steps: Sequence[int]) -> None:
         """Call for each step of the stream, with the simulation's steps that it has, which may be none."""
@@ -28,6 +29,14 @@ class Rewinds:
             if self._latest is not None:
                 self._advance(count - self._latest[0], step - self._latest[1])
             self._latest, self._has_gap = (count, step), False
+
+    def note_kinds(self, step: int, kinds: Set[str]) -> None:
+        """Call before each step's puts. If it brings a kind again, the step was thrown away and done anew."""
+        is_again = step == self._step and not self._kinds.isdisjoint(kinds)
+        self.possible += is_again
+        if is_again or step != self._step:
+            self._step, self._kinds = step, set()
+        self._kinds |= kinds
 
     def _advance(self, outputs: int, steps: int) -> None:
         pace = Fraction(steps, max(1, outputs))

@@ -59,6 +59,7 @@ def run_bridge(
         failure = (
             FailureNote(notes.with_name(f"bridge-{number - place}.failed")) if command is not None else None
         )
+        bridge = Bridge(out, settings, share, holds_steps_out=opened_run.config.training.held_out_share > 0)
 
         def relay_one_stream() -> SstStream:
             nonlocal was_joined
@@ -76,7 +77,7 @@ def run_bridge(
                 )
                 beside = Path(f"{opened.contact}.{opened_run.config.run.id}-{number}.progress")
                 progress = Progress([beside, notes.with_suffix(".progress")], opened.id)
-                Bridge(out, settings, share, remembered, progress).relay(opened)
+                bridge.relay(opened, remembered, progress)
             return opened
 
         try:

@@ -20,6 +20,7 @@ Cells = Annotated[int, Meta(ge=0)]
 
 class Kind(Struct, forbid_unknown_fields=True, frozen=True):
     take: tuple[str, ...] = ()  # variables, records or components; all of them if it is empty
+    scalars: tuple[str, ...] = ()  # single values or attributes, which arrive with each sample
     species: str | None = None
     rename: dict[str, str] = {}
     optional: bool = False
@@ -68,6 +69,11 @@ class BridgeSettings(Struct, forbid_unknown_fields=True, frozen=True):
     fixed_units: bool = False
     fixed_pace: bool = False
     sst: dict[str, str | int | bool] = {}  # the reader's own parameters
+
+    @property
+    def scalars(self) -> set[str]:
+        """Those of any kind. They are neither arrays nor attributes of a sample."""
+        return {name.strip("/") for kind in self.kinds.values() for name in kind.scalars}
 
     @staticmethod
     def load(path: Path) -> "BridgeSettings":

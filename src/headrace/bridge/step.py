@@ -113,10 +113,10 @@ class Step:
         return values[0] if found.SingleValue() else values
 
     def attributes(self, owner: str) -> Attributes:
-        """The owner's attributes that JSON can hold."""
+        """The owner's attributes. One that SST or JSON cannot carry is None."""
         plain = {name.rpartition("/")[2]: _plain(self.attribute(name)) for name in self.owners.get(owner, ())}
         outdated = self.outdated.get(owner, {})
-        heard = {name: value for name, value in plain.items() if value is not None and name not in outdated}
+        heard = {name: value for name, value in plain.items() if name not in outdated}
         return self.inherited.get(owner, {}) | heard
 
     def is_array(self, name: str) -> bool:
@@ -131,6 +131,26 @@ class Step:
         value = np.zeros(1, dtype)
         self._engine.Get(variable, value.ctypes.data, adios.Mode.Sync)
         return int(value[0])
+
+    def scalar(self, name: str) -> np.generic:
+        """A single value, or an array whose blocks are one cell each and all equal."""
+        variable, where = self._io.InquireVariable(name), f"{name!r} in step {self.number} of the stream"
+        dtype, values = DTYPES.get(variable.Type()), np.zeros(0)
+        if dtype is not None and not self.is_array(name):
+            values = np.zeros(1, dtype)
+            self._engine.Get(variable, values.ctypes.data, adios.Mode.Sync)
+        elif dtype is not None and variable.SingleValue():  # a local value, with one cell for each writer
+            values = np.zeros(variable.Shape(), dtype)
+            self._fill(variable, 0, values)
+        elif dtype is not None and all(
+            math.prod(one.sizes) == 1 for one in blocks_of(self._engine, variable)
+        ):
+            array = self.array(name)
+            values = array.read(np.arange(array.shape[0]))
+        if len(numbers := np.unique(values)) != 1:
+            raise HeadraceError(f"Name among `scalars` only what is one number in a step, and not {where}.")
+        number: np.generic = numbers[0]
+        return number
 
     def array(self, name: str) -> Array:
         variable = self._io.InquireVariable(name)

@@ -7,11 +7,12 @@ without end while it holds the interpreter. If the line is not seen, the ledger 
 """
 
 import faulthandler
+import logging
 import os
 import re
 import sys
 from collections import deque
-from typing import Self
+from typing import Self, TextIO
 
 FINAL_STEP = re.compile(rb"[Tt]imestep (-?\d+) was the final timestep")
 KEEPS_FIRST_STEP = b"FirstTimestepPrecious=True"
@@ -29,14 +30,14 @@ class VerboseLog:
         os.environ["SstVerbose" if self._is_wanted else "SstCPVerbose"] = str(level)
         sys.stderr.flush()
         self._python, self._real = sys.stderr, os.dup(2)
-        sys.stderr = os.fdopen(self._real, "w", buffering=1, closefd=False)
+        _switch_stderr(os.fdopen(self._real, "w", buffering=1, closefd=False))
         faulthandler.enable(self._real)  # or a crash inside ADIOS2 would leave no trace
         self._begin_file()
         return self
 
     def __exit__(self, *exception: object) -> None:
         sys.stderr.flush()
-        sys.stderr = self._python
+        _switch_stderr(self._python)
         os.dup2(self._real, 2)
         while self._files:
             self._end_file()
@@ -82,3 +83,11 @@ class VerboseLog:
         if found := FINAL_STEP.search(text):
             self._steps = int(found[1]) + 1
         return text
+
+
+def _switch_stderr(stream: TextIO) -> None:
+    """The log too, whose handler keeps the stream that it was made with."""
+    for handler in logging.getLogger("headrace").handlers:
+        if isinstance(handler, logging.StreamHandler) and handler.stream is sys.stderr:
+            handler.setStream(stream)
+    sys.stderr = stream

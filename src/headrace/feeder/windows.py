@@ -202,7 +202,9 @@ class Windows:
         target = self._arriving.setdefault(box, WholeStep())
         if copy.put.step in self._tallied:
             self._drop_oldest(box, Reason.TARGET_DROPPED)
-        elif copy.box in target.copies or (target.copies and copy.recipe != target.counterpart(copy).recipe):
+        elif copy.box in target.copies or (
+            target.copies and not copy.recipe.is_like(target.counterpart(copy).recipe)
+        ):
             self._drop_oldest(box, Reason.NO_TARGET)
         elif isinstance(copy.arrays, Reason):
             self._drop_oldest(box, copy.arrays)
@@ -252,7 +254,9 @@ def _queue(waiting: deque[_WaitingWindows], target_step: int, windows: list[_Win
 def _why_no_target(first: WholeCopy, later: WholeCopy) -> Reason | None:
     """None if `later` can be a target of the samples of `first`."""
     by_id = first.recipe.cut.id_field is not None  # then rows may have come, gone or moved
-    if later.recipe != first.recipe or not (later.put.count if by_id else later.put.count == first.put.count):
+    if not later.recipe.is_like(first.recipe) or not (
+        later.put.count if by_id else later.put.count == first.put.count
+    ):
         return Reason.NO_TARGET
     own, target = first.arrays, later.arrays
     if isinstance(own, Reason):

@@ -43,6 +43,14 @@ class Kinds:
         self.declared[kind] = declaration
         self.misdeclared.discard(kind)
 
+    def revise(self, kind: str, attributes: bytes) -> None:
+        """For a bridge: the kind's later puts have these attributes."""
+        known, before = self.known.get(kind), self.declared.get(kind, UNDECLARED)
+        if known and attributes != before.attributes:
+            revised = before._replace(attributes=attributes)
+            known.name_at = self._writer.add_name(kind, revised.schema(known.schema))
+            self.declared[kind] = revised
+
     def note_misdeclared(self, kind: Any) -> None:
         if isinstance(kind, str) and kind not in self.known and not self.declared.get(kind, UNDECLARED).cut:
             self.declared.pop(kind, None)

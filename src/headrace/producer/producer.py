@@ -268,6 +268,14 @@ class Producer:
             raise
         self._rank.spend()
 
+    @_alone
+    def _redeclare(self, kind: str, declared: declaration.Declaration) -> None:
+        """A bridge declares at every step, and its attributes may have changed."""
+        self._stopwatch.start()
+        self._rank.revise(kind, declared.attributes)
+        self._rank.declare(kind, declared)
+        self._rank.spend()
+
     def put(self, /, step: int, kind: str | None = None, **fields: Any) -> Receipt:
         """Offer one step's arrays for training. They may be changed again as soon as this returns.
 

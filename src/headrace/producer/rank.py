@@ -137,6 +137,9 @@ class Rank:
     def declare(self, kind: str, declaration: Declaration) -> None:
         self._kinds.declare(kind, declaration)
 
+    def revise(self, kind: str, attributes: bytes) -> None:
+        self._kinds.revise(kind, attributes)
+
     def note_misdeclared(self, kind: Any) -> None:
         self._kinds.note_misdeclared(kind)
 

@@ -279,6 +279,10 @@ class Recipe(NamedTuple):
     schema: bytes  # as cut: those fields, the same for targets, any MATCHED, the scalars, and the position
     scalars: tuple[Field, ...] = ()  # one value for the whole put, of which each sample gets a copy
 
+    def is_like(self, other: "Recipe") -> bool:
+        """In all but its attributes. A pair has those of its first step."""
+        return (self.cut, self.fields, self.scalars) == (other.cut, other.fields, other.scalars)
+
     def cut_bytes(self, samples: int, array_bytes: int) -> int:
         """The size of a put once it is cut, which is what training's intake must be compared with."""
         cut, later, added = self.cut, self.cut.later_steps, 8 * self.cut.axes * samples
