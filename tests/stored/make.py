@@ -2,18 +2,20 @@
 
 At each release that raises the format, run this with that release's code, and keep both files for good:
 
-    python tests/stored/make.py tests/stored/packed/format-6-closed.tar.xz
-    python tests/stored/make.py tests/stored/packed/format-6-crashed.tar.xz
+    python tests/stored/make.py tests/stored/packed/format-7-closed.tar.xz
+    python tests/stored/make.py tests/stored/packed/format-7-crashed.tar.xz
 
 The formats so far were made by commits 283ceb9 (which had no number, and is 0 here), ef7119d, 15a835a7,
-8fc18f81, 7ce01a28 and d9f578cf. Each run holds steps out on both sides of step 1,000, where the draws of
-earlier releases differ. It loses a stager and a feeder, and is compacted if its release could do that.
+8fc18f81, 7ce01a28, d9f578cf and cc3b1b97. Each run holds steps out on both sides of step 1,000, where the
+draws of earlier releases differ. It loses a stager and a feeder, and is compacted if its release could do
+that. From format 6 on, an earlier job has saved samples, and a retrain goes back to that job's checkpoint.
 """
 
 import json
 import os
 import signal
 import socket
+import subprocess
 import sys
 import tarfile
 import tempfile
@@ -28,6 +30,7 @@ import headrace
 
 HERE = Path(__file__).absolute().parent
 FIRST_STEP, END_STEP = 970, 1030
+REMEMBERS = "SavedSamples" in headrace.__all__
 
 
 def plain(value):
@@ -64,6 +67,21 @@ def saved_state(directory, version):
     return plain({part: state[part] for part in ("model", "optimizer", "scheduler")})
 
 
+def past_of(directory):
+    """What runs have kept since format 6."""
+    return plain(
+        {
+            "checkpoints": headrace.status(directory)["checkpoints"],
+            "scores": headrace.Ledger.open(directory).scores(),
+            "saved": sorted(
+                (held_out, sample["@id"], sample["x"].tolist())
+                for held_out in (False, True)
+                for sample in headrace.SavedSamples(directory, held_out=held_out)
+            ),
+        }
+    )
+
+
 def await_more(run, key, more):
     def now():
         status = run.status()
@@ -82,6 +100,14 @@ def freeze_and_kill(run, name):
     os.kill(pid, signal.SIGKILL)
 
 
+def retrain(run, directory):
+    await_more(run, "version", 5)
+    earlier = run.status()["committed"]
+    await_more(run, "used", 160)
+    await_more(run, "committed", 1)
+    subprocess.run([sys.executable, "-m", "headrace", "retrain", directory, f"--from={earlier}"], check=True)
+
+
 def make_run(directory, crashes):
     settings = {
         "run": {"lost_after_s": 2.0},
@@ -89,16 +115,25 @@ def make_run(directory, crashes):
     }
     if hasattr(import_module("headrace.core.config"), "LedgerSettings"):
         settings["ledger"] = {"compact_after_mb": 0.03}
-    with headrace.LocalRun(
-        directory,
-        simulation=[sys.executable, str(HERE / "simulate.py"), str(FIRST_STEP), str(END_STEP), "0.7"],
-        training=[sys.executable, str(HERE / "train.py")],
-        ranks=2,
-        feeders=2,
-        trainers=2,
-        stagers=2,
-        settings=settings,
-    ) as run:
+
+    def job(*steps_and_pause):
+        return headrace.LocalRun(
+            directory,
+            simulation=[sys.executable, str(HERE / "simulate.py"), *map(str, steps_and_pause)],
+            training=[sys.executable, str(HERE / "train.py")],
+            ranks=2,
+            feeders=2,
+            trainers=2,
+            stagers=2,
+            settings=settings,
+        )
+
+    if REMEMBERS:
+        with job(FIRST_STEP - 30, FIRST_STEP, 0.3) as run:
+            run.wait(180)
+    with job(FIRST_STEP, END_STEP, 1.2 if REMEMBERS else 0.7) as run:
+        if REMEMBERS:
+            retrain(run, directory)
         await_more(run, "version", 5)
         for trainer in (trainers := [run.pid("trainer-0"), run.pid("trainer-1")]):
             os.kill(trainer, signal.SIGSTOP)
@@ -145,6 +180,7 @@ if __name__ == "__main__":
         ledger = headrace.Ledger.open(directory)
         assert ledger.totals()["dropped"].get("lost"), "the kills happened to lose nothing: make it again"
         said = {"ledger": account_of(ledger), "state": saved_state(directory, ledger.commits()[-1].version)}
+        said |= {"past": past_of(directory)} if REMEMBERS else {}
         directory.with_name("said.json").write_text(json.dumps(said))
         pack(directory.parent, sys.argv[1])
         print(said["ledger"]["totals"])

@@ -18,7 +18,7 @@ from headrace.core.run import Run
 from headrace.launch.rundir import free_keepers
 from headrace.ledger import reading
 from tests.needs import needs_pytorch
-from tests.stored.make import END_STEP, FIRST_STEP, account_of, plain
+from tests.stored.make import END_STEP, FIRST_STEP, account_of, past_of, plain
 
 HERE = Path(__file__).parent
 RUNS = sorted(path.name.removesuffix(".tar.xz") for path in (HERE / "packed").iterdir())
@@ -58,6 +58,14 @@ def resumed(directory, **options):
             run.wait(120)
 
 
+def check_has_its_past(directory, before):
+    now = past_of(directory)
+    assert before["saved"] and before["scores"] and any(each["undone"] for each in before["checkpoints"])
+    assert (now["saved"], now["scores"]) == (before["saved"], before["scores"])
+    for ours, theirs in zip(now["checkpoints"], before["checkpoints"], strict=True):
+        assert {key: ours[key] for key in theirs} == theirs
+
+
 def check_went_on(directory, said):
     ledger, before = headrace.Ledger.open(directory), said["ledger"]
     now = account_of(ledger)
@@ -65,6 +73,9 @@ def check_went_on(directory, said):
     assert {lot: now["fates"][lot] for lot in before["fates"]} == before["fates"]
     assert now["commits"][: len(before["commits"])] == before["commits"] != now["commits"]
     assert plain(torch.load(directory.with_name("first.pt"))) == said["state"]
+    if "past" in said:  # all of it fits in the next save
+        saved = past_of(directory)["saved"]
+        assert [sample for sample in said["past"]["saved"] if sample not in saved] == []
 
     sides = {}  # by rank and step: whether each of its puts was held out
     for lot in ledger.lots():
@@ -84,6 +95,8 @@ def test_it_reads_as_its_own_release_read_it_and_stays_unchanged(name, tmp_path,
         assert totals["held_out"] and totals["dropped"]["lost"]
         assert account_of(headrace.Ledger.open(directory)) == said["ledger"]
         assert "The audit passed" in command("audit", directory)
+        if "past" in said:
+            check_has_its_past(directory, said["past"])
 
         command("export", directory, "--optimizer", "-o", tmp_path / "model.pt")
         exported = plain(torch.load(tmp_path / "model.pt"))

@@ -18,7 +18,12 @@ def loss_of(batch):
     return (model.scale * model(x) - y).square().mean()
 
 
-trainer = headrace.Trainer(model, optimizer, scheduler, evaluate=loss_of)
+def scores_of(batch):
+    return {"loss": (loss := loss_of(batch)), "root": loss.sqrt()}
+
+
+evaluate = scores_of if hasattr(headrace.Ledger, "scores") else loss_of
+trainer = headrace.Trainer(model, optimizer, scheduler, evaluate=evaluate)
 for number, batch in enumerate(trainer.batches(32)):
     if number == 0 and sys.argv[1:]:
         parts = {"model": model, "optimizer": optimizer, "scheduler": scheduler}
