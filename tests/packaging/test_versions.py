@@ -22,9 +22,21 @@ STORED = [
     *(Manifest, StepIndex, Summary, Events, FixedSettings, Identity, HighWaterMark),
 ]
 # Add a line, and change none: each number that has been released stands for one form.
-MESSAGES = {4: "710419e1efd13d70", 5: "338934fb017a91bc", 6: "08fdec9b47fe0767", 7: "ccda6008ab890d0b"}
+MESSAGES = {
+    4: "710419e1efd13d70",
+    5: "338934fb017a91bc",
+    6: "08fdec9b47fe0767",
+    7: "ccda6008ab890d0b",
+    8: "ccda6008ab890d0b",
+}
 
-RECORDS = {3: "bb916638e1921fd7", 4: "fc9552a35a0e217e", 5: "7d9ae254c93b0a69", 6: "9d1e23397c767302"}
+RECORDS = {
+    3: "bb916638e1921fd7",
+    4: "fc9552a35a0e217e",
+    5: "7d9ae254c93b0a69",
+    6: "9d1e23397c767302",
+    7: "9d1e23397c767302",
+}
 
 
 def form(node, within=()):

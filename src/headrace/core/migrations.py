@@ -27,7 +27,7 @@ from numpy.typing import NDArray
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.config import Config, HeldOutDraw
 
-FORMAT = 6
+FORMAT = 7
 UNMARKED = 5  # the format of a record that does not say
 
 T = TypeVar("T")
