@@ -8,6 +8,7 @@ import pytest
 
 from headrace.core.columns import Columns, encode_schema
 from headrace.core.config import Config, StagingSettings
+from headrace.core.records import Reason
 from headrace.core.samples import PutId, Span
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.replay_weights import MOST_STRETCHES, ReplayWeights
@@ -88,3 +89,23 @@ def test_long_after_a_short_burst_it_is_still_told_apart_and_weighs_what_was_off
     found = weights.weigh(None)(np.array([97.0, 103.0, 109.0, 15_000.0, -5.0]))
     assert found == pytest.approx([1, 5, 1, 1, 1], rel=0.15)
     assert len(weights._stretches) <= MOST_STRETCHES
+
+
+@pytest.mark.parametrize("chance", [1.0, 0.2])
+@pytest.mark.parametrize("reason", [Reason.SKIPPED, Reason.NON_FINITE, Reason.FATAL, Reason.TOO_OLD])
+def test_samples_that_were_not_wanted_are_not_made_up_for(reason, chance):
+    buffer = ReplayBuffer(Config(), Random(1), lambda *_: None)
+    for step in range(4):
+        for lo in range(0, 128, 4):
+            columns = Columns(SCHEMA, 4, np.empty(4, np.uint8))
+            buffer.add(Span(PutId(0, 1, step, "k", 128), lo, lo + 4), columns, 1, step, chance)
+        while buffer.ready:
+            if step == 2 and buffer.ready > 16:
+                buffer.discard(buffer.draw(32), reason)
+            else:
+                buffer.mark_used(buffer.draw(32), 1)
+    buffer.reweigh(None)
+    draws = [draw for _ in range(1000) for draw in buffer.draw(16, fill=True)]
+    replays = Counter(step for _, step, _ in priorities(draws))
+    assert replays[2] / replays.total() == pytest.approx(16 / 400, rel=0.2)
+    assert all(draw.replay_weight == pytest.approx(1) for draw in draws)

@@ -11,7 +11,7 @@ from headrace.core.config import MB
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.speed import FEWEST_SAMPLES
 from headrace.stager.samples import deaths
-from headrace.stager.samples.blocks import Draw, fits
+from headrace.stager.samples.blocks import Draw, fits, without
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.shortlist import LENGTH, MOST_PASSED_OVER, Shortlist
 from headrace.stager.view import View
@@ -59,13 +59,22 @@ class Batcher:
             min(session.supply.size, FEWEST_SAMPLES), round(self._full_samples(session) * self.scale(session))
         )
 
-    def draw(self, session: TrainerSession, fill: bool = False) -> tuple[list[Draw], int]:
-        """A batch and its bytes. With `fill`, replays take the place of fresh samples that are lacking."""
+    def draw(
+        self, session: TrainerSession, fill: bool = False, form: dict[str, bytes] | None = None
+    ) -> tuple[list[Draw], int]:
+        """A batch and its bytes. With `fill`, replays take the place of fresh samples that are lacking.
+
+        `form` is for an exact batch among several shapes: the schemas of which there are enough.
+        """
         buffer, target_s = self._buffer, self._view.assignment.round.batch_s if self._view.assignment else 0.0
         size, grace_s = session.supply.size, self._view.config.training.grace_ms / 1000
         # A shortlist pairs samples by size alone, but two shapes of one kind cannot share a batch.
         most = 1 if buffer.reservoir.reshaped_kinds else FEWEST_SAMPLES
-        if size <= most and self.shortlist.is_worthwhile(size, session.speed.cost, grace_s):
+        if form is not None:
+            self.shortlist.close()
+            draws = buffer.top_up(self._draw_more(size, fill, self._view.host.random, form), size)
+            buffer.shapes.end_turn(form)
+        elif size <= most and self.shortlist.is_worthwhile(size, session.speed.cost, grace_s):
             draws = self._pick_like_the_others(session, fill)
         else:
             self.shortlist.close()
@@ -134,12 +143,8 @@ class Batcher:
         wanted = size if usual >= size else min(size, math.ceil(OVERDRAW * usual) + 1)
         draws = self._take_carried()
         if (missing := wanted - count_of(draws)) > 0:
-            draws += self._draw_more(missing, fill, self._view.host.random)
-        while session.supply.exact and self._buffer.ready and (missing := wanted - count_of(draws)) > 0:
-            if not (more := self._draw_more(missing, fill, self._view.host.random)):
-                break
-            draws += more
-        return draws
+            draws += without(self._draw_more(missing, fill, self._view.host.random), draws)
+        return self._buffer.top_up(draws, wanted) if session.supply.exact else draws
 
     def _pair_first(self, draws: list[Draw], fill: bool) -> list[Draw]:
         """Where a kind has several shapes, a sample that has no partner yet waits for one, within limits."""
@@ -168,9 +173,11 @@ class Batcher:
         self._buffer.give_back(rest)
         return first + kept
 
-    def _draw_more(self, size: int, fill: bool, random: Random) -> list[Draw]:
+    def _draw_more(
+        self, size: int, fill: bool, random: Random, form: dict[str, bytes] | None = None
+    ) -> list[Draw]:
         """In random order, so that what is left over is as often fresh as the rest."""
-        draws = self._buffer.draw(size, fill)
+        draws = self._buffer.draw(size, fill, form)
         random.shuffle(draws)
         self.shortlist.note_drawn(draws)
         if draws:

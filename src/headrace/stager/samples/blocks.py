@@ -3,7 +3,7 @@
 import heapq
 from array import array
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from headrace.core.columns import Columns
 from headrace.core.host import Memory
@@ -86,6 +86,23 @@ class Draw:
     @property
     def nbytes(self) -> int:
         return sum(stop - start for start, stop in self.block.columns.extents(self.lo, self.hi))
+
+
+def without(draws: list[Draw], taken: list[Draw]) -> list[Draw]:
+    """What is left of these draws, less the samples that the others have."""
+    if not taken:
+        return draws
+    ranges: dict[StoredBlock, list[tuple[int, int]]] = {}
+    for draw in taken:
+        ranges.setdefault(draw.block, []).append((draw.lo, draw.hi))
+    left = []
+    for draw in draws:
+        start = draw.lo
+        for lo, hi in sorted([*ranges.get(draw.block, ()), (draw.hi, draw.hi)]):
+            if start < lo <= draw.hi:
+                left.append(replace(draw, lo=start, hi=lo))
+            start = max(start, hi)
+    return left
 
 
 def lay_out(

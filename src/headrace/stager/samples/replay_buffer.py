@@ -22,10 +22,11 @@ from headrace.core.messages.samples import Death
 from headrace.core.records import Reason
 from headrace.core.samples import Span
 from headrace.stager.samples import deaths
-from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock
+from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, without
 from headrace.stager.samples.replay_weights import ReplayWeights
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import DrawnShares, Sieve, Thresholds, rounded, threshold_for
+from headrace.stager.samples.shapes import ShapeIndex
 from headrace.stager.samples.sifting import BacklogSieves
 from headrace.stager.samples.sizes import Overflows
 from headrace.stager.samples.undone import UndoneSamples
@@ -50,6 +51,7 @@ class ReplayBuffer:
         self.undone, self._reservoir_bytes = UndoneSamples(self.reservoir, MIX, random), usual.reservoir_bytes
         self._replays_owed = 0.0  # for batches that replays did not fit; negative after one of replays alone
         self.ready = 0  # unseen samples that can be drawn
+        self.shapes = ShapeIndex()  # of those
         self.served = 0  # unseen samples in batches whose fate is not known yet
         self.evicted_bytes = 0
         self.used = 0  # fresh samples, ever
@@ -202,13 +204,13 @@ class ReplayBuffer:
         """How many fresh samples must wait for a batch of this size to be whole."""
         return size - int(size * self._config.training.replay_share)
 
-    def draw(self, size: int, fill: bool = False) -> list[Draw]:
-        """A batch, in which each kind has a single schema.
+    def draw(self, size: int, fill: bool = False, form: dict[str, bytes] | None = None) -> list[Draw]:
+        """A batch, in which each kind has a single schema. Its fresh samples have those in `form`.
 
         Its replays are `replay_share` of it, rounded up or down at the right odds.
         If fresh samples are short it is smaller, or with `fill` has replayed ones in their place.
         """
-        schemas: dict[str, bytes] = {}
+        schemas = dict(form or {})
         share = self._config.training.replay_share
         if draws := self._draw_former_shape(size, 1.0 if fill else share):
             self._replays_owed -= 0 if fill else (1 - share) * _count(draws)
@@ -237,6 +239,19 @@ class ReplayBuffer:
             self._replays_owed = due - share * (size - _count(draws)) - replayed
         else:
             self._replays_owed = max(0, due - size) - ahead - max(0, replayed - replays) * (1 - share)
+        return draws
+
+    def top_up(self, draws: list[Draw], size: int) -> list[Draw]:
+        """Makes a batch up to this size with other samples of its shapes, as far as there are any."""
+        schemas = dict(draw.block.shape for draw in reversed(draws))  # the first of each kind decides
+        while more := self._draw_fresh(max(0, size - _count(draws)), schemas):
+            draws = draws + more
+        blocks = list(self.reservoir.shapes.fitting(schemas)) if _count(draws) < size else []
+        for block in self._random.sample(blocks, min(size, len(blocks))):
+            for draw in without([Draw(block, lo, hi, False) for lo, hi in block.seen], draws):
+                if count := min(draw.hi - draw.lo, size - _count(draws)):
+                    lo = self._random.randint(draw.lo, draw.hi - count)
+                    draws = [*draws, replace(draw, lo=lo, hi=lo + count)]
         return draws
 
     def _draw_former_shape(self, size: int, odds: float) -> list[Draw]:
@@ -392,7 +407,9 @@ class ReplayBuffer:
             self._drop(draw, reason)
 
     def _drop(self, draw: Draw, reason: Reason) -> None:
-        self._weights.note_dropped(draw.block.born, draw.hi - draw.lo)
+        # Only the survivors of a random thinning stand for the others. Nobody wants the rest made up for.
+        if reason in (Reason.THINNED, Reason.BUFFER_FULL):
+            self._weights.note_dropped(draw.block.born, draw.hi - draw.lo)
         self._report_drop(draw, reason)
 
     def _threshold(self, block: StoredBlock) -> float:
@@ -404,6 +421,7 @@ class ReplayBuffer:
 
     def _count_ready(self, block: StoredBlock, more: int) -> None:
         self.ready += more
+        self.shapes.note(block, more)
         self._shares.note_waiting(block.span.put, more)
         self._weights.note_waiting(block.born, more)
         self._ready_bytes += block.bytes_of(more)

@@ -6,7 +6,8 @@ put, how many samples those that reach it stand for, and how many it keeps. Repl
 the first. For a while they also make up for the fresh samples that a stretch lacked, or had too many of.
 
 It goes by stretches, and not by each sample's chance, because that is not known until long after a sample's
-use while the load is in doubt. Nothing is weighted until something is lost, or the load is in doubt.
+use while the load is in doubt. Nothing is weighted until something is thinned, or the load is in doubt.
+A sample that is dropped for a cause of its own, such as a `skip`, counts as kept, so no other stands for it.
 See journal/replay-weights.md.
 """
 

@@ -24,6 +24,7 @@ from numpy.typing import NDArray
 from headrace.core.eras import Era, Steps, Use, place_of, spanning, stretches
 from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.replay_weights import Floats, Weigh
+from headrace.stager.samples.shapes import ShapeIndex
 from headrace.stager.samples.sizes import FEW, SizeMix, size_class
 
 MOST_WEIGHED = 8192  # blocks that compete for one batch, which bounds the work
@@ -154,6 +155,7 @@ class Reservoir:
         self.strata = [Stratum()]  # one for each era
         self._consumers = 1
         self.nbytes = self.samples = 0  # the strata's sums
+        self.shapes = ShapeIndex()
         self.is_refilling = False  # with the samples that a retrain took out: see undone.py
         self._first_schemas: dict[str, bytes] = {}  # by kind
         self.reshaped_kinds: set[str] = set()  # they have had another too, as with a later job's larger tile
@@ -205,13 +207,15 @@ class Reservoir:
         stratum.note_seen(block, lo, hi)
         stratum.stands_for += (hi - lo) * self._consumers
         self.samples += hi - lo
+        self.shapes.note(block, hi - lo)
 
     def add(self, block: StoredBlock) -> None:
         """A block of a closed era, with its `seen` ranges. Call `shrink` afterwards."""
         block.era = self._known(block.era)
         self.stratum(block.era).add(block)
         self._count_in(block)
-        self.samples += sum(hi - lo for lo, hi in block.seen)
+        self.samples += (count := sum(hi - lo for lo, hi in block.seen))
+        self.shapes.note(block, count)
 
     def _known(self, era: int) -> int:
         """A number that is in no use here now may be given to a later era, so no block may keep it."""
@@ -226,6 +230,7 @@ class Reservoir:
         self.stratum(block.era).remove(block)
         self.nbytes -= block.nbytes
         self.samples -= sum(hi - lo for lo, hi in block.seen)
+        self.shapes.forget(block)
 
     def shrink(self) -> None:
         """Lets blocks go, from the era that has kept the largest share, until the rest fit or one is left."""

@@ -13,6 +13,7 @@ from headrace.stager.samples.batching import Batcher, count_of, split
 from headrace.stager.samples.blocks import Draw, lay_out
 from headrace.stager.samples.ranges import FieldRanges
 from headrace.stager.samples.replay_buffer import ReplayBuffer
+from headrace.stager.samples.shapes import Shape
 from headrace.stager.samples.unseen_queue import MOST_OPEN
 from headrace.stager.view import View
 
@@ -33,6 +34,7 @@ class BatchServer:
         self._allowance = ReplayAllowance(view, buffer, self.batcher)
         self._batches, self._ranges = 0, FieldRanges()
         self._empty_at = 0.0  # when the buffer was last seen with nothing to serve
+        self._awaits_a_shape = False  # a trainer waits, as no shape has enough for its exact batch
 
     def serve(self, sessions: Iterable[TrainerSession]) -> Iterator[tuple[TrainerSession, BatchServed]]:
         view, buffer, now = self._view, self._buffer, self._view.clock()
@@ -40,7 +42,7 @@ class BatchServer:
             self._empty_at = now
         if view.assignment is None or view.closing or view.event_buffer.full:
             return
-        sessions = list(sessions)
+        sessions, self._awaits_a_shape = list(sessions), False
         self.batcher.shortlist.trainers = max(1, len(sessions))
         hungry = [session for session in sessions if session.is_hungry(view.facts, now)]
         if hungry:  # a block may have arrived too old, or have aged in a pause, since the last tick
@@ -52,6 +54,12 @@ class BatchServer:
             size, exact = self.batcher.usual_size(session), session.supply.exact
             has_waited = waited_s > SHORT_BATCH_AFTER_S and not exact
             is_due = has_waited or view.assignment.samples.last_samples or buffer.fill > 0.5
+            if exact and size > 1 and self._has_unlike_shapes():
+                if not (choice := self._choose_form(session, is_due)):
+                    self._awaits_a_shape = True
+                    return
+                yield session, self._draw(session, *choice)
+                continue
             is_enough = buffer.ready >= max(buffer.fresh_in(size), size - buffer.seen if exact else 0)
             takes_few, is_idle = buffer.ready > 0 and is_due, self._would_stand_idle(session)
             if is_enough or (takes_few and not is_idle):
@@ -80,7 +88,7 @@ class BatchServer:
     def waiting_bytes(self, sessions: Iterable[TrainerSession]) -> float:
         """For `IntakeMeter`. Trainers that a shortlist keeps busy show their pace, whatever the stock."""
         is_busy = self.batcher.shortlist.choices_s and all(each.supply.batches for each in sessions)
-        return math.inf if is_busy else self._buffer.ready_bytes
+        return math.inf if is_busy else 0.0 if self._awaits_a_shape else self._buffer.ready_bytes
 
     def shorten(self, batch: ServedBatch, samples: int) -> None:
         """The loop has computed only so many of its first samples, so the rest go back."""
@@ -105,16 +113,48 @@ class BatchServer:
             return waited_s < STOCKED_AFTER_S
         return buffer.blocks < MOST_OPEN and waited_s < MIXED_AFTER_S
 
+    def _has_unlike_shapes(self) -> bool:
+        """Whether fresh samples wait, and some of a kind that are here cannot share a batch."""
+        shapes = self._buffer.shapes.samples
+        return bool(shapes) and (
+            len(dict(shapes.keys())) < len(shapes) or bool(self._buffer.reservoir.reshaped_kinds)
+        )
+
+    def _choose_form(self, session: TrainerSession, is_due: bool) -> tuple[bool, dict[str, bytes]] | None:
+        """Whether replays fill an exact batch, and its schemas. None if it is better to wait."""
+        buffer, size = self._buffer, session.supply.size
+        filled = padded = None
+        for shape, form in buffer.shapes.forms():
+            if (ready := buffer.shapes.count(form)) + buffer.reservoir.shapes.count(form) >= size:
+                if ready >= buffer.fresh_in(size):
+                    return False, form
+                filled = filled or form
+            if self._cannot_wait(shape):
+                return False, form
+            padded = padded or form
+        if is_due:
+            return False, filled or padded or {}
+        self._allowance.note_shortage(session)
+        may_fill = self._would_stand_idle(session) and self._allowance.can_fill(session, filled)
+        return (True, filled) if filled and may_fill else None
+
+    def _cannot_wait(self, shape: Shape) -> bool:
+        """Its kind has gone on to other shapes, or its samples would soon be dropped as too old."""
+        (kind, schema), (first, last) = shape, self._buffer.shapes.ends(shape)
+        has_ceased = self._buffer.schemas[kind] != schema and self._buffer.queue.is_overdue(last)
+        return has_ceased or 0 < self._view.config.drops.max_age_s < 2 * (self._view.host.now() - first.born)
+
     def _would_stand_idle(self, session: TrainerSession) -> bool:
         """Fresh samples may yet come, so replays take their place only when this holds."""
         # A miss gives a trainer its turn back (replica/session.py), so it waits for no version (I18).
         return session.submitted_on < self._view.version and not session.is_computing
 
-    def _draw(self, session: TrainerSession, fill: bool) -> BatchServed:
+    def _draw(self, session: TrainerSession, fill: bool, form: dict[str, bytes] | None = None) -> BatchServed:
         view, buffer = self._view, self._buffer
         wanted = buffer.fresh_in(self.batcher.usual_size(session))
-        filled_share, scale = 1 - buffer.ready / wanted if fill else 0.0, self.batcher.scale(session)
-        draws, nbytes = self.batcher.draw(session, fill)
+        ready = buffer.shapes.count(form) if form else buffer.ready
+        filled_share, scale = 1 - ready / wanted if fill else 0.0, self.batcher.scale(session)
+        draws, nbytes = self.batcher.draw(session, fill, form)
         self._allowance.charge(draws)
         served = draws + self.batcher.padding(session, draws)
         nbytes += sum(draw.nbytes for draw in served[len(draws) :])
@@ -157,11 +197,12 @@ class ReplayAllowance:
             self._had_fresh_at, self._used_by_all = self._view.version, used_by_all
         self._settle()
 
-    def can_fill(self, session: TrainerSession) -> bool:
+    def can_fill(self, session: TrainerSession, form: dict[str, bytes] | None = None) -> bool:
         """Whether the reservoir and the allowance are enough for this trainer's next batch."""
         if not self._has_replays(session):
             return False
-        lacking = min(self._batcher.usual_size(session) - self._buffer.ready, self._buffer.seen)
+        ready = self._buffer.shapes.count(form) if form else self._buffer.ready
+        lacking = min(self._batcher.usual_size(session) - ready, self._buffer.seen)
         is_recent = self._view.version <= self._had_fresh_at + DRAIN_VERSIONS
         return (
             self._is_unlimited()

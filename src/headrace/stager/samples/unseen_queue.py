@@ -11,6 +11,7 @@ from statistics import median_low
 
 from headrace.stager.samples.blocks import Draw, StoredBlock, fits
 from headrace.stager.samples.sampling import DrawnShares, DrawOrder
+from headrace.stager.samples.shapes import ShapeIndex
 
 MIX = 16  # blocks that each half of a batch is drawn from
 MOST_OPEN = 4 * MIX  # if many of them are small
@@ -26,6 +27,7 @@ class UnseenQueue:
         # Those that are not open.
         self._order = DrawOrder[StoredBlock](random, lambda each: shares.taken(each.span.put) / each.weight)
         self._open: dict[StoredBlock, int] = {}  # with their sizes
+        self._shapes = ShapeIndex()  # in which each block counts as one
         self._backlog_after_s = 0.0
 
     def __iter__(self) -> Iterator[StoredBlock]:
@@ -36,10 +38,12 @@ class UnseenQueue:
 
     def add(self, block: StoredBlock) -> None:
         self._blocks[block] = None
+        self._shapes.note(block, 1)
         self._order.add(block, block.span.put, self._waits_from(block))
 
     def remove(self, block: StoredBlock) -> None:
         del self._blocks[block]
+        self._shapes.forget(block)
         self._order.discard(block)
         self._open.pop(block, None)
 
@@ -87,7 +91,7 @@ class UnseenQueue:
             self._open_more()
             sizes = [(block, size) for block, size in self._open.items() if fits(block, schemas)]
             if not sizes:
-                break
+                return draws + self._draw_unopened(wanted, schemas)
             self._open[sizes[0][0]] = self._open.pop(sizes[0][0])  # the first decides who fits: take turns
             sizes.sort(key=lambda each: each[0].span.put.rank)  # so that no region is rounded far
             asked, total = wanted, sum(size for _, size in sizes)
@@ -97,6 +101,19 @@ class UnseenQueue:
                 if count:
                     draws.append(draw := self._take(block, count))
                     wanted -= draw.hi - draw.lo
+        return draws
+
+    def _draw_unopened(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
+        """No open block fits the batch, so others of its shapes go before their turn."""
+        fitting, draws = list(self._shapes.fitting(schemas)), []
+        blocks = self._random.sample(fitting, min(len(fitting), MIX * wanted))
+        for block in sorted(blocks, key=self.is_overdue, reverse=not self._backlog_after_s):
+            draws.append(draw := self._take(block, wanted))
+            if block in self._blocks:
+                self._order.discard(block)
+                self._open[block] = len(block.span)
+            if not (wanted := wanted - (draw.hi - draw.lo)):
+                break
         return draws
 
     def _open_more(self) -> None:
