@@ -1,0 +1,17 @@
+# Bug 4012: a step that was thrown away got a target from the other history
+
+**How it showed.** A writer put step 3, rejected it, and put it again. Through the plugin the rejected state was paired with step 4.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** Only a lower step counted as a rewind. The bridge refused the same writer.
+
+**Fix.** In both, a step that brings a kind again counts as a rewind. In the plugin the blocks must be in the same place, or have become empty, since several IOs may each write their own blocks of a step.
+
+**Options.** The plugin could have refused, as the bridge did. But a code that writes its last step once more as it ends would then fail its run.
+
+**Cost.** The bridge no longer refuses a `step` variable that stands still.
+
+**Test.** The cases "a step that is done again" and "particles whose step is done again" of `tests/plugin/twins.py`, which `test_twins.py` runs through the bridge and the plugin.
+
+**What is left.** A plugin's rank that makes no `Put` of the IO's paired kinds in the second attempt, not even an empty one, cannot tell it from a step that is written in two parts.

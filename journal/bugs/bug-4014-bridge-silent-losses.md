@@ -1,0 +1,15 @@
+# Bug 4014: the bridge silently left out a complex constant, and `axisLabels`
+
+**How it showed.** Samples lacked `E/y`, and their attributes lacked the labels. No log said so.
+
+**Who found it.** Independent review and testing. The project's own documents had the labels (N25).
+
+**Cause.** SST carries no complex attribute, and a constant was known only by its `value`. For a list of strings SST gives one empty string, which the bridge dropped.
+
+**Fix.** A component with a `shape` and no `value` is refused by name. An attribute whose value was lost reads `None`, and the log names it.
+
+**Cost.** A stream with such a constant must write it as an array, or leave it out of `take`.
+
+**Test.** `test_a_wrong_stream_is_refused_and_nothing_is_half_put` and `test_a_window_in_fortran_order_lists_its_fastest_axis_first`, in `tests/bridge`.
+
+**What is left.** The labels themselves cannot be had through SST, whose reader is given none. The plugin delivers them.
