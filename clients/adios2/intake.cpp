@@ -245,7 +245,7 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
 using Variables = std::map<std::string, const Written *>; // by their names in a kind
 
 // The variable whose blocks all of these have, if some have not listed them all and no blocks overlap.
-const Written *common_leader(const Variables &variables, bool has_ghosts) {
+const Written *common_leader(const Variables &variables, const Kind &kind) {
     const Written *first = variables.begin()->second, *leader = first->leader ? first->leader : first;
     bool has_unlisted = false;
     for (const auto &[name, own] : variables) {
@@ -254,7 +254,7 @@ const Written *common_leader(const Variables &variables, bool has_ghosts) {
             return nullptr;
         has_unlisted |= own->blocks.size() < own->followed;
     }
-    return has_unlisted && !has_overlaps(*leader, has_ghosts) ? leader : nullptr;
+    return has_unlisted && !has_overlaps(*leader, kind) ? leader : nullptr;
 }
 
 // As match_blocks, for variables that have a common leader. A late box costs no more for having many.
@@ -314,14 +314,13 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
                       "`attribute_writing_ranks`.");
     if (!has_names && (!kind.optional || !variables.empty())) check_names(kind, frame, root);
     if (variables.empty()) return {};
-    bool has_ghosts = std::any_of(kind.ghosts.begin(), kind.ghosts.end(), [](int64_t n) { return n; });
-    const Written *leader = common_leader(variables, has_ghosts);
+    const Written *leader = common_leader(variables, kind);
     Arrays arrays; // with a leader, only their first blocks
     for (const auto &[name, own] : variables)
         for (Block &block : arrays[name] = leader ? std::vector{own->blocks[0]} : own->all_blocks())
             block.among = own->puts;
     if (rank && !kind.local) refuse_joined(kind, arrays);
-    settle_overlaps(arrays, has_ghosts, frame.blocks);
+    settle_overlaps(arrays, kind, frame.blocks);
 
     // With no `tile`, an openPMD mesh is one sample.
     bool is_whole = is_openpmd && kind.tile.empty() && kind.species.empty() && !kind.bunch;

@@ -18,6 +18,18 @@ bool overlap(const Block &one, const Block &other) {
     return true;
 }
 
+// For blocks that overlap.
+bool share_inner_cells(const Block &one, const Block &other, const Kind &kind) {
+    auto ndim = static_cast<int64_t>(one.count.size());
+    for (size_t at = 0; at < kind.ghosts.size(); at++) {
+        size_t axis = kind.axes.empty() ? at : static_cast<size_t>(kind.axes[at] + (kind.axes[at] < 0) * ndim);
+        if (axis >= one.count.size()) continue; // which is refused later
+        int64_t first = std::max(one.start[axis], other.start[axis]);
+        if (std::min(end_of(one, axis), end_of(other, axis)) - first <= 2 * kind.ghosts[at]) return false;
+    }
+    return true;
+}
+
 bool contains(const Block &outer, const Block &inner) {
     for (size_t axis = 0; axis < outer.count.size(); axis++)
         if (outer.start[axis] > inner.start[axis] || end_of(outer, axis) < end_of(inner, axis)) return false;
@@ -81,7 +93,7 @@ void overwrite(Block &earlier, const Block &later, bool &is_own_copy, Blocks &bl
     each_run(earlier, later, earlier.data, later.data, 0, write);
 }
 
-void settle(std::vector<Block> &array, const Pairs &pairs, bool has_ghosts, Blocks &blocks) {
+void settle(std::vector<Block> &array, const Pairs &pairs, Blocks &blocks) {
     std::vector<bool> is_gone(array.size()), is_own_copy(array.size());
     for (auto [later, earlier] : pairs) {
         if (is_gone[earlier]) continue;
@@ -90,7 +102,7 @@ void settle(std::vector<Block> &array, const Pairs &pairs, bool has_ghosts, Bloc
             continue;
         }
         bool is_within = contains(array[earlier], array[later]), is_own = is_own_copy[earlier];
-        if (is_within || !has_ghosts) overwrite(array[earlier], array[later], is_own, blocks);
+        overwrite(array[earlier], array[later], is_own, blocks);
         is_own_copy[earlier] = is_own;
         if (is_within) is_gone[later] = true;
     }
@@ -100,12 +112,12 @@ void settle(std::vector<Block> &array, const Pairs &pairs, bool has_ghosts, Bloc
     array = std::move(left);
 }
 
-Pairs pairs_to_settle(const std::string &name, const std::vector<Block> &array, bool has_ghosts) {
+Pairs pairs_to_settle(const std::string &name, const std::vector<Block> &array, const Kind &kind) {
     if (array.size() < 2 || array[0].shape.empty()) return {};
     Pairs pairs = overlapping(name, array);
     auto is_only_ghosts = [&](auto pair) {
         const Block &one = array[pair.first], &other = array[pair.second];
-        return has_ghosts && !contains(one, other) && !contains(other, one);
+        return !contains(one, other) && !contains(other, one) && !share_inner_cells(one, other, kind);
     };
     pairs.erase(std::remove_if(pairs.begin(), pairs.end(), is_only_ghosts), pairs.end());
     return pairs;
@@ -119,18 +131,18 @@ void check_axes(const std::string &name, const std::vector<Block> &array) {
 
 } // namespace
 
-bool has_overlaps(const Written &variable, bool has_ghosts) {
+bool has_overlaps(const Written &variable, const Kind &kind) {
     check_axes(variable.name, variable.blocks);
-    return !pairs_to_settle(variable.name, variable.blocks, has_ghosts).empty();
+    return !pairs_to_settle(variable.name, variable.blocks, kind).empty();
 }
 
-void settle_overlaps(Arrays &arrays, bool has_ghosts, Blocks &blocks) {
+void settle_overlaps(Arrays &arrays, const Kind &kind, Blocks &blocks) {
     std::vector<Block> searched; // most arrays lie as the one before does, and need no search of their own
     Pairs pairs;
     for (auto &[name, array] : arrays) {
         check_axes(name, array);
-        if (!lie_alike(array, searched)) pairs = pairs_to_settle(name, searched = array, has_ghosts);
-        if (!pairs.empty()) settle(array, pairs, has_ghosts, blocks);
+        if (!lie_alike(array, searched)) pairs = pairs_to_settle(name, searched = array, kind);
+        if (!pairs.empty()) settle(array, pairs, blocks);
     }
 }
 

@@ -2,15 +2,16 @@
 // last, and so must the trainer.
 #pragma once
 #include "blocks.h"
+#include "settings.h"
 
 namespace headrace_adios2 {
 
 // Each array has a variable's blocks in the order of their Puts. Each takes the values of the later ones, and
-// one that lies wholly within another goes. With `has_ghosts`, blocks that share only their edges are left
+// one that lies wholly within another goes. Blocks that overlap only by their ghosts are left
 // alone: a ghost cell is no correction of its neighbour.
-void settle_overlaps(Arrays &arrays, bool has_ghosts, Blocks &blocks);
+void settle_overlaps(Arrays &arrays, const Kind &kind, Blocks &blocks);
 
 // Whether that has anything to do, for a variable that follows none.
-bool has_overlaps(const Written &variable, bool has_ghosts);
+bool has_overlaps(const Written &variable, const Kind &kind);
 
 } // namespace headrace_adios2

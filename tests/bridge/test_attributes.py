@@ -39,10 +39,9 @@ def test_a_restarted_bridge_has_the_attributes_that_the_first_one_heard(rig):
     assert not list(rig.directory.glob("logs/*.attributes"))
 
 
-def test_a_restarted_bridge_gives_no_unit_that_may_have_changed_in_between(rig):
-    first, later = across_a_restart(rig, KINDS)
-    del first.attributes["phi"]["unit"]
-    assert all(sample.attributes == first.attributes and sample.refuses_to_guess for sample in later)
+def test_a_restarted_bridge_gives_no_attribute_that_may_have_changed_in_between(rig):
+    _, later = across_a_restart(rig, KINDS)
+    assert all(sample.attributes == {"/": {}, "phi": {}} and sample.refuses_to_guess for sample in later)
 
 
 def test_a_first_step_that_was_kept_for_a_late_bridge_gives_no_unit(rig):
@@ -53,10 +52,10 @@ def test_a_first_step_that_was_kept_for_a_late_bridge_gives_no_unit(rig):
     writer.close()
     rig.finish(run)
     seen = {
-        (s.attributes["/"]["code"], "unit" in s.attributes["phi"], s.refuses_to_guess)
+        ("code" in s.attributes["/"], "unit" in s.attributes["phi"], s.refuses_to_guess)
         for s in rig.samples("mesh")
     }
-    assert seen == {("plain", False, True)}
+    assert seen == {(False, False, True)}
 
 
 def test_the_samples_of_a_late_bridge_do_not_pass_for_having_no_unit(rig):

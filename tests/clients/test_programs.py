@@ -15,6 +15,7 @@ import pytest
 import headrace
 from headrace.core.columns import POSITION, parse_attributes, parse_schema
 from headrace.core.records import Offered, RankClosed
+from headrace.ring.endings import endings_of_node
 from tests.clients.build import PREFIX_VARIABLE, ROOT, SANITIZE, cmake, installed, need, run
 from tests.meshes import reference
 from tests.producer.test_declared import as_delivered
@@ -331,3 +332,15 @@ def test_a_fortran_ranks_failure_does_not_pass_to_the_next_in_its_variable(world
     world.until(lambda: len({row.rank for row in world.keeper.of(RankClosed)}) == 6)
     assert {row.rank for row in world.keeper.of(RankClosed) if row.how == "finished"} == {0, 2, 4, 6}
     world.until(lambda: world.keeper.counts["staged"] == 4 * 4)
+
+
+@pytest.mark.parametrize("has_feeder", [True, False])
+def test_a_handler_closes_under_a_c_put_without_taking_memory_and_that_put_fails(world, clients, has_feeder):
+    program = world.directory / "interrupted"
+    run("cc", HERE / "interrupted.c", "-o", program, *clients.flags("headrace"))
+    if has_feeder:
+        finish(world, program, world.directory)
+        assert [row.put.step for row in world.keeper.of(Offered)][:1] == [0]
+    else:
+        run(program, world.directory)
+        assert [words.rank for words, _ in endings_of_node(world.run, "node")] == [0]

@@ -89,3 +89,16 @@ def test_one_that_began_before_the_settings_were_edited_takes_them_up(unbegun):
         draft.replace(unbegun / "run.toml")
         until(lambda: follower.poll() or follower._process is not first)
         assert not follower.ended and follower._run.config.training.held_out_share == 0.3
+
+
+def test_weights_that_cannot_be_given_end_it_and_not_the_simulation(unbegun, monkeypatch, caplog):
+    def refuse(*_):
+        raise headrace.HeadraceError("This run has no average.")
+
+    monkeypatch.setattr("headrace.follower.follower.snapshot.weights_in", refuse)
+    with headrace.follow(unbegun, ema=True) as follower:
+        follower._unread.append(os.memfd_create("weights"))
+        monkeypatch.setattr("headrace.follower.follower.collect", lambda _: None)
+        assert follower.poll() is None and follower.ended and "has no average" in caplog.text
+        with pytest.raises(headrace.HeadraceError, match="has no average"):
+            list(follower)

@@ -100,6 +100,12 @@ def test_the_value_that_was_put_last_arrives(rig):
     assert run_calls(rig, ROW, calls) == [(step, value) for step, own in enumerate(rows) for value in own]
 
 
+def test_so_it_does_where_blocks_overlap_by_more_than_their_ghosts(rig):
+    calls = " ".join(f"begin at a 6 0 4 1 at a 6 {start} 4 2 end" for start in (2, 1))
+    rows = [(step, value) for step, own in enumerate([(1, 1, 2, 2), (2, 2, 2, 2)]) for value in own]
+    assert run_calls(rig, ROW | {"kinds.k.ghosts": "1, 0"}, calls) == rows
+
+
 def test_a_scalar_holds_in_the_next_file(rig):
     calls = "begin scalar nu 7 put a 1 0 end reopen begin put a 1 1 end"
     assert run_calls(rig, ROW | {"kinds.k.scalars": "nu"}, calls) == [(0, 0, 7), (1, 1, 7)]

@@ -10,6 +10,7 @@
  * No call aborts, prints or raises a signal. A call that fails has put nothing, and the run never hears of
  * those samples: check each status, and close with HEADRACE_ABORTED if you cannot mend it. Overload and dead
  * peers are not failures: they show as drops in the receipt. Use a producer from one thread at a time.
+ * A signal's handler that interrupts a call may only close, which can then make that call fail.
  *
  * No put waits for another process or a file. Opening reads run.toml and the secret. Closing waits up to 40 ms
  * for the feeder's answer or, if there is no feeder, for one to start until the step's deadline. Either may

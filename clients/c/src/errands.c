@@ -12,6 +12,7 @@
 #include <unistd.h>
 
 #include "memory.h"
+#include "status.h"
 
 #define AT_EXIT_S 10.0
 enum { MOST_NOTES_BYTES = 1 << 20, NAP_NS = 100000 };
@@ -26,13 +27,13 @@ struct Errand {
 
 static atomic_int unfinished;
 
-static void append(const Errand *errand) {
+static void append(const Errand *errand, const char *line) {
     struct stat facts;
     mkdir(errand->folder, 0700);
     int file = open(errand->path, O_WRONLY | O_APPEND | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0600);
     if (file < 0) return;
     if (!fstat(file, &facts) && facts.st_size < MOST_NOTES_BYTES) {
-        ssize_t written = write(file, errand->line, strlen(errand->line));
+        ssize_t written = write(file, line, strlen(line));
         (void)written;
     }
     close(file);
@@ -53,7 +54,7 @@ static int64_t sum_of(const char *path) {
 
 static void *carry_out(void *argument) {
     Errand *errand = argument;
-    if (*errand->line) append(errand);
+    if (*errand->line) append(errand, errand->line);
     else errand->sum = sum_of(errand->path);
     hr_release_errand(errand);
     unfinished--;
@@ -72,11 +73,14 @@ bool hr_start_thread(void *(*work)(void *), void *argument) {
     return has_thread;
 }
 
+static bool name_paths(Errand *errand, const char *directory, const char *name) {
+    snprintf(errand->folder, PATH_MAX, "%s/logs", directory);
+    return snprintf(errand->path, PATH_MAX, "%s/logs/%s", directory, name) < PATH_MAX;
+}
+
 static Errand *start(const char *directory, const char *name, const char *line) {
     Errand *errand = calloc(1, sizeof *errand + strlen(line) + 1);
-    if (!errand || snprintf(errand->path, PATH_MAX, "%s/logs/%s", directory, name) >= PATH_MAX)
-        return free(errand), NULL;
-    snprintf(errand->folder, PATH_MAX, "%s/logs", directory);
+    if (!errand || !name_paths(errand, directory, name)) return free(errand), NULL;
     strcpy(errand->line, line);
     errand->owners = 2;
     unfinished++;
@@ -85,7 +89,9 @@ static Errand *start(const char *directory, const char *name, const char *line) 
 }
 
 void hr_start_appending(const char *directory, const char *name, const char *line) {
-    hr_release_errand(start(directory, name, line));
+    Errand at_once;
+    if (!hr_is_in_handler) hr_release_errand(start(directory, name, line));
+    else if (name_paths(&at_once, directory, name)) append(&at_once, line);
 }
 
 Errand *hr_start_summing(const char *directory, const char *name) { return start(directory, name, ""); }

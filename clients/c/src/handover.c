@@ -132,6 +132,7 @@ static bool offer_at(Handover *handover, const Key *key) {
 }
 
 static bool offer(Handover *handover) {
+    if (hr_is_in_handler) return offer_at(handover, &handover->address_key); /* to sign anything takes memory */
     /* The sign comes first, so that a feeder that starts just now gets one or the other.
      * Without one, a late feeder waits for the next offer. */
     if (handover->sign < 0 && !put_up_sign(handover)) take_down_sign(handover);
@@ -142,8 +143,12 @@ static bool offer(Handover *handover) {
     return !hr_sign(&spare, &handover->address_key, KEY_BYTES, second, (size_t)length) && offer_at(handover, &spare);
 }
 
+/* False only if there is no feeder: one that is alive takes a rank that hangs up for dead, and empties its ring.
+ * If it is paused, or missed the byte, it looks at its next tick. */
 static bool send_byte(const Handover *handover) {
-    return handover->socket >= 0 && (send(handover->socket, "", 1, MSG_NOSIGNAL) == 1 || errno == EAGAIN);
+    if (handover->socket < 0) return false;
+    if (send(handover->socket, "", 1, MSG_NOSIGNAL) == 1) return true;
+    return errno != EPIPE && errno != ECONNRESET && errno != ECONNREFUSED && errno != ENOTCONN;
 }
 
 /* A feeder looks after it reads a byte, so it has looked once it has read a second. */

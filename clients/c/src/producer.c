@@ -29,12 +29,14 @@ struct headrace {
     const char *refusal; /* why it is no longer open */
     atomic_bool is_closed; /* and its close has returned, so any thread may unmap its ring under the lock */
     bool has_feeder;       /* as it closed */
+    int64_t last_serial;   /* that it had published by then */
     Handover handover;
     Footprint footprint;
     Rank rank;
 };
 
 static headrace *producers; /* whose rings are mapped */
+static _Thread_local headrace *volatile called; /* whose call a signal's handler would interrupt */
 static pthread_mutex_t producers_lock = PTHREAD_MUTEX_INITIALIZER;
 static pthread_once_t fork_watch = PTHREAD_ONCE_INIT;
 
@@ -102,6 +104,12 @@ static headrace_status check_open(const headrace *out) {
         HEADRACE_WRONG_VERSION,
         "Build against the same Headrace as the feeder runs: it reads rings of version %.8s, not %s.",
         (char *)&theirs, RING_MAGIC);
+}
+
+static headrace_status check_alone(const headrace *out) {
+    TRY(check_open(out));
+    if (called != out) return HEADRACE_OK;
+    return hr_fail(HEADRACE_NOT_OPEN, "This call interrupts another: let a signal's handler only set a flag.");
 }
 
 static headrace_status start(headrace *out, const char *run, int64_t member, int64_t number,
@@ -219,7 +227,7 @@ int64_t hr_rank_in_member(const headrace *out) {
 int64_t headrace_incarnation(const headrace *out) { return out ? out->rank.writer.incarnation : 0; }
 
 headrace_status headrace_reserve(headrace *out, int64_t bytes) {
-    TRY(check_open(out));
+    TRY(check_alone(out));
     if (bytes < 0) return hr_fail(HEADRACE_BAD_ARGUMENT, "Reserve 0 bytes or more, not %ld.", bytes);
     Writer *writer = &out->rank.writer;
     hr_heed_share(&out->rank);
@@ -234,9 +242,8 @@ headrace_status headrace_reserve(headrace *out, int64_t bytes) {
     return HEADRACE_OK;
 }
 
-headrace_status headrace_declare(headrace *out, const char *name, const headrace_declaration *declaration) {
+static headrace_status declare(headrace *out, const char *name, const headrace_declaration *declaration) {
     Kind *kind;
-    TRY(check_open(out));
     hr_start(&out->rank.stopwatch);
     TRY(hr_find_kind(&out->rank.kinds, name, &kind));
     headrace_status status = hr_check_held_out(&out->rank.settings, declaration);
@@ -244,6 +251,15 @@ headrace_status headrace_declare(headrace *out, const char *name, const headrace
     kind->is_misdeclared = status && !kind->schema && !hr_cut_axes(&kind->declared);
     hr_forget_unused_kind(&out->rank.kinds);
     spend(&out->rank);
+    return status;
+}
+
+headrace_status headrace_declare(headrace *out, const char *name, const headrace_declaration *declaration) {
+    TRY(check_alone(out));
+    headrace *interrupted = called;
+    called = out;
+    headrace_status status = declare(out, name, declaration);
+    called = interrupted;
     return status;
 }
 
@@ -259,13 +275,8 @@ headrace_status headrace_put(headrace *out, int64_t step, const char *kind, cons
     return headrace_put_at(out, step, kind, NULL, 0, fields, field_count, receipt);
 }
 
-headrace_status headrace_put_at(headrace *out, int64_t step, const char *kind, const int64_t *origin,
-                                int origin_axes, const headrace_field *fields, int field_count,
-                                headrace_receipt *receipt) {
-    headrace_receipt unwanted;
-    if (!receipt) receipt = &unwanted;
-    *receipt = (headrace_receipt){0};
-    TRY(check_open(out));
+static headrace_status put(headrace *out, int64_t step, const char *kind, const int64_t *origin, int origin_axes,
+                           const headrace_field *fields, int field_count, headrace_receipt *receipt) {
     bool new_step = step != out->rank.step;
     TRY(hr_put(&out->rank, step, kind, origin, origin_axes, fields, field_count, receipt));
     if (!out->rank.was_only_counted) hr_ring_doorbell(&out->handover); /* the feeder also looks at each tick */
@@ -282,6 +293,22 @@ headrace_status headrace_put_at(headrace *out, int64_t step, const char *kind, c
     return HEADRACE_OK;
 }
 
+headrace_status headrace_put_at(headrace *out, int64_t step, const char *kind, const int64_t *origin,
+                                int origin_axes, const headrace_field *fields, int field_count,
+                                headrace_receipt *receipt) {
+    headrace_receipt got = {0};
+    if (receipt) *receipt = got;
+    TRY(check_alone(out));
+    headrace *interrupted = called;
+    called = out;
+    headrace_status status = put(out, step, kind, origin, origin_axes, fields, field_count, &got);
+    called = interrupted;
+    /* If a handler closed it before the put was published, the feeder may have stopped reading. */
+    if (out->refusal && !(0 < got.serial && got.serial <= out->last_serial)) return check_open(out);
+    if (receipt) *receipt = got;
+    return status;
+}
+
 bool headrace_staged(headrace *out, const headrace_receipt *receipt) {
     if (!out || !receipt) return false;
     bool is_closed = out->is_closed;
@@ -292,7 +319,10 @@ bool headrace_staged(headrace *out, const headrace_receipt *receipt) {
                          : hr_is_staged(writer, receipt->serial, receipt->slot);
     if (is_closed) unlock();
     if (is_staged) return true;
+    if (called) return false;
+    called = out;
     hr_ring_doorbell(&out->handover); /* its feeder may be a new one */
+    called = NULL;
     return false;
 }
 
@@ -302,8 +332,13 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     if (out && out->refusal) return HEADRACE_OK;
     headrace_status status = check_open(out); /* a refused ring is closed all the same */
     if (!out) return status;
+    headrace *interrupted = called;
+    bool was_in_handler = hr_is_in_handler;
+    hr_is_in_handler = interrupted;
+    called = out;
     double began = hr_start(&out->rank.stopwatch), give_up_at = began + hr_left_s(out) - 2 * RETRY_S;
     Header *header = &out->rank.writer.ring->header;
+    out->last_serial = load(&header->published);
     store(&header->closed_ns, (int64_t)(now_s() * 1e9));
     store(&header->closed, how);
     double last_wait_at = began + LAST_ANSWER_S - out->rank.budget.spent_s;
@@ -328,7 +363,9 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     hr_may_sleep(false);
     spend(&out->rank);
     note_overrun(&out->rank);
-    out->is_closed = true;
+    out->is_closed = interrupted != out; /* or else a call is still using its ring */
+    hr_is_in_handler = was_in_handler;
+    called = interrupted;
     return status;
 }
 

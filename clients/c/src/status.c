@@ -4,6 +4,7 @@
 #include <stdio.h>
 
 static _Thread_local char message[1024];
+_Thread_local bool hr_is_in_handler;
 
 headrace_status hr_fail(headrace_status status, const char *format, ...) {
     va_list arguments;

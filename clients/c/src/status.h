@@ -11,3 +11,6 @@ headrace_status hr_no_memory(void);
         headrace_status tried = (call);                                                                      \
         if (tried != HEADRACE_OK) return tried;                                                              \
     } while (0)
+
+/* This close interrupts another call, which may hold any lock: so it must take no memory and start no thread. */
+extern _Thread_local bool hr_is_in_handler;

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "common.h"
+#include "status.h"
 #include "witness.h"
 
 #define MOST_READINGS 3
@@ -59,7 +60,7 @@ static double look(void) {
     double waits_s = before.waited_s < 0 ? 0 : MAX(0, after->waited_s - before.waited_s);
     double excused_s = MAX(0, waits_s - in_doubt_s);
     double frozen_s = MAX(0, elapsed_s - waits_s - (after->worked_s - before.worked_s) - GRACE_S);
-    if (thread.may_sleep) {
+    if (thread.may_sleep && !hr_is_in_handler) {
         double earlier_s = thread.witnessed_s;
         thread.witnessed_s = hr_frozen_s();
         frozen_s = MIN(frozen_s, thread.witnessed_s - earlier_s);
@@ -88,7 +89,7 @@ double hr_own_now_s(void) {
 }
 
 bool hr_may_sleep(bool may) {
-    if (may == thread.may_sleep) return may;
+    if (may == thread.may_sleep || hr_is_in_handler) return thread.may_sleep;
     look();
     if ((thread.may_sleep = may)) thread.witnessed_s = hr_begin_witness();
     else hr_end_witness();

@@ -25,7 +25,7 @@ class Progress:
         self._named: Path | None = None  # the note whose name has been synced
         self.due = 0  # the first step of the stream that no bridge of this rank has begun to put
         for path in paths:
-            with suppress(OSError, ValueError), open(path, "rb", opener=_open_own) as file:
+            with suppress(OSError, ValueError), open(path, "rb", opener=open_own) as file:
                 note = json.loads(unseal_json(file.read()))
                 self.due = max(self.due, note["due"] if note["stream"] == stream_id else 0)
 
@@ -52,7 +52,7 @@ class Progress:
     def _write(self, path: Path, note: bytes) -> None:
         """Synced, since the step's samples may outlive this node."""
         path.parent.mkdir(0o700, exist_ok=True)
-        with open(_open_own(path, os.O_WRONLY | os.O_CREAT), "wb", buffering=0) as file:
+        with open(open_own(path, os.O_WRONLY | os.O_CREAT), "wb", buffering=0) as file:
             file.write(note)
             os.fdatasync(file)
         if path != self._named:
@@ -64,7 +64,7 @@ class Progress:
             self._named = path
 
 
-def _open_own(path: Path | str, flags: int) -> int:
+def open_own(path: Path | str, flags: int) -> int:
     """The stream may be in a directory such as /tmp, where another user could have taken the name."""
     descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
     if os.fstat(descriptor).st_uid != os.geteuid():

@@ -4,8 +4,8 @@ SST sends attributes only with a step in which one is defined or changed, and a 
 ask for them. So a bridge that has followed the stream from its first step notes them in the run directory.
 One that joins later and finds no note cannot tell which it has missed, and its samples say so.
 
-Nor can any bridge tell whether a unit changed while none was there. So a unit from before it joined is left
-out in the same way, unless the user has vouched for it with `fixed_units`.
+Nor can any bridge tell whether one changed while none was there. So those from before it joined are left
+out in the same way, unless the user has vouched for them with `fixed_units`.
 """
 
 import json
@@ -14,7 +14,6 @@ from contextlib import suppress
 from pathlib import Path
 
 from headrace.bridge.arrays import Attributes
-from headrace.bridge.description import GIVES_MEANING
 from headrace.bridge.step import Step
 from headrace.core.checksums import seal_json, unseal_json
 
@@ -49,13 +48,10 @@ class RememberedAttributes:
             self._outdated[owner] = {
                 name: value
                 for name, value in old.items()
-                if heard.get(name) == value and (name in noted.get(owner, {}) or self._is_in_doubt(name))
+                if heard.get(name) == value and (name in noted.get(owner, {}) or not self._fixed_units)
             }
         step.outdated = self._outdated
-        step.inherited = {
-            owner: {name: value for name, value in own.items() if not self._is_in_doubt(name)}
-            for owner, own in noted.items()
-        }
+        step.inherited = noted if self._fixed_units else {}
         if self._inherited is None:
             return False
         given = {owner: step.attributes(owner) for owner in step.owners.keys() | noted.keys()}
@@ -70,9 +66,6 @@ class RememberedAttributes:
     def forget(self) -> None:
         with suppress(OSError):
             self._path.unlink()
-
-    def _is_in_doubt(self, name: str) -> bool:
-        return not self._fixed_units and bool(GIVES_MEANING.search(name))
 
     def _read(self) -> dict[str, Attributes] | None:
         with suppress(OSError, ValueError):

@@ -9,6 +9,7 @@ from pathlib import Path
 from headrace.bridge.settings import BridgeSettings, RowShare
 from headrace.bridge.verbose_log import VerboseLog
 from headrace.bridge.writer import FailureNote, StreamWriter
+from headrace.bridge.writer_news import WriterNews
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
@@ -54,28 +55,35 @@ def run_bridge(
         number = out._rank.rank
         notes = opened_run.directory / "logs" / f"bridge-{number}"
         writer, was_joined = None, False
-        # The first bridge answers for a writer that all share, so the others finish with the stream.
+        # The first bridge answers for a writer that all share, and the others end as it tells them.
         place = 0 if RANK_MARK in (command or "") else out.rank if RANK_MARK in stream else share.rank
         failure = (
             FailureNote(notes.with_name(f"bridge-{number - place}.failed")) if command is not None else None
         )
+        name, run_id = stream.replace(RANK_MARK, str(number)), opened_run.config.run.id
+        # Bridges that share a stream all see its directory, though each may have a run directory of its own.
+        shared = [Path(f"{name.removesuffix('.sst')}.sst.{run_id}-{number - place}.writer")] * (
+            share.ranks > 1
+        )
+        news = WriterNews([*shared, notes.with_name(f"bridge-{number - place}.writer")], settings.wait_s)
         bridge = Bridge(out, settings, share, holds_steps_out=opened_run.config.training.held_out_share > 0)
 
         def relay_one_stream() -> SstStream:
             nonlocal was_joined
-            name = stream.replace(RANK_MARK, str(number))
+            watched = writer or (None if command is None else news)
             with (
                 VerboseLog() as verbose_log,
-                SstStream(name, settings, verbose_log, writer, failure) as opened,
+                SstStream(name, settings, verbose_log, watched, failure) as opened,
             ):
                 was_joined = True
+                news.joined(opened.id)
                 remembered = RememberedAttributes(
                     notes.with_suffix(".attributes"),
                     opened.id,
                     fixed_units=settings.fixed_units,
                     keeps_first_step=verbose_log.keeps_first_step,
                 )
-                beside = Path(f"{opened.contact}.{opened_run.config.run.id}-{number}.progress")
+                beside = Path(f"{opened.contact}.{run_id}-{number}.progress")
                 progress = Progress([beside, notes.with_suffix(".progress")], opened.id)
                 bridge.relay(opened, remembered, progress)
             return opened
@@ -83,9 +91,11 @@ def run_bridge(
         try:
             if failure and command is not None and not place:
                 failure.remove()
-                writer = StreamWriter(command.replace(RANK_MARK, str(number)))
+                writer = StreamWriter(command.replace(RANK_MARK, str(number)), news)
             while relay_one_stream().is_opened_again():
                 pass
+            if writer:
+                news.tell(has_finished=True)
         except Exception as error:
             if writer:
                 log.error("%s", error)
@@ -93,6 +103,7 @@ def run_bridge(
                 writer.abandon(was_joined)
             if failure and not place:
                 failure.write(error)
+                news.tell(failure=str(error) or repr(error))
             raise
         if command is None:
             log.warning("Nobody knows whether the writer ended well: have the bridge start it, by --writer.")

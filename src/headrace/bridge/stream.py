@@ -25,6 +25,7 @@ from headrace.bridge.settings import BridgeSettings
 from headrace.bridge.step import Step
 from headrace.bridge.verbose_log import VerboseLog
 from headrace.bridge.writer import FailureNote, StreamWriter
+from headrace.bridge.writer_news import WriterNews
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.joining import joining
@@ -135,7 +136,7 @@ class SstStream:
         name: str,
         settings: BridgeSettings,
         verbose_log: VerboseLog,
-        writer: StreamWriter | None,
+        writer: StreamWriter | WriterNews | None,
         failure: FailureNote | None,
     ) -> None:
         self._writer, self._failure = writer, failure
@@ -176,7 +177,7 @@ class SstStream:
         return HeadraceError(f"The writer of {self._name} went away without closing it: start both again.")
 
     def is_opened_again(self) -> bool:
-        """After the close: waits until our own writer has exited, or has opened a new stream of this name."""
+        """After the close: waits until the writer has exited, or has opened a new stream of this name."""
         while self._writer and not self._writer.has_finished():
             if stream_id(self.contact) not in (None, self.id):
                 return True

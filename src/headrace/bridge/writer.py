@@ -13,6 +13,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from headrace.bridge.writer_news import WriterNews
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import OPEN_TO_OTHERS
 from headrace.ring.layout import START_VARIABLE
@@ -50,9 +51,10 @@ class FailureNote:
 
 
 class StreamWriter:
-    def __init__(self, command: str) -> None:
+    def __init__(self, command: str, news: WriterNews) -> None:
         """Starts it, under a umask that keeps other users from its stream."""
-        self._command = command
+        self._command, self._news = command, news
+        news.tell()
         try:
             self._process = subprocess.Popen(shlex.split(command), umask=OPEN_TO_OTHERS)
         except (OSError, ValueError, IndexError) as error:
@@ -60,6 +62,7 @@ class StreamWriter:
 
     def has_finished(self) -> bool:
         """Raises if it has failed."""
+        self._news.renew()
         if code := self._process.poll():
             how = f"exited with {code}" if code > 0 else f"was killed by signal {-code}"
             raise HeadraceError(f"The writer, `{self._command}`, {how}: see its output.")

@@ -15,6 +15,7 @@ from contextlib import suppress
 from typing import Any, Self
 
 from headrace.core.errors import HeadraceError
+from headrace.core.handlers import raise_if_a_handlers
 from headrace.core.messages import HeldOutSamples, Hello, ReportScores, WantDonor, WantHeldOut
 from headrace.core.messages.trainers import WeightsKind
 from headrace.core.privacy import SAFE_PATH
@@ -94,7 +95,11 @@ class Follower:
         if not self._unread:
             return None
         delivery = self._delivery
-        weights = snapshot.weights_in(contents(self._unread.pop(), delivery.nbytes), self._kind)
+        try:
+            weights = snapshot.weights_in(contents(self._unread.pop(), delivery.nbytes), self._kind)
+        except Exception as error:
+            self._fail(error)
+            return None
         self.version, self._is_committed = delivery.version, delivery.standing.covers(delivery.version)
         return self.version, weights
 
@@ -206,8 +211,13 @@ class Follower:
             self._run = self._reopened()
             self._start()
         except (HeadraceError, OSError) as error:
-            self._failure = f"This follower has ended. {error}"
-            log.warning("%s", self._failure)
+            self._fail(error)
+
+    def _fail(self, error: Exception) -> None:
+        raise_if_a_handlers(error)
+        self._stop()
+        self._failure = f"This follower has ended. {error}"
+        log.warning("%s", self._failure)
 
     def _reopened(self) -> Run:
         """Each Slurm job moves the keepers. Another run's versions and commits are not this one's."""

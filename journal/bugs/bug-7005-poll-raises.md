@@ -1,0 +1,15 @@
+# Bug 7005: after a retrain, `poll()` raised into the simulation
+
+**How it showed.** A simulation followed the moving average, and died when a new training script had none.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** `poll` read a delivery's weights with no guard, and so raised the refusal that the trainer had put there.
+
+**Fix.** Weights that cannot be given end the follower like any other failure: it logs why, and only a `for` loop raises.
+
+**Cost.** A program that polls for an average that never existed now has a line in its log, and no exception.
+
+**Test.** `test_weights_that_cannot_be_given_end_it_and_not_the_simulation`.
+
+**What is left.** `held_out` and `report` ask the keepers from short-lived threads that block no signal, and `held_out` takes a handler's `OSError` for a lost connection.

@@ -1,0 +1,15 @@
+# Bug 7019: a close from a handler could hang a C rank
+
+**How it showed.** 17 ranks of 2,000 never ended.
+
+**Who found it.** The project's own documents (N57), and then independent review and testing.
+
+**Cause.** With no feeder, a close takes memory and starts threads. The put that it interrupted could hold their locks.
+
+**Fix.** A close that interrupts another call does neither. It writes its note itself, does without the witness of freezes, and offers the ring only at the feeder's usual address, since to sign another takes memory.
+
+**Cost.** Such a close waits for the file system, if no feeder answers.
+
+**Test.** `test_a_handler_closes_under_a_c_put_without_taking_memory_and_that_put_fails`.
+
+**What is left.** A handler that interrupts the program's own `malloc`, and no call of the library, cannot be told from ordinary code. Its close can still wait for that lock.

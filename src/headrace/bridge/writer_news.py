@@ -1,0 +1,91 @@
+"""How the bridge that starts a writer tells the other bridges what has become of it.
+
+A closed stream is not the end: the writer may open another, or may be failing. Only its parent learns which.
+So that bridge keeps a note up to date, and the others go on, finish or fail by it.
+"""
+
+import logging
+import os
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from headrace.bridge.progress import open_own
+from headrace.core.checksums import seal_json, unseal_json
+from headrace.core.errors import HeadraceError
+
+log = logging.getLogger(__name__)
+
+RENEWED_EVERY_S = 1.0
+MOST_STREAMS = 64
+
+
+class WriterState(msgspec.Struct):
+    streams: list[int] = []  # the latest that it has opened
+    has_finished: bool = False
+    failure: str = ""
+    told_at: float = 0.0
+
+
+class WriterNews:
+    def __init__(self, paths: Sequence[Path], wait_s: float) -> None:
+        """`paths` are the places for the note, the best first."""
+        self._paths, self._wait_s = paths, max(wait_s, 10 * RENEWED_EVERY_S)
+        self._state = WriterState()  # as this bridge has seen it itself
+        self._heard: WriterState | None = None
+        self._heard_at = 0.0
+
+    def joined(self, stream_id: int) -> None:
+        self._state.streams = [*self._state.streams[1 - MOST_STREAMS :], stream_id]
+        self._heard = None
+
+    def tell(self, *, has_finished: bool = False, failure: str = "") -> None:
+        state = self._state
+        state.has_finished, state.failure, state.told_at = has_finished, failure, time.monotonic()
+        for path in self._paths:
+            with suppress(OSError):
+                path.parent.mkdir(0o700, exist_ok=True)
+                with open(open_own(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
+                    file.truncate(file.write(seal_json(msgspec.json.encode(state))))
+                return
+            with suppress(OSError):  # an old one would mislead
+                path.unlink()
+
+    def renew(self) -> None:
+        if time.monotonic() - self._state.told_at >= RENEWED_EVERY_S:
+            self.tell()
+
+    def has_finished(self) -> bool:
+        """For the other bridges. Raises if the writer has failed, or if this bridge has missed a stream."""
+        if not (own := self._state.streams):
+            return False  # the note may still be that of an earlier writer
+        if (state := self._read()) is None:
+            log.warning("This bridge cannot learn how the writer ends: it does not see %s.", self._paths[0])
+            return True
+        if state != self._heard:
+            self._heard, self._heard_at = state, time.monotonic()
+        if state.failure:
+            raise HeadraceError(f"The bridge that starts the writer has failed. {state.failure}")
+        if time.monotonic() - self._heard_at > self._wait_s:
+            raise HeadraceError(
+                f"The bridge that starts the writer has been silent for {self._wait_s:g} s: see its log."
+            )
+        since = state.streams[state.streams.index(own[0]) if own[0] in state.streams else 0 :]
+        if state.has_finished and set(since) - set(own):
+            raise HeadraceError(
+                "The writer opened and closed a stream that this bridge never joined, so its share is lost: "
+                "set the writer's RendezvousReaderCount to the number of bridges."
+            )
+        return state.has_finished
+
+    def _read(self) -> WriterState | None:
+        for path in self._paths:
+            with suppress(OSError), open(path, "rb", opener=open_own) as file:
+                try:
+                    return msgspec.json.decode(unseal_json(file.read()), type=WriterState)
+                except ValueError:  # it is being written
+                    return self._heard or WriterState()
+        return None

@@ -1,0 +1,79 @@
+"""A closed stream is not its writer's end. Every bridge follows it into the next, and ends as it does."""
+
+import json
+import os
+import shlex
+import subprocess
+import sys
+
+import pytest
+
+from headrace import HeadraceError
+from headrace.bridge.writer_news import WriterNews
+from headrace.core.columns import parse_attributes
+from headrace.core.records import RankClosed
+from tests.bridge.rig import LOOPBACK
+from tests.producer.rig import World
+from tests.system.rig import ENV
+
+TWO_PHASES = """
+import json, sys
+sys.modules["torch"] = None
+import adios2, numpy as np
+library = adios2.Adios()
+for phase in range(2):
+    io = library.declare_io(f"phase {phase}")
+    io.set_engine("SST")
+    io.set_parameters(json.loads(sys.argv[2]) | {"RendezvousReaderCount": "2"})
+    with adios2.Stream(io, sys.argv[1], "w") as stream:
+        stream.begin_step()
+        stream.write_attribute("dt", 0.5**phase)
+        stream.write("cycle", np.array(phase))
+        stream.write("u", np.ones((2, 4)), [2, 4], [0, 0], [2, 4])
+        stream.end_step()
+sys.exit(int(sys.argv[3]))
+"""
+
+
+@pytest.mark.parametrize(("code", "ending"), [(0, "finished"), (1, "aborted")])
+def test_two_bridges_read_a_second_stream_and_end_as_its_writer_does(rig, request, code, ending):
+    world = World(rig.root)
+    request.addfinalizer(world.close)
+    world.feeder()
+    writer = [sys.executable, "-c", TWO_PHASES, str(rig.root / "stream"), json.dumps(LOOPBACK), str(code)]
+    command = [*rig.bridge("step = 'cycle'\n[kinds.k]"), "--writer", shlex.join(writer), "--ranks=2"]
+    for rank in range(2):
+        options = ["--run", rig.root, "--node=node", f"--rank={rank}"]
+        world.processes.append(subprocess.Popen([*command, *options], env=os.environ | ENV))
+    world.until(lambda: world.keeper.counts["staged"] == 4 and len(world.keeper.of(RankClosed)) == 2)
+    assert {row.how for row in world.keeper.of(RankClosed)} == {ending}
+    blocks = [block for stager in world.stagers for block, _ in stager.blocks]
+    assert {(b.span.put.rank, b.span.put.step, parse_attributes(b.schema)["/"]["dt"]) for b in blocks} == {
+        (rank, step, dt) for rank in range(2) for step, dt in enumerate([1.0, None])
+    }
+
+
+@pytest.fixture
+def bridges(tmp_path):
+    first, other = (WriterNews([tmp_path / "note"], 600) for _ in range(2))
+    first.tell(has_finished=True)
+    assert not other.has_finished()  # for all that it knows, an earlier writer's
+    for bridge in first, other:
+        bridge.joined(7)
+    first.tell()
+    assert not other.has_finished()
+    return first, other
+
+
+def test_a_bridge_that_has_missed_a_whole_stream_has_not_finished(bridges):
+    first, other = bridges
+    first.joined(8)
+    first.tell(has_finished=True)
+    with pytest.raises(HeadraceError, match="never joined"):
+        other.has_finished()
+
+
+def test_a_first_bridge_that_is_silent_is_not_waited_for_for_ever(bridges, monkeypatch):
+    monkeypatch.setattr("headrace.bridge.writer_news.time.monotonic", lambda: 1e12)
+    with pytest.raises(HeadraceError, match="silent for 600 s"):
+        bridges[1].has_finished()
