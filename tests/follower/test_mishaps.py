@@ -97,6 +97,7 @@ def test_weights_that_cannot_be_given_end_it_and_not_the_simulation(unbegun, mon
 
     monkeypatch.setattr("headrace.follower.follower.snapshot.weights_in", refuse)
     with headrace.follow(unbegun, ema=True) as follower:
+        monkeypatch.setattr("headrace.follower.follower.contents", lambda file, _: os.close(file))
         follower._unread.append(os.memfd_create("weights"))
         monkeypatch.setattr("headrace.follower.follower.collect", lambda _: None)
         assert follower.poll() is None and follower.ended and "has no average" in caplog.text

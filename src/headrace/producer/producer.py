@@ -264,7 +264,7 @@ class Producer:
                 whole=whole,
             ))  # fmt: skip
         except BaseException:
-            self._rank.note_misdeclared(kind)
+            self._rank.kinds.note_misdeclared(kind)
             raise
         self._rank.spend()
 
@@ -272,7 +272,7 @@ class Producer:
     def _redeclare(self, kind: str, declared: declaration.Declaration) -> None:
         """A bridge declares at every step, and its attributes may have changed."""
         self._stopwatch.start()
-        self._rank.revise(kind, declared.attributes)
+        self._rank.kinds.revise(kind, declared.attributes)
         self._rank.declare(kind, declared)
         self._rank.spend()
 

@@ -125,7 +125,7 @@ class Rank:
         self._step_bytes = self._looks_left = 0
         self._passing_bytes = 0  # what this step has copied that waits for no target
         self._room = Room(self.writer, random)
-        self._kinds, self._crowds = Kinds(config, rank, self.writer), Crowds(random)
+        self.kinds, self._crowds = Kinds(config, rank, self.writer), Crowds(random)
         self._copier = Copier(self.writer, self._now, self._reclaim)
         self._new_chains = partial(Chains, len(self.writer.data), self.writer.slots_for_puts // 2, random)
         self._chains = self._new_chains()
@@ -135,13 +135,7 @@ class Rank:
         self._outlines = Outlines()
 
     def declare(self, kind: str, declaration: Declaration) -> None:
-        self._kinds.declare(kind, declaration)
-
-    def revise(self, kind: str, attributes: bytes) -> None:
-        self._kinds.revise(kind, attributes)
-
-    def note_misdeclared(self, kind: Any) -> None:
-        self._kinds.note_misdeclared(kind)
+        self.kinds.declare(kind, declaration)
 
     def put(
         self,
@@ -173,10 +167,10 @@ class Rank:
         earlier = (self._earlier.get(kind) if step == self.step else None) or Earlier()
         series = f"{(number := earlier.looked_at)} {kind}"
         stop_at = began + budget.allowance_s(series)
-        declared = self._kinds.declared.get(kind) or self._kinds.undeclared(kind)
+        declared = self.kinds.declared.get(kind) or self.kinds.undeclared(kind)
         cutting, origin, _, _ = declared
-        if is_unnamed and kind not in self._kinds.known and kind not in self._kinds.declared and values:
-            self._kinds.check_unnamed(values)
+        if is_unnamed and kind not in self.kinds.known and kind not in self.kinds.declared and values:
+            self.kinds.check_unnamed(values)
         fields = Whole(cutting, origin, values) if cutting else Fields(values, lambda: self._now() >= stop_at)
         if fields.count > MAX_COUNT - earlier.samples:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
@@ -189,11 +183,11 @@ class Rank:
                 f"Give each put of the kind {kind!r} in step {step} an `origin` of its own: "
                 "that is how it finds its target."
             )
-        if kind not in self._kinds.known and isinstance(fields, Whole):
+        if kind not in self.kinds.known and isinstance(fields, Whole):
             fields.check_axes()  # only now, since a guess must not stop a simulation that is under way
         if not fields.schema:
-            self._kinds.check_names(kind, values)
-        known = self._kinds.learn(kind, fields.schema)
+            self.kinds.check_names(kind, values)
+        known = self.kinds.learn(kind, fields.schema)
 
         # The arguments are good. Nothing above has changed what a later put may do.
         writer = self.writer
@@ -311,13 +305,13 @@ class Rank:
         series = f"{(number := earlier.looked_at)} {kind}"
         if not budget.is_late(series):
             return None
-        cutting = self._kinds.declared.get(kind, UNDECLARED).cut
-        if kind not in self._kinds.known and (cutting or is_unnamed or kind in self._kinds.misdeclared):
+        cutting = self.kinds.declared.get(kind, UNDECLARED).cut
+        if kind not in self.kinds.known and (cutting or is_unnamed or kind in self.kinds.misdeclared):
             return None
         if (found := self._outline(kind, earlier, values, layout)) is None:
             return None
         (samples, nbytes, schema), _, box = found
-        known = self._kinds.learn(kind, schema)
+        known = self.kinds.learn(kind, schema)
 
         writer.begin()
         if not earlier.puts:
@@ -362,7 +356,7 @@ class Rank:
         if (found := self._outline(kind, earlier, values, layout)) is None:
             return None
         (samples, _, schema), cutting, box = found
-        if schema != self._kinds.known[kind].schema:
+        if schema != self.kinds.known[kind].schema:
             return None
         # As `_number` and `_count`, written out: each call saved is a part in twenty of this put's time.
         (writer := self.writer).begin()
@@ -385,7 +379,7 @@ class Rank:
         self, kind: str, earlier: Earlier, values: Mapping[str, Any], layout: Sequence[int]
     ) -> tuple[Outline, Cut | None, int] | None:
         """With the kind's cut and the put's box. None unless the put is of plain arrays, and seems right."""
-        cutting, origin, _, _ = self._kinds.declared.get(kind, UNDECLARED)
+        cutting, origin, _, _ = self.kinds.declared.get(kind, UNDECLARED)
         box = earlier.puts
         if cutting:
             if not has_plain_origin(values):
