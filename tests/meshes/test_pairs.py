@@ -9,7 +9,7 @@ from headrace.core.records import Held
 from tests.meshes import reference
 from tests.meshes.bench import MB, Bench, expected
 
-TILES = {"tile": (16, 16), "halo": 1, "periodic": True}
+TILES = {"tile": (16, 16), "halo": 1, "periodic": True, "whole": True}
 
 
 def state(step, rows=64):

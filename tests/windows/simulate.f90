@@ -17,7 +17,7 @@ program simulate
     integer :: pass, step, turn, box, cell
 
     call out%open()
-    call out%declare("state", tile=[4, 4], halo=[1], periodic=[.true.], target_after=2, targets=3)
+    call out%declare("state", tile=[4, 4], halo=[1], periodic=[.true.], whole=.true., target_after=2, targets=3)
     do pass = 0, 1
         if (pass == 1) read (*, *)
         do step = 150*pass, 199

@@ -11,7 +11,7 @@ import numpy as np
 
 import headrace
 
-TILES = {"tile": (4, 4), "halo": 1, "periodic": True}
+TILES = {"tile": (4, 4), "halo": 1, "periodic": True, "whole": True}
 AFTER, TARGETS = 2, 3
 PASSES = [[step for step in range(200) if step != 101], list(range(150, 200))]
 

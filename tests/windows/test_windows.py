@@ -13,7 +13,7 @@ from tests.meshes import reference
 from tests.meshes.bench import MB, Bench, expected
 from tests.meshes.stream import swarm
 
-TILES = {"tile": (16, 16), "halo": 1, "periodic": True}
+TILES = {"tile": (16, 16), "halo": 1, "periodic": True, "whole": True}
 STATE_BYTES = 16 << 10
 
 
