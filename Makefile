@@ -27,7 +27,8 @@ quick: lint
 
 test: lint docs
 	$(ON_EVERY_CORE) $(PURE)
-	$(BIN)/pytest -n $(WORKERS) --dist worksteal $(addprefix --ignore=,$(PURE))  # or one worker ends with all of tests/slurm
+	$(BIN)/pytest -n $(WORKERS) --dist worksteal $(addprefix --ignore=,$(PURE) tests/known)  # or one worker ends with all of tests/slurm
+	$(BIN)/pytest -n $(WORKERS) --maxschedchunk 1 -rfsX tests/known  # last, as they would starve the others
 
 demo: .venv/.installed-demo
 	@$(ETCD)

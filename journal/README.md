@@ -17,34 +17,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 ## What is open
 
-**Bugs with a test** are in [the known issues](../docs/known-issues.md): 822, 860 and 863. 747 and 824 have no test.
-A step of over a million `Put`s through the plugin can still block for over 500 ms. That is [a stated limit](bugs/bug-706-plugin-many-blocks.md), since four fifths of the time for each is ADIOS2's own.
-
-**Reports that can be wrong, and have no test**
-
-- A Python rank that is frozen while it converts a foreign argument, gives memory back or has a major fault is [not excused](bugs/bug-321-frozen-rank.md), so the audit fails. If the witness has no core for 50 ms during a real sleep, that time is wrongly excused.
-- A start that ended just before [a run's attaching](several-runs.md) reads `open` there if its feeder restarted in between. Scores that were given under a repeated restore's number are listed as undone.
-- `headrace.status` gives a leader 1 s, and otherwise says that the run is not live. The verdict once read "Not learning" for 10 s after a retrain. A model whose only weight changes its sign is called "diverging".
-
-**Other faults that were seen, and have no test**
-
-- [On 64 machines](crowded-links.md), a slow link, a lossy one and a pausing node still set the others' pace at 25 M. The lossy node was found after 16 s, 53 s and never. A killed leader left a gap of 15 s, one slow link delayed the close by 87 s, and one step was blocked for 550 ms, amid stalls of its host.
-- A stager that is paused 18 ms in every 20 is sidelined only on and off. One of a node's several trainers is struck only at the round's end.
-- The first thinning under overload [holds every stager for 90 ms](calm-stalls.md), and can cost that round half of its gradients. On crowded cores, keepers replace a healthy leader, and an attached run loses samples as `lagged`.
-- A trainer that sees no keeper's directory still raises at the close if its stager misses that too, or if a restore may have undone its version.
-- If other files take all spare room on two keepers' disks, commits wait until somebody makes room. The verdict says so, but `waiting_for` does not. One nearly full disk thins the history to the best and the latest, and no log says so. On starved cores two etcds once panicked as they started.
-- `headrace_close` from a signal's handler, during a put with no feeder, hung in 23 of 1,200 tries. The C library does not promise that it may be called there.
-- One teammate once never returned from its last `step`, in early code under heavy load ([teams](teams.md)). Under DDP, or FSDP in PyTorch 2.11, an error that the loop catches in `backward` ends the team.
-- An orderly close once warned that the keepers had given no word of the checkpoint. `status` shows a failed card only if a striped link goes round it.
-- A batch of over two that is cut can have a replay twice. A run that was attached late evaluates only on the steps since, so its loss covers other steps than the first run's.
-- Optimizer state in files or native code, or a number in a closure that first changes after the third step, is found only by a repeat or a peer. A count or timer that a step keeps in a global is refused, though it may be harmless.
-- A run under `SWALR`, or a scheduler with its own `verbose`, resumes under another release of PyTorch only with `restart_schedule=True`.
-- An earlier release's run whose held-out stretch is too short for its pairs holds out almost no new pairs.
-- A burst's *fresh* samples are still too few; only [replays](replay-weights.md) make up for that, and they raised a toy model's loss outside the burst by 1.3 to 3 times. An overload's first 30 s are held in full, so they set the peak memory and the longest waits.
-- A rank that never puts a second step keeps its warmed pages until it closes. Once, on crowded cores, shedding seemed to begin [a minute late](arena.md).
-- With five or more nodes, an even split goes back to the last checkpoint. `headrace run` ends the simulation at a mistake in a program's first minute.
-- If the job of [an ensemble's simulation](two-jobs.md) is requeued, a finished member whose samples its feeder lost is run again only once the training restarts.
-- `plan` is 40% too low on the delay from a team's checkpoint at 1 B, and by 6 to 23% on a version among 64 machines. For particles matched by id it allowed 201 MB of ring where 268 were used. Its figures for GPUs, cards and attached runs are reasoning.
+**The open bugs** are in [the known issues](../README.md#known-issues), which is the only list of them.
 
 **Missed targets.** [Performance](../docs/performance.md) has the current figures.
 

@@ -1,13 +1,13 @@
 # Bugs, and what found them
 
-The [known issues](../docs/known-issues.md) list the open bugs by number, and each bug that was fixed since that review has its own entry, `bugs/bug-NUMBER-name.md`.
-In those entries, K and a number stands for a fault that this project's own documents had admitted, and W and a number for a check that had been weakened. This page has the earlier bugs.
+The [known issues](../README.md#known-issues) list the open bugs by number, and each bug that was fixed since that review has its own entry, `bugs/bug-NUMBER-name.md`.
+In those entries, K or N and a number stands for a fault that this project's own documents had admitted, and W and a number for a check that had been weakened. This page has the earlier bugs.
 
 [guarantees.md](../docs/reference/guarantees.md#what-is-not-promised) has the limits that are meant.
 
 ## Seen, and not fixed
 
-The [known issues](../docs/known-issues.md) are the list. These are smaller, or were seen once and never traced:
+The [known issues](../README.md#known-issues) are the list. These are smaller, or were seen once and never traced:
 
 - **An overloaded run's first steps are all kept, until the trainers' pace is known.** The longest gaps fall in that flood. At [full size](full-size.md),
   ranks dropped 2 to 3% of a short run's samples at their deadline, and selection bias reached 0.13 with 10 M parameters.

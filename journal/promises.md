@@ -5,7 +5,7 @@ The list was made from the README, `docs/` and `headrace.h`, by somebody who rea
 
 ## The present state
 
-The [known issues](../docs/known-issues.md) are what is open now, and [outside-checks.md](outside-checks.md#the-whole-check-at-commit-71b68f3d) ends with the latest checks.
+The [known issues](../README.md#known-issues) are what is open now, and [outside-checks.md](outside-checks.md#the-whole-check-at-commit-71b68f3d) ends with the latest checks.
 The rest of this section is from before those bugs were listed, and much of it has since been fixed.
 
 In [the fifteenth round](outside-checks.md#the-fifteenth-round-the-check-as-one-command), at 2a7bfb3, **every promise held on real processes, and one simulated seed of 1,500 [dropped samples under a light load](outside-checks.md#seed-3122400-failed).**
@@ -232,7 +232,7 @@ Each was made by somebody new, who had not read the code.
 ## Where the documents narrowed the goals
 
 A promise that was narrowed is still owed. All of these are in *guarantees*, unless another file is named. Those marked † are allowed by the project's goals too.
-The table is as it stood at commit ef7119d, and many of its limits have since been ended. docs/known-issues.md has those that are left.
+The table is as it stood at commit ef7119d, and many of its limits have since been ended. README.md#known-issues has those that are left.
 
 | Goal | The documents' limit | Rows |
 |---|---|---|

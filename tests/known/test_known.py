@@ -1,12 +1,12 @@
-"""Shows each bug in docs/known-issues.md, as a test that is expected to fail.
+"""Shows each bug in the README's known issues, as a test that is expected to fail.
 
 A script is one case of its bug, and its docstring gives the promise, what happens and the likely cause. It
-exits with 1 while the bug shows, with 0 once the behaviour is right, and with 2 if it cannot tell, as without
-root. Many are races, so a pass does not fail the build. `make test` runs them after the other tests, which
-they would starve.
+exits with 1 while the bug shows, with 0 once the behaviour is right, and with 2 if it cannot tell. Many are
+races, so a miss is reported and fails nothing. But a script that crashes every time guards nothing, and
+fails. `make test` runs them after the other tests, which they would starve.
 
 When you fix a bug, give it a test beside its part, and remove its scripts, its line in bugs.toml and its row
-on that page.
+in the README.
 """
 
 import os
@@ -24,6 +24,8 @@ HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 SCRIPTS = tomllib.loads((HERE / "bugs.toml").read_text())
 LIMIT_S, CLEARING_UP_S = 240, 30
+TRIES = 3  # a script that misses its moment can raise, too
+EXCEPTION = r"[\w.]+(Error|Exception|Expired)\b"
 
 
 class StillShowsError(Exception):
@@ -48,24 +50,55 @@ def run(script: Path, log: Path) -> int | None:
         process.wait()
 
 
-@pytest.mark.xfail(raises=StillShowsError, reason="see docs/known-issues.md")
-@pytest.mark.parametrize(("bug", "script"), [(bug, script) for bug in SCRIPTS for script in SCRIPTS[bug]])
-def test_the_behaviour_is_right(bug, script, tmp_path):
-    code = run(HERE / script, log := tmp_path / "output")
-    lines = log.read_text(errors="replace").strip().splitlines() or [""]
-    # A script that dies of an exception exits with 1 too, which is no sign of the bug.
-    crashed = "Traceback (most recent call last):" in lines and re.match(
-        r"[\w.]+(Error|Exception|Expired)\b", lines[-1]
-    )
-    if code == 1 and not crashed:
-        raise StillShowsError(f"{bug}: {lines[-1]}")
-    if code != 0:
-        pytest.skip(f"{script} could not tell: {lines[-1]}")
+def show(script: Path, log: Path) -> None:
+    for _ in range(TRIES):
+        code = run(script, log)
+        output = log.read_text(errors="replace").strip()
+        last = output.rpartition("\n")[2]
+        # An exception gives status 1 too, or 2 if a rig catches it, and is no sign of the bug.
+        died = "Traceback (most recent call last):" in output and re.match(EXCEPTION, last)
+        if code not in (0, 1, 2, None) or (
+            code and (died or re.match(f"(?i:could not tell): {EXCEPTION}", last))
+        ):
+            continue
+        if code == 1:
+            raise StillShowsError(last)
+        if code != 0:
+            pytest.skip(f"{script.name} could not tell: {last}")
+        return
+    pytest.fail(f"{script.name} crashed {TRIES} times, so mend it:\n{output[-3000:]}")
 
 
-def test_the_page_lists_just_these_bugs_and_every_script_is_run():
-    page = (ROOT / "docs/known-issues.md").read_text()
-    assert re.findall(r"(?m)^\| (\d+) \|", page) == list(SCRIPTS)
+@pytest.mark.skipif(os.geteuid() != 0, reason="the scripts make namespaces and mounts, which needs root")
+@pytest.mark.xfail(raises=StillShowsError, reason="see the README's known issues")
+@pytest.mark.parametrize(
+    "script",
+    [pytest.param(script, id=f"bug_{bug}_{Path(script).stem}") for bug in SCRIPTS for script in SCRIPTS[bug]],
+)
+def test_the_behaviour_is_right(script, tmp_path):
+    show(HERE / script, tmp_path / "output")
+
+
+@pytest.mark.parametrize(
+    ("code", "outcome"),
+    [
+        ("exit(1)", StillShowsError),
+        ("exit(2)", pytest.skip.Exception),
+        ("import os; os.gone", pytest.fail.Exception),
+        ("print('Could not tell:', repr(KeyError('gone'))); exit(2)", pytest.fail.Exception),
+        ("import os; os.kill(os.getpid(), 9)", pytest.fail.Exception),
+    ],
+)
+def test_a_script_that_crashes_fails(code, outcome, tmp_path):
+    (script := tmp_path / "script.py").write_text(code)
+    with pytest.raises((StillShowsError, pytest.skip.Exception, pytest.fail.Exception)) as caught:
+        show(script, tmp_path / "output")
+    assert caught.type is outcome
+
+
+def test_the_readme_lists_just_these_bugs_and_every_script_is_run():
+    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
+    assert re.findall(r"(?m)^\| (N?\d+) \| .*[^†‡] \|$", section) == list(SCRIPTS)
     assert {HERE / script for scripts in SCRIPTS.values() for script in scripts} == set(
         HERE.glob("*/[a-z]*.py")
     )
