@@ -47,7 +47,7 @@ class BatchServer:
             buffer.expire(view.host.now())
         for session in sorted(hungry, key=lambda session: session.supply.wanted_at):
             waited_s = now - max(session.supply.wanted_at, self._empty_at)
-            if not self._batches and self._awaits_a_mix(waited_s):
+            if not self._batches and buffer.ready and self._awaits_a_mix(waited_s):
                 return
             size, exact = self.batcher.usual_size(session), session.supply.exact
             has_waited = waited_s > SHORT_BATCH_AFTER_S and not exact
