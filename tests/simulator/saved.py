@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
+from headrace.core.eras import SavePlace
 from headrace.core.records import Phase
 from tests.simulator.world import Broken, Process
 
@@ -30,7 +31,7 @@ class File(io.BytesIO):
 class Folder:
     """Stands in for storage.sample_files.Folder. A file has its bytes only once it is finished."""
 
-    path = Path("carry-over")
+    path, place = Path("carry-over"), SavePlace(b"carry-over", 1, b"run")
 
     def __init__(self, pointer: Callable) -> None:
         self.files, self._pointer = {}, pointer
@@ -43,9 +44,13 @@ class Folder:
                 self.fails_in = None
                 raise OSError(errno.EIO, "Input/output error")
 
-    def names(self):
+    def find(self, save):
         self._touch()
-        return sorted(self.files)
+        return dict(self.own_files(save))
+
+    def own_files(self, save):
+        """A file's name is its path, too."""
+        return [(name, name) for name in sorted(self.files) if name.is_of(save)]
 
     def open(self, name):
         if name not in self.files:
@@ -65,6 +70,10 @@ class Folder:
         if self.files.pop(name, None) is None:
             raise FileNotFoundError(errno.ENOENT, "No such file or directory")
         self.files[name._replace(is_finished=True)] = file.getvalue()
+
+    def cut_short(self, name, file):
+        self.files[name] = file.getvalue()
+        return True
 
     def remove(self, name):
         self.files.pop(name, None)

@@ -90,7 +90,7 @@ def a_buffer_evicts_when_it_has_room(patch):
 
 @plant("P2", "were trained on", first_seed=12)
 def rolled_back_samples_are_replayed(patch):
-    patch.setattr(ReplayBuffer, "forget_used_after", lambda self, version: None)
+    patch.setattr(ReplayBuffer, "forget_used_after", lambda self, *version: None)
 
 
 @plant("P2", "as fresh")

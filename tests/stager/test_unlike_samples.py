@@ -16,6 +16,7 @@ from headrace.stager.past.files import DiskTask, SampleFiles
 from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.eval_buffer import EvalBuffer
 from headrace.stager.samples.reservoir import Reservoir
+from headrace.stager.samples.undone import UndoneSamples
 from headrace.storage.sample_files import Folder
 
 
@@ -42,9 +43,11 @@ def test_a_save_names_the_kind_that_is_too_large_for_it(run, use, nbytes):
     reservoirs, said = tuple(Reservoir(each, 10 * MB, Random(0)) for each in Use), []
     keep(reservoirs[use], 0, "probes", 100)
     keep(reservoirs[use], 1, "mesh", nbytes)
-    files = SampleFiles(view_of(run), reservoirs, Folder(run), said.append)
+    files = SampleFiles(
+        view_of(run), reservoirs, UndoneSamples(reservoirs[0], 1, Random(0)), Folder(run), said.append
+    )
     DiskTask(files.save(Past(), 30.0), lambda call, done: done(call()), lambda: 0.0)
-    assert files.has_file and files.is_whole == (nbytes < MB)
+    assert files.has_file and files.is_whole
     assert ["Samples of 'mesh' are too large" in each for each in said] == [True] * (nbytes == MB)
 
 

@@ -12,7 +12,7 @@ import pytest
 
 from headrace.core.columns import Columns, encode_schema
 from headrace.core.config import MB, Config, StagingSettings
-from headrace.core.eras import Use
+from headrace.core.eras import Recollection, Use
 from headrace.core.records import CommitPointer, Phase
 from headrace.core.samples import PutId, SampleSet, Span
 from headrace.protocol.log.past import USUAL_ERAS, Chronicle
@@ -21,6 +21,7 @@ from headrace.stager.past.files import DiskTask, SampleFiles
 from headrace.stager.past.heir import Heir
 from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.reservoir import Reservoir
+from headrace.stager.samples.undone import UndoneSamples
 from tests.simulator.saved import Folder
 
 WIDTH, ROOM_BYTES = 256, 2 * MB
@@ -43,7 +44,8 @@ class Node:
         self.view.me = grid.random.getrandbits(60)
         self.reservoirs = tuple(Reservoir(use, ROOM_BYTES, grid.random) for use in Use)
         folder = grid.folders.setdefault(machine, Folder(lambda: CommitPointer(phase=Phase.CLOSING)))
-        self.files = SampleFiles(self.view, self.reservoirs, folder, pytest.fail)
+        undone = UndoneSamples(self.reservoirs[Use.REPLAY], 1, grid.random)
+        self.files = SampleFiles(self.view, self.reservoirs, undone, folder, pytest.fail)
 
 
 class Grid:
@@ -64,8 +66,12 @@ class Grid:
     def join(self):
         self.nodes.append(node := Node(self, 0 if self.is_shared else len(self.nodes)))
         self.chronicle.begin_era(0)
+        for reservoir in node.reservoirs:
+            reservoir.is_loading = True
         run_script(node.files.load(self.tell()))
-        heir, givers = Heir(node.view, node.reservoirs), self.nodes[:-1][:4]
+        for reservoir in node.reservoirs:
+            reservoir.is_loading = False
+        heir, givers = Heir(node.view, node.reservoirs, node.files.meanings), self.nodes[:-1][:4]
         for giver in givers:
             pieces, stands_for = fair_draw(
                 giver.reservoirs, heir.eras, [ROOM_BYTES / len(givers)] * 2, self.random
@@ -92,10 +98,13 @@ class Grid:
         self.tell()
 
     def requeue(self, nodes):
-        past = self.tell()
+        self.chronicle.begin_close([node.view.me for node in self.nodes])
+        past, words = self.tell(), []
         for node in self.nodes:
             run_script(node.files.save(past, 30))
-        self.chronicle.saved_job, self.nodes = past.job, []
+            words.append(Recollection(0, ((), ()), (0, 0), True, True, Folder.place, node.files.loads))
+        self.chronicle.close_job(words)
+        self.nodes = []
         self.chronicle.open_job(0)
         for _ in range(nodes):
             self.join()

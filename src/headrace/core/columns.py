@@ -42,6 +42,7 @@ Listed = list[tuple[str, Any, tuple[int, ...], bool]]
 class DescribedFields(msgspec.Struct, forbid_unknown_fields=True):
     fields: Listed
     attributes: dict[str, Any] = {}
+    meaning: dict[str, Any] = {}  # what its feeder's cutting did that no shape shows: see meanings.py
 
 
 _decode_schema = msgspec.json.Decoder(Listed | DescribedFields).decode
@@ -72,6 +73,24 @@ def parse_schema(schema: bytes) -> tuple[Field, ...]:
 def parse_attributes(schema: bytes) -> dict[str, Any]:
     decoded = _decode_schema(schema)
     return decoded.attributes if isinstance(decoded, DescribedFields) else {}
+
+
+@lru_cache(maxsize=1024)
+def without_meaning(schema: bytes) -> bytes:
+    """As it would be with no `meaning`."""
+    members = msgspec.json.decode(schema, type=dict[str, msgspec.Raw] | list[msgspec.Raw])
+    if isinstance(members, list) or members.pop("meaning", None) is None:
+        return schema
+    return msgspec.json.encode(members if len(members) > 1 else members["fields"])
+
+
+def with_meaning(schema: bytes, **meaning: object) -> bytes:
+    """Samples whose schemas differ only in this still share no batch. What is empty or 0 is left out."""
+    if not (meaning := {name: value for name, value in meaning.items() if value}):
+        return schema
+    members = msgspec.json.decode(schema, type=dict[str, msgspec.Raw] | list[msgspec.Raw])
+    members = {"fields": msgspec.Raw(schema)} if isinstance(members, list) else members
+    return msgspec.json.encode(members | {"meaning": meaning})
 
 
 @lru_cache(maxsize=1024)

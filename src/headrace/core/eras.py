@@ -34,15 +34,36 @@ class Era(Struct, frozen=True, array_like=True, gc=False):
     forgotten: tuple[bool, bool] = (False, False)  # no stager has any of them
 
 
+class SavePlace(Struct, frozen=True, array_like=True, gc=False):
+    """Where a close's files were written, and whose they are: see storage/sample_files.py."""
+
+    folder: bytes  # from the run's directory, if it is in that
+    owner: Natural  # follows from the run's secret and id
+    home: bytes  # the run's directory
+
+
+class SampleSave(Struct, frozen=True, array_like=True):
+    """The files of one close. Their names begin with `mark` and `job`, and end with their writers' ids."""
+
+    mark: Natural  # no other close has it, even in a copy of the run or after a backup was put back
+    job: Natural
+    files: Natural  # that their writers told of
+    place: SavePlace | None = None  # format 6 does not say
+    silent: tuple[Natural, ...] = ()  # stagers that may have written one without telling
+    drawn: tuple[Natural, ...] = ()  # the writers of those that a later, whole save has drawn from
+
+
 class Past(Struct, frozen=True, array_like=True):
     """What the leader tells the stagers of the run so far."""
 
     eras: tuple[Era, ...] = (Era(),)  # the last is open, and still grows
-    origin: Natural = 0  # tells this run's saved files from those of another in the same place
+    mark: Natural = 0  # once the run is closing: that of the save to be made
     job: Natural = 0  # how often the run has been resumed
-    saved_job: int = -1  # the latest at whose close every stager saved all that it meant to
     consumers: Natural = 1  # the stagers among which new samples are shared
     save_s: Seconds = 0.0  # while the run closes: how long a save may take
+    # Those with files still needed, oldest first. None once all stagers have loaded, until the close.
+    saves: tuple[SampleSave, ...] | None = None
+    replaced: tuple[SampleSave, ...] = ()  # at the close: the last few of which no file is needed
 
 
 class Kept(Struct, array_like=True, gc=False):
@@ -53,6 +74,14 @@ class Kept(Struct, array_like=True, gc=False):
     held_out: Annotated[int, Meta(ge=0, le=1 << 48)] = 0  # the used ones are counted by their versions
 
 
+class SaveLoad(Struct, frozen=True, array_like=True, gc=False):
+    """What a stager has made of one earlier job's files, among those that were still needed."""
+
+    job: Natural
+    seen: Natural  # how many it found
+    drawn: tuple[Natural, ...]  # the writers of those of which it took every sample
+
+
 class Recollection(Struct, frozen=True, array_like=True, gc=False):
     """What a stager has of the past. It sends one when it has loaded the last save, and at each change."""
 
@@ -61,7 +90,9 @@ class Recollection(Struct, frozen=True, array_like=True, gc=False):
     # The last close's files that it can see: the least of their writers, which names the disk, and how many.
     found: tuple[Natural, Natural] = (0, 0)
     has_file: bool = False  # it has written one at this close
-    is_saved: bool = False  # with all that it meant to, so that it needs no older file
+    is_saved: bool = False  # with all that it meant to
+    place: SavePlace | None = None  # where it writes. Format 6 does not say.
+    loads: tuple[SaveLoad, ...] = ()  # once it has saved: what that has drawn from
 
 
 def place_of(eras: Sequence[Era], number: int) -> int:

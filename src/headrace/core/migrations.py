@@ -29,6 +29,7 @@ from headrace.core.config import Config, HeldOutDraw
 
 FORMAT = 6
 UNMARKED = 5  # the format of a record that does not say
+NAMES_SAVES = 7  # the first in which a close names its saved samples, and those have each of their uses
 
 T = TypeVar("T")
 Upgrade = Callable[[Any], Any]  # of plain lists and dictionaries
@@ -191,6 +192,15 @@ def _plan_record(record: inspect.StructType) -> Upgrade | None:
 
 def _default(field: inspect.Field) -> Any:
     return field.default_factory() if callable(field.default_factory) else field.default
+
+
+# Saved samples.
+
+
+def former_saves(saved_job: int, last_job: int, last_files: int) -> list[tuple[int, int]]:
+    """The jobs whose files a run of format 6 may have left, each with the least that it has if it has any."""
+    jobs = range(max(0, saved_job), last_job + 1)
+    return [(job, last_files if job == last_job else 1) for job in jobs]
 
 
 # A keeper's small files.

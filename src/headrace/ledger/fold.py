@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from headrace.core import records
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
-from headrace.core.migrations import FORMAT
+from headrace.core.migrations import FORMAT, NAMES_SAVES
 from headrace.core.records import Commit, Lost, Phase, PhaseChange, Version
 from headrace.core.samples import PutId
 from headrace.ledger.decoding import ClaimsBuilder, Decoded, Packed
@@ -115,6 +115,7 @@ class Summary(Struct):
     found_on: dict[int, str] = field(default_factory=dict)  # feeders' nodes, by their heirs or their traces
     met_unnamed_starts: set[int] = field(default_factory=set)  # feeders that could not tell a start's rank
     closed_at: list[int] = field(default_factory=list)  # the latest version at each close
+    exact_uses_from: int | None = None  # the first version that no save of format 6 can have a use of
     format: int = FORMAT
 
     def latest_lives(self) -> dict[int, Incarnation]:
@@ -205,6 +206,9 @@ class Fold:
     def add(self, segment: records.Segment) -> None:
         """Give each segment once, in order. The summary, events and claims are whole only after `finish`."""
         chunk = self._chunk
+        if self._summary.exact_uses_from is None and segment.format >= NAMES_SAVES:
+            versions = (entry.decision.version for entry in segment.entries if isinstance(entry, Version))
+            self._summary.exact_uses_from = next(versions, None)
         chunk.segments.append((segment.number, [*filter(None, map(self._admit, segment.entries))]))
         if chunk.nbytes >= CHUNK_BYTES or len(chunk.segments) >= CHUNK_SEGMENTS:
             if len(self._decoding) >= min(MOST_THREADS, len(os.sched_getaffinity(0))):

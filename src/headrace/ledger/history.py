@@ -5,6 +5,7 @@ a retrain follows its checkpoint, so whatever lies between is never visited, ear
 """
 
 import json
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any, NamedTuple
@@ -62,7 +63,8 @@ class Survivors:
     def __init__(self, summary: Summary, version: int) -> None:
         self._ranges: list[range] = []
         self.has_begun_anew = False  # a retrain has left out all that came before it
-        self._closed_at = summary.closed_at
+        self._summary, self._at_retrains = summary, dict[int, Survivors]()
+        self.forks, self.closes = [run.first for run in summary.versions], summary.closed_at
         self.retrains = [run.first for run in summary.versions if run.continues is not None]
         trained_from = next((run.first for run in summary.versions if run.last > run.first), version)
         for run in reversed(summary.versions):
@@ -76,10 +78,25 @@ class Survivors:
     def __contains__(self, version: int) -> bool:
         return any(version in versions for versions in self._ranges)
 
-    def carried_into(self, version: int) -> int:
-        """The last version of the job before the latest retrain that precedes this one, or -1."""
-        retrain = max((each for each in self.retrains if each < version), default=-1)
-        return max((each for each in self._closed_at if each < retrain), default=-1)
+    def stands(self, version: int) -> bool:
+        """Whether its weights survive. A restore only gives its checkpoint a new number."""
+        run = self._summary.versions[bisect_right(self.forks, version) - 1]
+        is_restore = run.first == version and run.continues is None
+        return version in self or (is_restore and run.restores is not None and run.restores in self)
+
+    def retrain_before(self, version: int) -> int:
+        return max((each for each in self.retrains if each < version), default=-1)
+
+    def is_carried_undone(self, use: int, version: int) -> bool:
+        """Whether a save may have held that use, and a retrain had undone it by this version."""
+        retrain, summary = self.retrain_before(version), self._summary
+        if not (use < retrain and any(use <= close < version for close in summary.closed_at)):
+            return False
+        if retrain not in self._at_retrains:
+            self._at_retrains[retrain] = Survivors(summary, retrain)
+        # Format 6 saved only a block's last use, which then stands for all of its samples.
+        is_exact = summary.exact_uses_from is not None and use >= summary.exact_uses_from
+        return use not in self._at_retrains[retrain] or not is_exact
 
     def latest_up_to(self, version: int) -> int:
         return max((min(each[-1], version) for each in self._ranges if each.start <= version), default=0)
@@ -165,7 +182,7 @@ class History:
 
     def held_out_losses(self) -> list[HeldOutLoss]:
         return [
-            HeldOutLoss(version, score.loss, score.samples, version in self.surviving, score.steps)
+            HeldOutLoss(version, score.loss, score.samples, self.surviving.stands(version), score.steps)
             for version, score in sorted(self.scores.items())
             if version <= self.latest  # an event batch can be filed ahead of its version
         ]
@@ -178,20 +195,18 @@ class History:
                 earlier = pooled.get(key := (score.version, name))
                 pooled[key] = earlier.pooled(score) if earlier else score
         return [
-            NamedScore(version, name, score.value, version in self.surviving)
+            NamedScore(version, name, score.value, self.surviving.stands(version))
             for (version, name), score in sorted(pooled.items())
             if version <= self.latest
         ]
 
     def describe(self, entry: records.Version) -> VersionInfo:
         decision = entry.decision
-        # A restore only gives its checkpoint a new number, so nothing of it is undone while that survives.
-        restored = decision.restores if decision.continues is None else None
         return VersionInfo(
             decision.version,
             entry.time,
             decision.restores,
-            decision.version in self.surviving or (restored is not None and restored in self.surviving),
+            self.surviving.stands(decision.version),
             next(iter(self.states.get(decision.version, ())), None),
             decision.loss if decision.restores is None else None,
             [

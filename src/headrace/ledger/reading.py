@@ -14,6 +14,7 @@ from msgspec import MsgspecError
 from headrace.core.checkpoints import describe_checkpoints
 from headrace.core.config import MB
 from headrace.core.ensemble import describe_members
+from headrace.core.eras import SampleSave
 from headrace.core.errors import HeadraceError
 from headrace.core.measures import keep_latest
 from headrace.core.metrics import MetricsHistory
@@ -24,6 +25,7 @@ from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import rank_states
 from headrace.ledger.source import Source
 from headrace.protocol.log.log_state import LogState
+from headrace.protocol.log.past import Chronicle
 
 SMALL_BYTES = 16 * MB  # of segments, compacted or not
 
@@ -55,7 +57,7 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
         metrics_history.blocks.note_unexcused((row.blocked_ms, row.step, row.rank))
     if exact or _is_small(source, segments):
         ledger = Ledger.of(source)
-        status = _status_of_ledger(ledger) | _status_of_the_past(entries)
+        status = _status_of_ledger(ledger) | _past(entries).figures()
         status["members"] = describe_members(run, rank_states(ledger.summary))
         return Reading(_status_of_pointer(pointer) | status, metrics_history, time, ledger)
     if log_state := _recall_log_state(entries):
@@ -70,7 +72,12 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
 
 def read_past(source: Source) -> dict[str, Any]:
     """The keys of `status` that say what has been forgotten."""
-    return _status_of_the_past([entry for _, segment in _last_segments(source) for entry in segment.entries])
+    return _past([entry for _, segment in _last_segments(source) for entry in segment.entries]).figures()
+
+
+def read_saves(source: Source) -> list[SampleSave]:
+    """The closes whose saved samples are still the run's, oldest first."""
+    return _past([entry for _, segment in _last_segments(source) for entry in segment.entries]).saves
 
 
 def is_small(source: Source) -> bool:
@@ -118,10 +125,10 @@ def _recall_log_state(entries: list[Entry]) -> LogState | None:
     return None
 
 
-def _status_of_the_past(entries: list[Entry]) -> dict[str, Any]:
+def _past(entries: list[Entry]) -> Chronicle:
     """Only the log state has this. If none has been filed yet, the entries are all that there are."""
     log_state = _recall_log_state([SavedMetrics(b"", LogState().pack()), *entries])
-    return (log_state or LogState()).past.figures()
+    return (log_state or LogState()).past
 
 
 def _status_of_pointer(pointer: CommitPointer) -> dict[str, Any]:

@@ -3,7 +3,7 @@
 It keeps a little for each rank and step, and nothing for a put.
 """
 
-from bisect import bisect, bisect_right
+from bisect import bisect, bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from functools import cache
@@ -189,15 +189,21 @@ def _overlaps(claims: Claims, place: int, surviving: Survivors) -> Iterator[tupl
     columns = (column[rows].tolist() for column in (claims.lo, claims.hi, claims.what, claims.value))
     used, survivors, dropped, held_out = BitMap(), BitMap(), BitMap(), []
     between_retrains: defaultdict[int, BitMap] = defaultdict(BitMap)
+    between_forks: defaultdict[int, BitMap] = defaultdict(BitMap)
     by_reason: defaultdict[str, BitMap] = defaultdict(BitMap)
     own = list(zip(*columns, strict=True))
 
+    uses = [(lo, hi, at) for lo, hi, what, at in own if what in (says.USED, says.SHRUNK)]
+    closes_and_forks = sorted({*surviving.forks, *surviving.closes})
+
     @cache
-    def used_by(version: int) -> BitMap:
-        uses = (
-            range(lo, hi) for lo, hi, what, at in own if what in (says.USED, says.SHRUNK) and at <= version
-        )
-        return BitMap.union(BitMap(), *map(BitMap, uses))
+    def earlier_uses(version: int) -> tuple[BitMap, BitMap]:
+        """The samples used before the last retrain, and those that any stager may redo from a file."""
+        retrain, retrained, carried = surviving.retrain_before(version), BitMap(), BitMap()
+        for lo, hi, at in uses:
+            retrained.add_range(lo, hi if at < retrain else lo)
+            carried.add_range(lo, hi if surviving.is_carried_undone(at, version) else lo)
+        return retrained, carried
 
     for lo, hi, what, value in own:
         if what == says.DROPPED:
@@ -205,13 +211,17 @@ def _overlaps(claims: Claims, place: int, surviving: Survivors) -> Iterator[tupl
         elif what == says.HELD_OUT:
             held_out.append((lo, hi))
         elif what not in (says.HELD, says.DOUBTED):
-            rivals = [between_retrains[bisect(surviving.retrains, value)]]
+            since = closes_and_forks[max(0, bisect_left(closes_and_forks, value) - 1)]
+            retrained, carried = earlier_uses(since + 1)
+            same_training = between_retrains[bisect(surviving.retrains, value)]
+            rivals = [between_forks[bisect(surviving.forks, value)]]
             rivals += [survivors] * use_survives(what, value, surviving)
-            # Each stager that holds a sample from an earlier job may redo it.
-            once = BitMap(range(lo, hi)) - used_by(surviving.carried_into(value))
-            if again := max(each.intersection_cardinality(once) for each in rivals):
+            once = BitMap(range(lo, hi)) - carried
+            # If a restore erases a second use, the retrain's claim to one is still open.
+            again = same_training.intersection_cardinality(once - retrained)
+            if again := max(again, *(each.intersection_cardinality(once) for each in rivals)):
                 yield again, f"used fresh a second time in {_name_version(what, value)}"
-            for each in used, *rivals:
+            for each in used, same_training, *rivals:
                 each.add_range(lo, hi)
     for reason, priorities in by_reason.items():
         if both := used.intersection_cardinality(priorities):

@@ -18,7 +18,17 @@ from pyroaring import BitMap
 
 from headrace.core import messages
 from headrace.core.messages import Assignment, Message, Part, Slice, Status
-from headrace.core.records import CommitPointer, FileRef, Lost, PartialSum, Phase, Receipts, Segment, Version
+from headrace.core.records import (
+    CommitPointer,
+    FileRef,
+    Lost,
+    PartialSum,
+    Phase,
+    Receipts,
+    Retraining,
+    Segment,
+    Version,
+)
 from headrace.core.samples import PutId, Span
 from headrace.protocol.replica.batches import between
 from headrace.protocol.round.attempt import MEAN, PARTIAL
@@ -67,6 +77,8 @@ class Invariants:
         self._versions: dict[int, Version] = {}
         self._states: dict[int, int] = {}  # by version, once on record
         self._unseen_again: defaultdict[PutId, BitMap] = defaultdict(BitMap)  # since a retrain
+        self._abandoned: defaultdict[PutId, BitMap] = defaultdict(BitMap)  # those, and any fresh again since
+        self._retraining = Retraining()
         self._restored_at = 0  # the latest version that is a restore
         self._synced: defaultdict[FileRef, set[int]] = defaultdict(set)  # by which keepers
         self._segments: dict[FileRef, bytes] = {}  # synced, and not yet named
@@ -344,7 +356,8 @@ class Invariants:
     def _use(self, part: Part, version: int) -> None:
         span, used = part.span, self._ever_used[part.span.put]
         if part.is_redone:
-            is_due = part.is_carried or self._unseen_again[span.put].contains_range(span.lo, span.hi)
+            due = self._abandoned if part.is_carried else self._unseen_again
+            is_due = due[span.put].contains_range(span.lo, span.hi)
             require("I13", is_due, "a sample is fresh again, though no retrain has undone its use")
             self._unseen_again[span.put].remove_range(span.lo, span.hi)
             self._fresh.setdefault(version, []).append(span)
@@ -363,10 +376,18 @@ class Invariants:
         assert old.commit is not None and new.commit is not None
         is_kept = any(each.commit == old.commit for each in new.history)
         require("C6", is_kept or continues == old.commit.file.number, "the abandoned checkpoint is not kept")
+        self._retraining = new.commit.retraining
+        self._sort_uses()
+
+    def _sort_uses(self) -> None:
         self._unseen_again.clear()
-        undoes = new.commit.retraining.undoes
+        self._abandoned.clear()
+        undoes = self._retraining.undoes
         for version in sorted(self._fresh, key=undoes, reverse=True):
             for span in self._fresh[version]:
+                self._rolled_back[span.put].remove_range(span.lo, span.hi)
+                if undoes(version):
+                    self._abandoned[span.put].add_range(span.lo, span.hi)
                 again = self._unseen_again[span.put]
                 (again.add_range if undoes(version) else again.remove_range)(span.lo, span.hi)
 
@@ -375,6 +396,8 @@ class Invariants:
         for undone in range(checkpoint + 1, version):
             for span in self._fresh.pop(undone, ()):
                 self._rolled_back[span.put].add_range(span.lo, span.hi)
+        if self._retraining.undone:  # a sample whose second use is erased still has its first
+            self._sort_uses()
 
 
 def _replacement(pointer: CommitPointer) -> int:

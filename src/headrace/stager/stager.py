@@ -22,6 +22,7 @@ from headrace.core.messages.status import (
     SumStatus,
 )
 from headrace.core.records import Phase
+from headrace.core.undoing import Undone
 from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.recovery.donor import DigestsRecorded, TrainerMoved
 from headrace.protocol.replica.node import cast_ballots, count_yet_to_vote, wanting_snapshot
@@ -70,9 +71,9 @@ class Stager(Receiver):
     ) -> None:
         self.view = view = View(host, memory, config, new_id(host.random), self._changed, node_bytes)
         self._on_end = on_end
-        self._shuffler = Shuffler(view, lambda: self.trainers.serve_batches())
+        self._shuffler = Shuffler(view, self._on_samples)
         reservoirs = self._shuffler.buffer.reservoir, self._shuffler.eval_buffer.reservoir
-        self._carry_over = CarryOver(view, reservoirs, folder, on_disk_thread)
+        self._carry_over = CarryOver(view, reservoirs, self._shuffler.buffer.undone, folder, on_disk_thread)
         self._log = UpdateLog()
         self._reducer = Reducer(
             view, lambda *update: self._updates.add(*update), self._on_mean, self._send_status
@@ -141,14 +142,15 @@ class Stager(Receiver):
             # well. That one went back no further than the last commit that we know.
             if min(checkpoint, restored_at - 1) > (before.decision.version if before.decision else -1):
                 checkpoint = before.recovery.committed
-            self._shuffler.buffer.forget_used_after(checkpoint)  # I13: rolled-back samples are not replayed
+            # I13: rolled-back samples are not replayed.
+            self._shuffler.buffer.forget_used_after(checkpoint, checkpoint == assignment.recovery.restore[1])
             self.trainers.revoke_replays()  # I13: nor do those count that are in a batch already
         is_retrained = (
             assignment.joining.weights.retraining
             != (before.joining.weights if before else RunWeights()).retraining
         )
         if is_retrained:  # I13: what a retrain has undone is not replayed, until it has been fresh again
-            self._shuffler.buffer.undone.follow(assignment.joining.weights.retraining)
+            self._shuffler.buffer.undone.follow(Undone(retraining=assignment.joining.weights.retraining))
         self._reducer.on_assignment()
         self._shuffler.eval_buffer.on_assignment()
         self.trainers.on_assignment()
@@ -193,6 +195,10 @@ class Stager(Receiver):
                 and assignment.round.plan != view.assignment.round.plan
             ):
                 recorder.mark("plan heard")
+
+    def _on_samples(self) -> None:
+        self._carry_over.note_fresh(self._shuffler.buffer.schemas)
+        self.trainers.serve_batches()
 
     def _on_saved(self, saved: ShareSaved) -> None:
         if saved.weights:

@@ -2,13 +2,18 @@
 
 A file is a run of frames: a `FileHead`, a `SavedBlock` for each block, and a `FileEnd`. A frame is its length
 and checksum, and then MessagePack. A block's columns follow its frame, with a checksum of their own. Blocks
-are in random order, so what comes before a cut or a damaged frame is still a fair draw.
+are in random order, so what comes before a cut or a damaged frame is still a fair draw. So a file
+that its writer could not finish is read too.
+
+A copy of a run has the original's record, which names the original's files. It may read those, but a run
+deletes only what lies in its own directory, or what it wrote itself.
 """
 
 import os
 import re
 import struct
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import IO, NamedTuple
 
@@ -17,7 +22,7 @@ import numpy as np
 
 from headrace.core.bounds import Natural
 from headrace.core.columns import Bytes, Columns, checksum
-from headrace.core.eras import Era
+from headrace.core.eras import Era, SampleSave, SavePlace
 from headrace.core.errors import HeadraceError
 from headrace.core.messages.past import Label, StandsFor
 from headrace.core.privacy import make_private
@@ -26,18 +31,28 @@ from headrace.core.run import Run
 PREFIX = struct.Struct("<IQ")
 MOST_FRAME_BYTES = 64 << 20
 END_BYTES = 32
+USUAL_FOLDER = "carry-over"
+SPARE_BYTES = 16 << 20  # that a save gives back of a disk that it has filled, for the record of the close
 NAME = re.compile(r"([0-9a-f]{16})-([0-9]{6,})-([0-9a-f]{16})\.(samples|partial)")
 
 
 class FileName(NamedTuple):
-    origin: int  # as in Past
+    mark: int  # as in SampleSave
     job: int
     stager: int
     is_finished: bool = True
 
     def __str__(self) -> str:
         suffix = "samples" if self.is_finished else "partial"
-        return f"{self.origin:016x}-{self.job:06d}-{self.stager:016x}.{suffix}"
+        return f"{self.mark:016x}-{self.job:06d}-{self.stager:016x}.{suffix}"
+
+    def is_of(self, save: SampleSave) -> bool:
+        return (self.mark, self.job) == (save.mark, save.job)
+
+
+def names_in(folder: Path) -> list[FileName]:
+    found = map(NAME.fullmatch, os.listdir(folder)) if folder.exists() else ()
+    return sorted(FileName(int(m[1], 16), int(m[2]), int(m[3], 16), m[4] == "samples") for m in found if m)
 
 
 class FileHead(msgspec.Struct, tag=True):
@@ -69,18 +84,48 @@ class Folder:
 
     def __init__(self, run: Run) -> None:
         elsewhere = os.path.expanduser(os.path.expandvars(run.config.staging.carry_over_dir))
-        self.path = run.directory / (
-            Path(elsewhere, f"run-{run.config.run.id}") if elsewhere else "carry-over"
+        self._home = run.directory
+        self.path = self._home / (Path(elsewhere, f"run-{run.config.run.id}") if elsewhere else USUAL_FOLDER)
+        is_inside = self.path.is_relative_to(self._home) and ".." not in Path(elsewhere).parts
+        self.place = SavePlace(
+            os.fsencode(self.path.relative_to(self._home) if is_inside else self.path),
+            int.from_bytes(run.key("saved samples")[:7]),
+            os.fsencode(self._home),
         )
 
-    def names(self) -> list[FileName]:
-        found = map(NAME.fullmatch, os.listdir(self.path)) if self.path.exists() else ()
-        return sorted(
-            FileName(int(m[1], 16), int(m[2]), int(m[3], 16), m[4] == "samples") for m in found if m
-        )
+    def folders(self, save: SampleSave) -> list[Path]:
+        """Where its files may be: the user may have moved them, or changed the setting."""
+        written = [self._home / os.fsdecode(save.place.folder)] if save.place else []
+        return list(dict.fromkeys([self.path, self._home / USUAL_FOLDER, *written]))
 
-    def open(self, name: FileName) -> IO[bytes]:
-        return (self.path / str(name)).open("rb")
+    def find(self, save: SampleSave) -> dict[FileName, Path]:
+        """One file for each writer. A folder that cannot be read is an error only if no other has any."""
+        found: dict[FileName, Path] = {}
+        errors = []
+        for folder in self.folders(save):
+            try:
+                found = {name: folder / str(name) for name in names_in(folder) if name.is_of(save)} | found
+            except OSError as error:
+                errors.append(error)
+        if errors and not found:
+            raise errors[0]
+        return {name: found[name] for name in {name.stager: name for name in sorted(found)}.values()}
+
+    def own_files(self, save: SampleSave) -> list[tuple[FileName, Path]]:
+        """Those that no other run can be in need of."""
+        home, is_ours = self._home.resolve(), self._has_written(save.place)
+        folders = [each for each in self.folders(save) if is_ours or each.resolve().is_relative_to(home)]
+        return [(name, each / str(name)) for each in folders for name in names_in(each) if name.is_of(save)]
+
+    def _has_written(self, place: SavePlace | None) -> bool:
+        """A run that has moved is still the writer. A copy is not, while the original is there."""
+        if place is None or place.owner != self.place.owner:
+            return False
+        home = Path(os.fsdecode(place.home))
+        return not (home / "run.toml").exists() or home.samefile(self._home)
+
+    def open(self, path: Path) -> IO[bytes]:
+        return path.open("rb")
 
     def create(self, name: FileName) -> IO[bytes]:
         try:
@@ -101,8 +146,21 @@ class Folder:
             finally:
                 os.close(descriptor)
 
-    def remove(self, name: FileName) -> None:
-        (self.path / str(name)).unlink(missing_ok=True)
+    def cut_short(self, name: FileName, file: IO[bytes]) -> bool:
+        """For a file that could not be finished. Returns whether any of it is left."""
+        path = self.path / str(name)
+        with suppress(OSError):
+            file.close()
+        if not (nbytes := path.stat().st_size):
+            path.unlink()
+            return False
+        with path.open("r+b", buffering=0) as left:
+            left.truncate(nbytes - min(SPARE_BYTES, nbytes // 4))
+            os.fsync(left)
+        return True
+
+    def remove(self, path: Path) -> None:
+        path.unlink(missing_ok=True)
 
 
 class SampleWriter:

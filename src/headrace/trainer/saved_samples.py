@@ -13,12 +13,14 @@ import numpy as np
 import torch
 
 from headrace.core.columns import LENGTH, Columns, parse_schema
-from headrace.core.eras import Era, Use, place_of, stretches
+from headrace.core.eras import Era, SampleSave, Use, place_of, stretches
 from headrace.core.errors import HeadraceError
 from headrace.core.messages.past import Label
 from headrace.core.run import Run
 from headrace.core.samples import Permutation, SampleId, SampleSet
-from headrace.storage.sample_files import Folder, SampleReader
+from headrace.ledger.reading import read_saves
+from headrace.ledger.source import Source, await_keepers
+from headrace.storage.sample_files import FileName, Folder, SampleReader, names_in
 from headrace.trainer.batch import Placement
 
 
@@ -48,6 +50,7 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
         run_dir: The run's directory. The default is `HEADRACE_RUN`.
         kind: Only samples of this kind. PyTorch's own `collate_fn` needs that, if kinds differ in fields.
         held_out: The held-out samples, in place of those that were trained on. The two are never mixed.
+            A sample counts as trained on even if a retrain has undone that.
 
     Attributes:
         steps (tuple[tuple[int, int], ...]): The first and last step of each stretch that it is drawn from.
@@ -63,7 +66,7 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
         run, use = Run.open(run_dir), Use.EVALUATION if held_out else Use.REPLAY
         folder, self._seed = Folder(run), run.config.run.seed
         try:
-            eras, saved = _survey(folder, use)
+            eras, saved = _survey(folder, _files(run, folder), use)
         except OSError as error:
             raise HeadraceError(f"Cannot read the samples in {folder.path} ({error.strerror}).") from None
         found: Counter[int] = Counter()
@@ -99,20 +102,35 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
         return item
 
 
-def _survey(folder: Folder, use: Use) -> tuple[tuple[Era, ...], list[SavedSpan]]:
+def _files(run: Run, folder: Folder) -> dict[FileName, Path]:
+    """Those that the run's record names, the latest first."""
+    source = Source(run, await_keepers(run))
+    if source.pointer:
+        saves = source.follow(read_saves)
+        for doubt in source.doubts():
+            warn(doubt, stacklevel=3)
+    else:  # as on a training node, with no keeper's directory
+        saves = list({SampleSave(name.mark, name.job, 0) for name in names_in(folder.path)})
+        if len(saves) > 1:
+            raise HeadraceError(
+                f"{folder.path} has the samples of several closes, and {run.directory} no record of "
+                "which are the run's: copy the keepers' directories here."
+            )
+    found = ((save, name, path) for save in reversed(saves) for name, path in folder.find(save).items())
+    return {name: path for save, name, path in found if name.stager not in save.drawn}
+
+
+def _survey(folder: Folder, files: dict[FileName, Path], use: Use) -> tuple[tuple[Era, ...], list[SavedSpan]]:
     """The eras as the latest file has them, and each saved sample once."""
-    names = [name for name in folder.names() if name.is_finished]
-    newest = max(names, key=lambda name: (folder.path / str(name)).stat().st_mtime, default=None)
     eras: tuple[Era, ...] = ()
     known, saved = SampleSet(), []
-    for name in reversed([name for name in names if newest and name.origin == newest.origin]):
-        path = folder.path / str(name)
-        with folder.open(name) as file:
+    for name, path in files.items():
+        with folder.open(path) as file:
             for label, columns, offset in (reader := SampleReader(file)):
                 for lo, hi in known.add(label.span) if label.use is use else ():
                     saved.append(SavedSpan(label, lo, hi, columns.schema, path, offset, len(columns.data)))
         eras = eras or (reader.head.eras if reader.head else ())
-        if reader.is_damaged:
+        if reader.is_damaged and name.is_finished:
             warn(f"{path} is damaged: only its sound samples are read.", stacklevel=3)
     if not eras:
         raise HeadraceError(

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from headrace.core.bounds import Amount, Chance, Natural
+from headrace.core.bounds import Amount, Chance, Int31, Natural
 from headrace.core.eras import Use
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.samples import Span
@@ -19,6 +19,8 @@ class Label(Struct, frozen=True, array_like=True):
     era: Natural
     used_in: Natural  # the last version that took any of them, or 0 if they are held out
     chance: Chance  # that each had of being kept until then
+    # In a file: each use's version, and its start and end within the span. Format 6 has only `used_in`.
+    uses: tuple[tuple[Int31, Int31, Int31], ...] = ()
 
 
 class WantPast(Message):

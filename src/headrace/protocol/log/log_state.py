@@ -16,7 +16,7 @@ from pyroaring import BitMap
 
 from headrace.core import migrations
 from headrace.core.ensemble import RankStates
-from headrace.core.eras import Recollection
+from headrace.core.eras import Recollection, SampleSave
 from headrace.core.layout import Layout
 from headrace.core.measures import keep_latest
 from headrace.core.messages.assignment import FORGOTTEN
@@ -38,6 +38,7 @@ from headrace.core.records import (
     inflate,
     scores_in,
 )
+from headrace.core.undoing import Undone
 from headrace.protocol.log.past import Chronicle
 from headrace.protocol.log.starts import StartsOnRecord
 
@@ -192,6 +193,8 @@ class LogState(Struct):
     used_when_cut: int | None = None  # samples in surviving versions, when training on was last cut
     doubted_period_s: float = 0.0  # that of `doubted_load`, which a new leader cannot measure in a drain
     named_scores: dict[str, MeanScore] = field(default_factory=dict)  # each name's, for its latest version
+    undone: Undone = Undone()
+    metrics_at: int = 0  # the latest version that gave any of `metrics`
 
     @property
     def closed(self) -> bool:
@@ -314,6 +317,11 @@ class LogState(Struct):
         log_state.applied_at = {trainers[place]: at for place, at in log_state.applied_at.items()}
         if ATTENDANCE_KEY in keys:
             log_state.attendance = migrations.decode(keys[ATTENDANCE_KEY], Attendance, written_in)
+        if written_in < migrations.NAMES_SAVES:
+            past = log_state.past
+            jobs = migrations.former_saves(past.saved_job, past.job - (not log_state.closed), past.files)
+            past.saves = [SampleSave(past.origin, job, files) for job, files in jobs if past.origin]
+            log_state.undone = Undone((log_state.restore,))
         return log_state
 
     def review_past(self) -> None:
@@ -348,11 +356,13 @@ class LogState(Struct):
                 past.count_version(decision.version, -max(0, undone))
             case Commit():
                 past.redone = 0
-            case PhaseChange(Phase.CLOSING):
+            case PhaseChange(Phase.CLOSING) if is_training:
                 self.review_past()
-                past.closing = [id for id, each in self.accounts.items() if each.is_stager and each.live]
+                past.begin_close([id for id, each in self.accounts.items() if each.is_stager and each.live])
             case PhaseChange(Phase.CLOSED):
                 past.close_job([self.accounts.get(id, Account(True)).recollection for id in past.closing])
+                for account in self.accounts.values():
+                    account.recollection = account.recollection and replace(account.recollection, loads=())
             case PhaseChange(Phase.RUNNING) if self.closed:
                 past.open_job(self.term)
 
@@ -372,6 +382,8 @@ class LogState(Struct):
             case Version():
                 self._enter_version(entry)
             case Commit(file, used_since=used_since):
+                self.undone = replace(self.undone, retraining=entry.retraining)
+                self._forget_undone_scores()
                 self.uncommitted = [(version, n) for version, n in self.uncommitted if version > file.number]
                 if self.uncommitted and used_since is not None:  # the first may stand for committed ones too
                     (first, _), *rest = self.uncommitted
@@ -436,19 +448,19 @@ class LogState(Struct):
             self.opened_ranks = (BitMap.deserialize(self.opened_ranks) | opened | finished).serialize()
             self.finished_ranks = (BitMap.deserialize(self.finished_ranks) - opened | finished).serialize()
 
-    def _is_undone(self, version: int) -> bool:
-        restored_at, checkpoint = self.restore
-        is_replaced = version < restored_at == checkpoint  # by first weights
-        return is_replaced or checkpoint < version < restored_at
+    def _forget_undone_scores(self) -> None:
+        self.scores = {version: each for version, each in self.scores.items() if version not in self.undone}
+        named = self.named_scores.items()
+        self.named_scores = {name: each for name, each in named if each.version not in self.undone}
 
     def _enter_named_score(self, name: str, score: MeanScore) -> None:
         known = self.named_scores.get(name)
-        if not self._is_undone(score.version) and (known is None or known.version <= score.version):
+        if score.version not in self.undone and (known is None or known.version <= score.version):
             is_same = known is not None and known.version == score.version
             keep_latest(self.named_scores, [(name, known.pooled(score) if known and is_same else score)])
 
     def _enter_score(self, score: Evaluated) -> None:
-        if self._is_undone(score.version) or not math.isfinite(score.loss):
+        if score.version in self.undone or not math.isfinite(score.loss):
             return
         earlier = self.scores.get(score.version)
         self.scores[score.version] = earlier.pooled(score) if earlier else score
@@ -468,11 +480,13 @@ class LogState(Struct):
                 self.training_on_from = since, number - kept
             self.uncommitted, self.restore = [], (number, version.decision.restores)
             self.lost_nodes = {}
-            self.scores = {v: score for v, score in self.scores.items() if v <= version.decision.follows}
-            named = self.named_scores.items()
-            self.named_scores = {name: s for name, s in named if s.version <= version.decision.follows}
+            self.undone = self.undone.after_restore(number, version.decision.restores)
+            self._forget_undone_scores()
+            if self.metrics_at > version.decision.follows:
+                self.metrics = {}
             return
         keep_latest(self.metrics, version.decision.metrics)
+        self.metrics_at = number if version.decision.metrics else self.metrics_at
         carried = sum(partial.carried for partial in version.partials)
         counts = {
             "used": sum(partial.fresh for partial in version.partials) - carried,

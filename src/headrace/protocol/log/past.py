@@ -1,29 +1,35 @@
 """The leader's record of the run's eras (core/eras.py): how many samples each had, and which are forgotten.
 
+It also names the files of saved samples that are the run's. A run reads and deletes no others, and a file
+stays until the record of a close says that a whole save has drawn from it.
+
 It is part of the log state, so it is a fold of the ledger's entries, and outlives leaders and jobs.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 from typing import Any
 
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from headrace.core.eras import Era, Past, Recollection, Use, place_of, spanning, stretches
+from headrace.core.eras import Era, Past, Recollection, SampleSave, Use, place_of, spanning, stretches
 from headrace.core.records import EventBatch
 
 USUAL_ERAS = 16  # beyond so many, the smallest neighbours that have fared alike are merged
 MOST_ERAS = 256  # and beyond so many, any neighbours. That takes over a hundred crashes of everything.
 MOST_TROUBLES = 8
+MOST_UNSEEN_SAVES = 8  # of which no stager found a file. They are kept in mind, as a disk may come back.
+MOST_REPLACED_SAVES = 8  # each close tries again to delete so many
 LEAST_SAVE_S = 5.0  # even past a stop's deadline, which launchers set well before their own
 
 
 class Chronicle(Struct, array_like=True):
     eras: list[Era] = field(default_factory=list)
     begun_in: list[tuple[int, int]] = field(default_factory=list)  # each one's job and term
-    origin: int = 0  # these three are as in Past
-    job: int = 0
-    saved_job: int = -1
+    origin: int = 0  # the mark of every save of format 6
+    job: int = 0  # as in Past
+    saved_job: int = -1  # the latest at whose close every stager saved all that it meant to
     next_version: int = 0
     is_reviewed: bool = True  # no stager has spoken or gone since the last `review`
     closing: list[int] = field(default_factory=list)  # during a close: the stagers that it began with
@@ -31,11 +37,17 @@ class Chronicle(Struct, array_like=True):
     files_found: int | None = None  # the most of those that this job's stagers have seen
     troubles: list[tuple[int, str]] = field(default_factory=list)  # each with its job
     redone: int = 0  # uses since the last commit that a retrain made fresh again. No era counts those.
+    mark: int = 0  # these three are as in Past
+    saves: list[SampleSave] = field(default_factory=list)
+    replaced: list[SampleSave] = field(default_factory=list)
+    is_loaded: bool = False  # every live stager has said what it has
 
     def for_stagers(self, consumers: int, most_s: float, left_s: float) -> Past:
         """`most_s` is the setting for a save, and `left_s` the time until a stop's deadline."""
         save_s = min(most_s, max(LEAST_SAVE_S, left_s))
-        return Past(tuple(self.eras) or (Era(),), self.origin, self.job, self.saved_job, consumers, save_s)
+        saves = None if self.is_loaded and not self.mark else tuple(self.saves)
+        replaced = tuple(self.replaced) if self.mark else ()
+        return Past(tuple(self.eras) or (Era(),), self.mark, self.job, consumers, save_s, saves, replaced)
 
     def figures(self) -> dict[str, Any]:
         """Under the keys of `headrace.status`."""
@@ -68,7 +80,7 @@ class Chronicle(Struct, array_like=True):
 
     def begin_era(self, term: int) -> None:
         """Call it when stagers or trainers come or go."""
-        self.is_reviewed = False
+        self.is_reviewed = self.is_loaded = False
         if not any(self.eras[-1].samples):
             self.eras[-1], self.begun_in[-1] = replace(self.eras[-1], steps=None), (self.job, term)
             return
@@ -128,7 +140,7 @@ class Chronicle(Struct, array_like=True):
     def review(self, live: Sequence[Recollection | None]) -> None:
         """Works out what is forgotten. None is a live stager that has yet to say what it has."""
         self.is_reviewed, reports = True, {each for each in live if each}
-        all_heard = bool(reports) and all(live)
+        all_heard = self.is_loaded = bool(reports) and all(live)
         for at, era in enumerate(self.eras[:-1]):
             informed = [each for each in reports if era.number < each.open_era]
             is_sure = all_heard and len(informed) == len(reports)
@@ -145,11 +157,19 @@ class Chronicle(Struct, array_like=True):
             earlier = 0 if any(any(era.forgotten) for era in self.eras) else self.files_found or 0
             self.files_found = max(earlier, sum(by_disk.values()))
 
+    def begin_close(self, stagers: list[int]) -> None:
+        """Their ids are random, and none outlives a job. So two closes' marks differ, whatever their past."""
+        self.closing, self.mark = stagers, sum(stagers) % (1 << 62) + 1
+
     def close_job(self, present: Sequence[Recollection | None]) -> None:
         """With the last word of each stager that was there as the close began."""
         for text in self._missing_files():
             self._note_trouble(text)
-        self.files, self.files_found = sum(each.has_file for each in present if each), None
+        words = {id: each for id, each in zip(self.closing, present, strict=True) if each}
+        self.files, self.files_found = sum(each.has_file for each in words.values()), None
+        silent = [
+            id for id in self.closing if id not in words or not (words[id].has_file or words[id].is_saved)
+        ]
         self.closing = []
         if unsaved := sum(not (each and each.is_saved) for each in present):
             if any(any(era.samples) for era in self.eras):
@@ -158,8 +178,28 @@ class Chronicle(Struct, array_like=True):
                 )
         elif self.files:
             self.saved_job = self.job
+            self._replace_saves(list(words.values()))
+        if self.files or silent:
+            places = Counter(each.place for each in words.values())
+            place = max(places, key=places.__getitem__, default=None)
+            mark = self.origin if words and place is None else self.mark
+            self.saves.append(SampleSave(mark, self.job, self.files, place, tuple(silent)))
+
+    def _replace_saves(self, words: list[Recollection]) -> None:
+        """A save is replaced once each file that was told of, or seen, has been drawn from."""
+        saves, self.saves, unseen = self.saves, [], []
+        for save in saves:
+            own = [load for each in words for load in each.loads if load.job == save.job]
+            drawn = {*save.drawn, *(writer for load in own for writer in load.drawn)}
+            seen = max((load.seen for load in own), default=0)
+            if len(drawn.difference(save.silent)) >= save.files and len(drawn) >= len(save.drawn) + seen:
+                self.replaced = [*self.replaced, replace(save, silent=(), drawn=())][-MOST_REPLACED_SAVES:]
+            else:
+                self.saves.append(replace(save, drawn=tuple(sorted(drawn))))
+                unseen += [] if seen else [save.job]
+        self.saves = [save for save in self.saves if save.job not in unseen[:-MOST_UNSEEN_SAVES]]
 
     def open_job(self, term: int) -> None:
         self.troubles = [each for each in self.troubles if each[0] == self.job]
-        self.job += 1
+        self.job, self.mark = self.job + 1, 0
         self.begin_era(term)

@@ -4,7 +4,7 @@
 2. It then asks other stagers for what it still lacks, and tells the leader what it has.
 3. Once the run is closing, which is after the last commit, it saves. It signs off only then, or when the
    time for that is up.
-4. Once the run has closed, it deletes the files that the new save replaces.
+4. Once the run has closed, it deletes the files that, by the record, the new save has drawn from.
 """
 
 import logging
@@ -15,6 +15,7 @@ from headrace.stager.past.choices import Reservoirs
 from headrace.stager.past.files import DiskTask, InThread, SampleFiles, Script
 from headrace.stager.past.heir import uses_of
 from headrace.stager.past.sharing import Asker, Giver
+from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.view import View
 from headrace.storage.sample_files import Folder
 
@@ -31,12 +32,13 @@ class CarryOver:
         self,
         view: View,
         reservoirs: Reservoirs,
+        undone: UndoneSamples,
         folder: Folder,
         in_thread: InThread,
     ) -> None:
-        self._view, self._reservoirs, self._in_thread = view, reservoirs, in_thread
-        self._files, self._where = SampleFiles(view, reservoirs, folder, self._complain), folder.path
-        self._asker, self.giver = Asker(view, reservoirs), Giver(view, reservoirs)
+        self._view, self._reservoirs, self._undone, self._in_thread = view, reservoirs, undone, in_thread
+        self._files, self._folder = SampleFiles(view, reservoirs, undone, folder, self._complain), folder
+        self._asker, self.giver = Asker(view, reservoirs, self._files.meanings), Giver(view, reservoirs)
         self._past: Past | None = None
         self._load: DiskTask | None = None
         self._save: DiskTask | None = None
@@ -49,7 +51,9 @@ class CarryOver:
 
     @property
     def is_loading(self) -> bool:
-        return self._load is not None and not self._load.is_over
+        if self._load is None:  # the leader names the saves until it has heard from every stager
+            return self._past is not None and self._past.job > 0 and not self._view.closing
+        return not self._load.is_over
 
     @property
     def is_tidying(self) -> bool:
@@ -60,10 +64,18 @@ class CarryOver:
         before, self._past = self._past, past
         for reservoir in self._reservoirs:
             reservoir.follow(past.eras, past.consumers or len(self._view.members))
-        if before is None and past.job and not self._view.closing:
+        if self._load is None and self.is_loading and past.saves is not None:
+            self._note_loading()
             self._load = self._start(self._files.load(past))
         if before and before.eras[-1].number != past.eras[-1].number:
             self._asker.start_afresh()
+
+    def note_fresh(self, schemas: dict[str, bytes]) -> None:
+        """Call it when samples have come, before any is served. Give the latest for training, by kind."""
+        if self._past and self._past.job:
+            self._files.note_fresh(
+                [*schemas.items(), *self._reservoirs[Use.EVALUATION].latest_schemas.items()]
+            )
 
     def tick(self, has_trainers: bool) -> None:
         view = self._view
@@ -71,6 +83,7 @@ class CarryOver:
         self.giver.tick()
         if self._load and view.clock() > self._load.moved_at + view.config.staging.carry_over_s:
             self._give_up(self._load, "load")
+        self._note_loading()
         if self._past and not self.is_loading:
             self._asker.tick(has_trainers)
             self._tell(self._past)
@@ -88,7 +101,11 @@ class CarryOver:
             if now < since + LOADING_SHARE * save_s:
                 return
             self._give_up(self._load, "load")
-        if self._save is None and saves and any(reservoir.samples for reservoir in self._reservoirs):
+        if (
+            self._save is None
+            and saves
+            and (self._undone.nbytes or any(each.samples for each in self._reservoirs))
+        ):
             self._save = self._start(self._files.save(past, since + save_s - now))
         if self._save and now >= since + save_s:
             self._give_up(self._save, "save")
@@ -101,6 +118,10 @@ class CarryOver:
         view = self._view
         if self._past and view.config.staging.carry_over_mb and self._tidy is None:
             self._tidy, self._tidy_until = self._start(self._files.tidy(self._past)), view.host.now() + TIDY_S
+
+    def _note_loading(self) -> None:
+        for reservoir in self._reservoirs:
+            reservoir.is_loading = self.is_loading
 
     def _note_freeze(self) -> None:
         """After a long one, the word that the run is closing may be from before the next job began."""
@@ -115,7 +136,9 @@ class CarryOver:
     def _give_up(self, task: DiskTask, verb: str) -> None:
         if not task.is_over:
             task.is_over = True
-            self._complain(f"There was no time to {verb} the samples in {self._where}: see to that disk.")
+            self._complain(
+                f"There was no time to {verb} the samples in {self._folder.path}: see to that disk."
+            )
 
     def _tell(self, past: Past) -> None:
         files, open_era, uses = self._files, past.eras[-1].number, uses_of(self._view)
@@ -123,11 +146,16 @@ class CarryOver:
             tuple(era for era in each.lacks() if era != open_era) if each.use in uses else ()
             for each in self._reservoirs
         )
-        # A job that replays nothing has not loaded the used samples, so it does not replace their files.
-        has_all = not past.job or (files.is_loaded and (Use.REPLAY in uses or not files.has_used))
-        has_all |= not self._view.config.staging.carry_over_mb  # it means to save nothing
-        is_saved = self.may_sign_off and has_all and (self._save is None or files.is_whole)
-        recollection = Recollection(open_era, (used, held_out), files.found, files.has_file, is_saved)
+        is_saved = self.may_sign_off and (self._save is None or files.is_whole)
+        recollection = Recollection(
+            open_era,
+            (used, held_out),
+            files.found,
+            files.has_file,
+            is_saved,
+            self._folder.place,
+            files.loads if is_saved else (),
+        )
         if recollection != self._told:
             self._view.event_buffer.recollection = self._told = recollection
 

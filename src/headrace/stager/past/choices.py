@@ -1,12 +1,13 @@
-"""What is chosen when samples are handed on: which of them, which files to read, and which to delete."""
+"""What is chosen when samples are handed on: which of them, and which files to read."""
 
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from random import Random
 
 import numpy as np
+from numpy.typing import NDArray
 
 from headrace.core.bounds import LEAST_CHANCE
-from headrace.core.eras import Past, Use
+from headrace.core.eras import Use
 from headrace.core.messages.past import Label, StandsFor
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, Draw, StoredBlock
@@ -32,15 +33,19 @@ def divide_file(reservoirs: Reservoirs, most_bytes: float) -> tuple[float, float
     return room - for_held_out, for_held_out
 
 
-def kinds_too_large(reservoirs: Reservoirs, most_bytes: float) -> list[str]:
-    """Those with samples that no file has room for."""
+def too_large(reservoirs: Reservoirs, most_bytes: float) -> list[StoredBlock]:
+    """The blocks with samples that no file has room for."""
     blocks = (block for reservoir in reservoirs for block in reservoir.blocks)
     large = (block for block in blocks if len(block.columns.data) > FILLED * most_bytes)
-    return sorted({block.span.put.kind for block in large if block.bytes_of(1) > FILLED * most_bytes})
+    return [block for block in large if block.bytes_of(1) > FILLED * most_bytes]
 
 
 def fair_draw(
-    reservoirs: Reservoirs, eras: Sequence[Container[int]], nbytes: Sequence[float], random: Random
+    reservoirs: Reservoirs,
+    eras: Sequence[Container[int]],
+    nbytes: Sequence[float],
+    random: Random,
+    with_uses: bool = False,
 ) -> tuple[Iterator[Piece], StandsFor]:
     """About so many bytes from these eras, for each use. Any first part of the pieces is a fair draw too."""
     choices: list[Choice] = []
@@ -52,7 +57,7 @@ def fair_draw(
             reservoir, [at for at in places if reservoir.strata[at].samples], nbytes[use], random
         )
     random.shuffle(choices)
-    return _pieces(choices), stands_for
+    return _pieces(choices, with_uses), stands_for
 
 
 def _choose(reservoir: Reservoir, places: list[int], nbytes: float, random: Random) -> Iterator[Choice]:
@@ -72,7 +77,7 @@ def _choose(reservoir: Reservoir, places: list[int], nbytes: float, random: Rand
             yield from ((block, reservoir.use, sieve) for block in random.sample(stratum.blocks, count))
 
 
-def _pieces(choices: list[Choice]) -> Iterator[Piece]:
+def _pieces(choices: list[Choice], with_uses: bool) -> Iterator[Piece]:
     """Samples that may have killed trainers stay behind, since the record of that does not travel."""
     while choices:
         block, use, sieve = choices.pop()
@@ -82,31 +87,27 @@ def _pieces(choices: list[Choice]) -> Iterator[Piece]:
             for through in (sieve.split(*seen)[0] if sieve.share < 1 else [seen])
         ]
         era, used_in = block.era, block.used_in
+        uses = np.array(block.uses if with_uses else (), np.int64).reshape(-1, 3)
         for lo, hi, count in (each for whole in ranges for each in deaths.counts(block.deaths, *whole)):
             if count < deaths.SERVED_APART:
                 draw = Draw(block, lo, hi, False)
-                label = Label(draw.span, use, era, used_in, min(1.0, max(LEAST_CHANCE, draw.chance)))
+                chance = min(1.0, max(LEAST_CHANCE, draw.chance))
+                label = Label(draw.span, use, era, used_in, chance, _uses_of(uses, lo, hi))
                 yield Piece(label, block.columns.schema, block.columns.cut(lo, hi))
 
 
-def files_to_read(
-    names: Iterable[FileName], past: Past, place: int, stagers: int
-) -> Iterator[tuple[list[FileName], list[FileName]]]:
-    """For each earlier job, the latest first: this stager's share of its files, and some spares.
+def _uses_of(uses: NDArray[np.int64], lo: int, hi: int) -> tuple[tuple[int, int, int], ...]:
+    """Those of a block's that took any of these samples, counted from `lo`."""
+    own = uses[(uses[:, 1] < hi) & (uses[:, 2] > lo)].tolist()
+    return tuple((version, max(start, lo) - lo, min(end, hi) - lo) for version, start, end in own)
 
-    Nothing is agreed, as stagers come one by one and may see different disks. A file that two read, or
-    none, changes no weight. Neighbours overlap by one, so that a sample outlives either.
+
+def files_to_read(files: list[FileName], place: int, stagers: int) -> tuple[list[FileName], list[FileName]]:
+    """This stager's share of one close's files, and some spares.
+
+    Nothing is agreed, as stagers come one by one and may see different disks. A file that two read changes
+    no weight, and one that none reads is kept. Neighbours overlap by one, so that a sample outlives either.
     """
-    ours = sorted(n for n in names if n.is_finished and n.origin == past.origin and n.job < past.job)
-    for job in sorted({name.job for name in ours}, reverse=True):
-        files = [name for name in ours if name.job == job]
-        first, count = place * len(files) // stagers, -(-len(files) // stagers) + 1
-        files = files[first:] + files[:first]
-        yield files[:count], files[count : count + SPARE_FILES]
-
-
-def obsolete(names: Iterable[FileName], past: Past) -> list[FileName]:
-    """What to delete after a close. The last whole save stays, and the two latest attempts since."""
-    ours = [name for name in names if name.origin == past.origin and name.job <= past.job]
-    later = sorted({name.job for name in ours if name.is_finished and name.job > past.saved_job})
-    return [name for name in ours if not name.is_finished or name.job not in (past.saved_job, *later[-2:])]
+    first, count = place * len(files) // stagers, -(-len(files) // stagers) + 1
+    files = files[first:] + files[:first]
+    return files[:count], files[count : count + SPARE_FILES]

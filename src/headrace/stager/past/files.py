@@ -6,22 +6,24 @@ only samples: the load is given up, or the save is cut short, and the stager say
 
 import math
 from bisect import bisect_left
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Container, Generator, Iterable, Iterator
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import Any, TypeVar
 
 from headrace.core.config import MB
-from headrace.core.eras import Past, Use
+from headrace.core.eras import Past, SaveLoad, Use
+from headrace.core.meanings import Meanings, Shape
 from headrace.stager.past.choices import (
     Reservoirs,
     divide_file,
     fair_draw,
     files_to_read,
-    kinds_too_large,
-    obsolete,
+    too_large,
 )
-from headrace.stager.past.heir import Heir, is_in_need
+from headrace.stager.past.heir import Heir, is_in_need, uses_of
+from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.view import View
 from headrace.storage.sample_files import FileHead, FileName, Folder, Piece, SampleReader, SampleWriter
 
@@ -66,50 +68,104 @@ class SampleFiles:
     """A stager's scripts for the disk, and what came of them."""
 
     def __init__(
-        self, view: View, reservoirs: Reservoirs, folder: Folder, complain: Callable[[str], None]
+        self,
+        view: View,
+        reservoirs: Reservoirs,
+        undone: UndoneSamples,
+        folder: Folder,
+        complain: Callable[[str], None],
     ) -> None:
-        self._view, self._reservoirs, self._folder, self._complain = view, reservoirs, folder, complain
+        self._view, self._reservoirs, self._undone = view, reservoirs, undone
+        self._folder, self._complain = folder, complain
         self.found = (0, 0)  # these two are as in Recollection
         self.has_file = False
-        self.is_loaded = False  # no file was left unread for a cause that may pass
-        self.has_used = False  # some file had samples that were trained on
         self.is_whole = False  # the save has all that was drawn for it
-        self._room_bytes = 0.0
+        self._seen: dict[int, int] = {}  # by job, as in SaveLoad
+        self._loaded: dict[FileName, set[Shape]] = {}  # read to the end, and with no use that this job lacks
+        self._too_large: set[Shape] = set()
+        self.meanings = Meanings()
+        self._outdated_kinds: set[str] = set()
+
+    @property
+    def loads(self) -> tuple[SaveLoad, ...]:
+        """A save has not drawn from a file with samples of a shape that it leaves out."""
+        drawn = [
+            name
+            for name, shapes in self._loaded.items()
+            if self.is_whole and not (shapes & self._too_large or any(map(self.meanings.is_outdated, shapes)))
+        ]
+        return tuple(
+            SaveLoad(job, seen, tuple(name.stager for name in drawn if name.job == job))
+            for job, seen in self._seen.items()
+        )
+
+    def note_fresh(self, shapes: Iterable[Shape]) -> None:
+        """Lets go of the loaded samples that these outdate. Their files stay."""
+        if not self.meanings.note_fresh(shapes):
+            return
+        for block in self._undone.blocks:
+            if self._is_outdated(block.shape):
+                self._undone.let_go(block)
+        for reservoir in self._reservoirs:
+            for block in reservoir.blocks:
+                if self._is_outdated(block.shape):
+                    reservoir.remove(block)
+
+    def _is_outdated(self, shape: Shape) -> bool:
+        """If so, it says that once for each kind."""
+        if (is_outdated := self.meanings.is_outdated(shape)) and shape[0] not in self._outdated_kinds:
+            self._outdated_kinds.add(shape[0])
+            self._complain(
+                f"Saved samples of {shape[0]!r} have another `target_after` or `halo` than the latest, "
+                "and are left out. To train on both, declare the new ones with other `attributes`."
+            )
+        return is_outdated
 
     def load(self, past: Past) -> Script:
-        view, is_loaded = self._view, True
-        try:
-            names: list[FileName] = yield self._folder.names
-        except OSError as error:
-            return self._complain(f"Cannot read the saved samples in {self._folder.path}: {_why(error)}.")
-        last = [n.stager for n in names if n.is_finished and (n.origin, n.job) == (past.origin, past.job - 1)]
-        self.found = min(last, default=0), len(last)
-        place = bisect_left(sorted(view.members), view.me)
-        for own, spares in files_to_read(names, past, place, len(view.members)):
-            heir = Heir(view, self._reservoirs)
-            self._room_bytes = sum(reservoir.capacity for reservoir in self._reservoirs)
-            for name in own + spares if any(heir.eras) else ():
-                if (name in own and self._room_bytes > 0) or is_in_need(view, self._reservoirs, True):
-                    try:
-                        yield from self._load_file(name, heir)
-                    except OSError as error:
-                        is_loaded = False
-                        self._complain(f"Cannot read {self._folder.path / str(name)}: {_why(error)}.")
-        self.is_loaded = is_loaded
+        """The latest save comes first, since it knows most of its samples' uses."""
+        heir = Heir(self._view, self._reservoirs, self.meanings, self._undone)
+        for save in reversed(past.saves or ()):
+            try:
+                paths: dict[FileName, Path] = yield partial(self._folder.find, save)
+            except OSError as error:
+                where = error.filename or self._folder.path
+                self._complain(f"Cannot read the saved samples in {where}: {_why(error)}.")
+                continue
+            if save.job == past.job - 1:
+                self.found = min((name.stager for name in paths), default=0), len(paths)
+            names = [name for name in sorted(paths) if name.stager not in save.drawn]
+            self._seen[save.job] = len(names)
+            while name := self._next_file(names, paths):
+                path = paths.pop(name)
+                try:
+                    yield from self._load_file(name, path, heir)
+                except OSError as error:
+                    self._complain(f"Cannot read {path}: {_why(error)}.")
 
-    def _load_file(self, name: FileName, heir: Heir) -> Script:
-        file = yield partial(self._folder.open, name)
-        blocks = iter(reader := SampleReader(file))
+    def _next_file(self, names: list[FileName], unread: Container[FileName]) -> FileName | None:
+        """Its share shrinks as other stagers come."""
+        view = self._view
+        own, spares = files_to_read(names, bisect_left(sorted(view.members), view.me), len(view.members))
+        wanted = own + spares if is_in_need(view, self._reservoirs, True) else own
+        return next((name for name in wanted if name in unread), None)
+
+    def _load_file(self, name: FileName, path: Path, heir: Heir) -> Script:
+        file = yield partial(self._folder.open, path)
+        blocks, uses, shapes = iter(reader := SampleReader(file)), set(), set()
         while turn := (yield partial(_one_turn, blocks, lambda block: len(block[1].data))):
             for label, columns, _ in turn:
-                heir.take(label, columns, is_carried=True)
-                self.has_used |= label.use is Use.REPLAY
-                self._room_bytes -= len(columns.data)
+                uses.add(label.use)
+                shapes.add(shape := (label.span.put.kind, columns.schema))
+                self.meanings.note_saved(shape, name.job)
+                if not self._is_outdated(shape):
+                    heir.take(label, columns)
         yield file.close
+        if uses.issubset(uses_of(self._view)):  # a job that replays nothing has not taken the used samples
+            self._loaded[name] = shapes
         if reader.is_whole and reader.head:
             heir.credit(reader.head.stands_for)
-        if reader.is_damaged:
-            self._complain(f"{self._folder.path / str(name)} is damaged: only its sound samples were loaded.")
+        if reader.is_damaged and name.is_finished:
+            self._complain(f"{path} is damaged: only its sound samples were loaded.")
 
     def save(self, past: Past, left_s: float) -> Script:
         view, folder = self._view, self._folder
@@ -117,9 +173,10 @@ class SampleFiles:
             view.config.staging.carry_over_mb * MB,
             view.host.now() + WRITING_SHARE * left_s,
         )
-        eras, nbytes = {era.number for era in past.eras}, divide_file(self._reservoirs, most_bytes)
-        pieces, stands_for = fair_draw(self._reservoirs, (eras, eras), nbytes, view.host.random)
-        name = FileName(past.origin, past.job, view.me, is_finished=False)
+        reservoirs = self._undone.with_the_used(), self._reservoirs[Use.EVALUATION]
+        eras, nbytes = {era.number for era in past.eras}, divide_file(reservoirs, most_bytes)
+        pieces, stands_for = fair_draw(reservoirs, (eras, eras), nbytes, view.host.random, with_uses=True)
+        name = FileName(past.mark, past.job, view.me, is_finished=False)
         file = None
         try:
             file = yield partial(folder.create, name)
@@ -135,13 +192,11 @@ class SampleFiles:
         except OSError as error:
             self._complain(f"Cannot save samples in {folder.path}: {_why(error)}.")
             with suppress(OSError):
-                yield partial(folder.remove, name)
-                if file:
-                    yield file.close
+                self.has_file = file is not None and (yield partial(folder.cut_short, name, file))
             return
-        left_out = ", ".join(map(repr, kinds_too_large(self._reservoirs, most_bytes)))
-        self.has_file, self.is_whole = True, not (turn or left_out)
-        if left_out:
+        self.has_file, self.is_whole = True, not turn
+        self._too_large = {block.shape for block in too_large(reservoirs, most_bytes)}
+        if left_out := ", ".join(map(repr, sorted({kind for kind, _ in self._too_large}))):
             self._complain(
                 f"Samples of {left_out} are too large to be saved, so the next job will neither replay nor "
                 "evaluate them: raise staging.carry_over_mb."
@@ -150,11 +205,14 @@ class SampleFiles:
             self._complain("There was time to save only some samples: raise staging.carry_over_s.")
 
     def tidy(self, past: Past) -> Script:
-        with suppress(OSError):  # the next close tries again
-            names = obsolete((yield self._folder.names), past)
-            self._view.host.random.shuffle(names)  # every stager that sees this disk is at it
-            for name in names:
-                yield partial(self._folder.remove, name)
+        """Deletes what the record of the close says has been drawn from."""
+        for save in (*reversed(past.replaced), *(each for each in past.saves or () if each.drawn)):
+            with suppress(OSError):  # the next close tries again
+                files = yield partial(self._folder.own_files, save)
+                self._view.host.random.shuffle(files)  # every stager that sees this disk is at it
+                for name, path in files:
+                    if save in past.replaced or name.stager in save.drawn:
+                        yield partial(self._folder.remove, path)
 
 
 def _one_turn(items: Iterator[T], size: Callable[[T], int]) -> list[T]:

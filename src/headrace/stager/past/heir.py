@@ -1,11 +1,16 @@
 """Takes samples from before a stager's time into its reservoirs, from a file or from another stager."""
 
+from itertools import chain
+
 from headrace.core.columns import Columns
 from headrace.core.eras import Use, place_of
+from headrace.core.meanings import Meanings
 from headrace.core.messages.past import Label, StandsFor
 from headrace.core.samples import SampleSet, Span
+from headrace.core.undoing import Undone
 from headrace.stager.past.choices import Reservoirs
 from headrace.stager.samples.blocks import StoredBlock
+from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.view import View
 
 NEGLIGIBLE = 0.02  # of the run: nobody is asked for the sake of less
@@ -25,13 +30,18 @@ def is_in_need(view: View, reservoirs: Reservoirs, of_forgotten: bool) -> bool:
 
 
 class Heir:
-    """Takes the eras that are thin as it is made. A sample that comes from two sources is taken once."""
+    """A sample that comes from two sources is taken once.
 
-    def __init__(self, view: View, reservoirs: Reservoirs) -> None:
-        self._view, self._reservoirs = view, reservoirs
+    From other stagers it takes the eras that are thin as it is made. With `undone` its sources are files,
+    which may be deleted afterwards, so it takes every era, and also the samples whose use is undone.
+    """
+
+    def __init__(
+        self, view: View, reservoirs: Reservoirs, meanings: Meanings, undone: UndoneSamples | None = None
+    ) -> None:
+        self._view, self._reservoirs, self._meanings, self._undone = view, reservoirs, meanings, undone
         self.eras: tuple[list[int], list[int]] = [], []
         self._known = SampleSet()
-        self._undone: set[tuple[Use, int]] = set()  # eras of which a retrain has spoilt a file's draw
         for use in uses_of(view):
             for era in reservoirs[use].thin_eras():
                 self.eras[use].append(era.number)
@@ -39,16 +49,14 @@ class Heir:
                     for lo, hi in block.seen:
                         self._known.add(Span(block.span.put, block.span.lo + lo, block.span.lo + hi))
 
-    def take(self, label: Label, columns: Columns, is_carried: bool = False) -> None:
+    def take(self, label: Label, columns: Columns) -> None:
         view, span, reservoir = self._view, label.span, self._reservoirs[label.use]
-        restored_at, checkpoint = view.assignment.recovery.restore if view.assignment else (0, 0)
-        is_undone = view.assignment is not None and view.assignment.joining.weights.retraining.undoes(
-            label.used_in
-        )
-        if label.use == Use.REPLAY and is_undone:
-            self._undone.add((label.use, label.era))
+        is_carried, is_used = self._undone is not None, label.use == Use.REPLAY
+        if not self._wants(label.use, label.era) or self._meanings.is_outdated(
+            (span.put.kind, columns.schema)
+        ):
             return
-        if checkpoint < label.used_in < restored_at or not self._wants(label.use, label.era):
+        if is_used and not is_carried and label.used_in in _undone_versions(view):
             return
         if not (new := [(lo - span.lo, hi - span.lo) for lo, hi in self._known.add(span)]):
             return
@@ -60,19 +68,29 @@ class Heir:
         block.seen, block.era, block.used_in = new, label.era, label.used_in
         block.used, block.stands_for = 1, 1 / label.chance
         block.is_carried = is_carried
-        if is_carried:
-            block.uses.extend((label.used_in, 0, len(span)))
-        reservoir.add(block)
+        if self._undone and is_used:
+            block.uses.extend(chain(*label.uses or [(label.used_in, 0, len(span))]))
+            self._undone.take(block)
+        else:
+            reservoir.add(block)
         reservoir.shrink()
 
     def credit(self, stands_for: StandsFor) -> None:
         """Call it once a source's whole draw has been taken."""
         for use, reservoir in zip(Use, self._reservoirs, strict=True):
             for era, samples in stands_for[use].items():
-                if self._wants(use, era) and (use, era) not in self._undone:
+                if self._wants(use, era):
                     stratum, most = reservoir.stratum(era), reservoir.weight(place_of(reservoir.eras, era))
                     stratum.stands_for = min(most, stratum.stands_for + samples)
 
     def _wants(self, use: Use, era: int) -> bool:
+        if self._undone:
+            return use in uses_of(self._view)
         eras = self._reservoirs[use].eras
         return eras[place_of(eras, era)].number in self.eras[use]
+
+
+def _undone_versions(view: View) -> Undone:
+    if view.assignment is None:
+        return Undone()
+    return Undone((view.assignment.recovery.restore,), view.assignment.joining.weights.retraining)

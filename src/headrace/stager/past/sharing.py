@@ -11,6 +11,7 @@ from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.config import MB
 from headrace.core.files import SILENCE_S, Standstill
 from headrace.core.host import Link, Receiver
+from headrace.core.meanings import Meanings
 from headrace.core.messages import Message, PastBlock, PastSent, WantPast
 from headrace.core.messages.past import StandsFor
 from headrace.stager.past.choices import Reservoirs, fair_draw
@@ -30,8 +31,8 @@ def _restore(view: View) -> tuple[int, int]:
 
 
 class Asker(Receiver):
-    def __init__(self, view: View, reservoirs: Reservoirs) -> None:
-        self._view, self._reservoirs = view, reservoirs
+    def __init__(self, view: View, reservoirs: Reservoirs, meanings: Meanings) -> None:
+        self._view, self._reservoirs, self._meanings = view, reservoirs, meanings
         self._heir: Heir | None = None  # while it goes round the others
         self._unasked: list[int] = []
         self._givers = 0  # that are still to be heard in this round
@@ -48,8 +49,8 @@ class Asker(Receiver):
         if self._heir is None and has_trainers and view.clock() >= self._ask_at:
             if not is_in_need(view, self._reservoirs, of_forgotten=False):
                 return
-            self._heir, self._unasked = Heir(view, self._reservoirs), sorted(view.members.keys() - {view.me})
-            self._givers = GIVERS
+            self._heir = Heir(view, self._reservoirs, self._meanings)
+            self._unasked, self._givers = sorted(view.members.keys() - {view.me}), GIVERS
             view.host.random.shuffle(self._unasked)
         if self._heir:
             self._ask_next(self._heir)

@@ -267,10 +267,9 @@ class ReplayBuffer:
             self.used_bytes += share * draw.block.bytes_of(draw.hi - draw.lo)
         self._shrink_reservoir()
 
-    def forget_used_after(self, version: int) -> None:
-        """Forget the samples that were used after this version, which the ledger now calls rolled back."""
-        for block in [block for block in self.reservoir.blocks if block.used_in > version]:
-            self.reservoir.remove(block)
+    def forget_used_after(self, version: int, is_sure: bool = True) -> None:
+        """Forget the uses after this version, which the ledger now calls rolled back: see undone.py."""
+        self.undone.erase_after(version, is_sure)
 
     def give_back(self, draws: list[Draw]) -> None:
         for draw in draws:
@@ -317,6 +316,9 @@ class ReplayBuffer:
         return True
 
     def discard(self, draws: list[Draw], reason: Reason) -> None:
+        for draw in draws:
+            if draw.is_redone:
+                self.undone.set_aside(draw)
         for draw in self._settle(draws):
             self._drop(draw, reason)
 
@@ -338,7 +340,7 @@ class ReplayBuffer:
             if draw.fresh and block in self._unseen:
                 self._drop_fatal(block)
             elif draw.is_redone:
-                self.undone.discard(block)
+                self.undone.set_aside(draw)
             elif not draw.fresh and block in self.reservoir:
                 self.reservoir.remove(block)
 

@@ -155,7 +155,9 @@ class Reservoir:
         self._consumers = 1
         self.nbytes = self.samples = 0  # the strata's sums
         self.is_refilling = False  # with the samples that a retrain took out: see undone.py
+        self.is_loading = False  # closed eras' blocks still arrive, so they too are kept by their keys
         self._first_schemas: dict[str, bytes] = {}  # by kind
+        self.latest_schemas: dict[str, bytes] = {}  # by kind, of those that `note_seen` brought
         self.reshaped_kinds: set[str] = set()  # they have had another too, as with a later job's larger tile
 
     def __contains__(self, block: StoredBlock) -> bool:
@@ -201,6 +203,7 @@ class Reservoir:
                 self.remove(block)
                 self.add(replace(block, unseen=[], luck=self._random.random()))
             self._count_in(block)
+            self.latest_schemas[block.span.put.kind] = block.columns.schema
         block.era = self._known(era)
         stratum.note_seen(block, lo, hi)
         stratum.stands_for += (hi - lo) * self._consumers
@@ -237,7 +240,7 @@ class Reservoir:
             if stratum.is_few:
                 self.remove(stratum.sizes.least_needed(stratum.blocks, self.capacity, self._random))
             else:
-                is_open = stratum is self.strata[-1]
+                is_open = stratum is self.strata[-1] or self.is_loading
                 self.remove(stratum.worst() if is_open else self._random.choice(stratum.blocks))
 
     def _kept_share(self, at: int) -> float:

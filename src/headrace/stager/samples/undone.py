@@ -5,16 +5,24 @@ them as a backlog. So they keep their room in the reservoir, and take the place 
 ledger calls them rolled back until a later use says otherwise, so nothing is written if they are let go.
 Each then goes back to its own era, which keeps its weight, so that replay stays uniform over the whole run.
 
+They are as much the run's past as the reservoir is: a close saves both, and the next retrain may bring their
+uses back. So one that the new training will not have is only *set aside*, and is served no more.
+
 A copy from another stager is let go, since that one has the original. A sample from an earlier job has no
 original, so each stager that holds it serves it.
 """
 
+import math
+from array import array
+from collections import OrderedDict
+from dataclasses import replace
+from itertools import chain, islice
 from random import Random
 
 from pyroaring import BitMap
 
-from headrace.core.records import Retraining
-from headrace.stager.samples.blocks import Draw, StoredBlock, fits
+from headrace.core.undoing import Undone
+from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import rounded
 
@@ -25,57 +33,93 @@ class UndoneSamples:
     def __init__(self, reservoir: Reservoir, most_open: int, random: Random) -> None:
         """A batch is drawn from up to `most_open` blocks, until they are used up."""
         self._reservoir, self._most_open, self._random = reservoir, most_open, random
-        self._retraining = Retraining()
-        self._ranges: dict[StoredBlock, Ranges] = {}
-        self._order: list[StoredBlock] = []  # the same blocks. The last few are being drawn from.
-        self.samples = self._nbytes = 0
+        self._undone = Undone()
+        self._ranges: OrderedDict[StoredBlock, Ranges] = OrderedDict()  # the last few are being drawn from
+        self._aside: dict[StoredBlock, Ranges] = {}
+        # The blocks of both. Its capacity is the room that they share with the reservoir.
+        self._pool = BlockPool(reservoir.capacity, lambda block: block.luck)
+        self.samples = 0  # that wait to be served
 
     @property
     def nbytes(self) -> int:
         """Of the blocks, less those being drawn from that the reservoir counts already."""
-        shared = (block.nbytes for block in self._order[-self._most_open :] if block in self._reservoir)
-        return self._nbytes - sum(shared) if self._order else 0
+        return self._pool.nbytes - sum(block.nbytes for block in self._open() if block in self._reservoir)
 
-    def follow(self, retraining: Retraining) -> None:
+    def _open(self) -> list[StoredBlock]:
+        return list(islice(reversed(self._ranges), self._most_open))
+
+    def follow(self, undone: Undone) -> None:
         """Sorts all used samples afresh. A retrain from an abandoned checkpoint brings uses back, too."""
-        self._retraining, reservoir = retraining, self._reservoir
-        held, self._ranges, self._order, self.samples, self._nbytes = self._ranges, {}, [], 0, 0
+        self._undone, reservoir = undone, self._reservoir
+        held = {block: self.let_go(block) for block in self.blocks}
         # If a block's last use is in the history, so are those before.
-        for block in [block for block in reservoir.blocks if retraining.undoes(block.used_in)]:
-            reservoir.remove(block)
+        for block in [block for block in reservoir.blocks if block.used_in in undone]:
             if not block.uses:  # a copy from another stager, which is to be asked again
                 reservoir.stratum(block.era).stands_for = 0.0
-            else:
-                block.seen, undone = self._split(block, block.seen)
-                held[block] = held.get(block, []) + undone
-                if block.seen:
-                    reservoir.add(block)
+            held[block] = held.get(block, []) + self._sort(block)
         for block in self._random.sample(list(held), len(held)):
             self.put(block, held[block])
-        reservoir.is_refilling = bool(self._order)
 
-    def put(self, block: StoredBlock, ranges: Ranges) -> None:
+    def erase_after(self, version: int, is_sure: bool) -> None:
+        """A restore has erased the later uses. A sample stays only if it had one before a retrain.
+
+        If it is not sure that all of those are erased, no sample of this job is served again for it.
+        """
+        for block in [block for block in self._reservoir.blocks if block.used_in > version]:
+            uses = uses_in(block)
+            block.uses = array("I", chain.from_iterable(use for use in uses if use[0] <= version))
+            undone = _numbers(self._sort(block))
+            if not (is_sure or block.is_carried):
+                undone -= _numbers([(lo, hi) for at, lo, hi in uses if at > version])
+            self.put(block, _runs(undone))
+
+    def take(self, block: StoredBlock) -> None:
+        """A block from a file. Each that is loaded has the same chance of the room, undone or not."""
+        reservoir = self._reservoir
+        reservoir.add(block)
+        if any(version in self._undone for version in set(block.uses[::3])):
+            self.put(block, self._sort(block))
+        while self._pool.blocks and reservoir.nbytes + self.nbytes > self._pool.capacity:
+            pools = [pool for pool in (self._pool, *reservoir.strata) if pool.blocks]
+            if len({each for pool in pools for each in pool.blocks[:2]}) == 1:
+                return
+            self.let_go(worst := max((pool.worst() for pool in pools), key=lambda each: each.luck))
+            if worst in reservoir:
+                reservoir.remove(worst)
+
+    def _sort(self, block: StoredBlock) -> Ranges:
+        """Leaves in the reservoir those of its samples with a use in the history. Returns the undone ones."""
+        self._reservoir.remove(block)
+        block.seen, undone = self._split(block, block.seen)
+        if block.seen:
+            self._reservoir.add(block)
+        return undone
+
+    def put(self, block: StoredBlock, ranges: Ranges, is_set_aside: bool = False) -> None:
         """Takes samples that have been used. Those whose use is in the history go to the reservoir."""
         used, undone = self._split(block, ranges)
         for lo, hi in used:
             self._reservoir.note_seen(block, lo, hi, block.era)
-        if undone and block not in self._ranges:
-            self._ranges[block], self._nbytes = [], self._nbytes + block.nbytes
-            self._order.append(block)
-        for lo, hi in undone:
-            self._ranges[block].append((lo, hi))
-            self.samples += hi - lo
+        if undone:
+            (self._aside if is_set_aside else self._ranges).setdefault(block, []).extend(undone)
+            self._count(0 if is_set_aside else sum(hi - lo for lo, hi in undone))
+            if block not in self._pool:
+                self._pool.add(block)
+
+    def _count(self, more: int) -> None:
+        self.samples += more
+        self._reservoir.is_refilling = self.samples > 0
 
     def _split(self, block: StoredBlock, ranges: Ranges) -> tuple[Ranges, Ranges]:
-        """Those with a use in the history, and the rest. It sets `used_in` to the last such use."""
-        uses, used, held = block.uses, BitMap(), BitMap()
-        for lo, hi in ranges:
-            held.add_range(lo, hi)
-        for version, lo, hi in zip(uses[::3], uses[1::3], uses[2::3], strict=True):
-            if not self._retraining.undoes(version):
+        """Those with a use in the history, and those with only others. It sets `used_in` to the last such."""
+        used, abandoned, held = BitMap(), BitMap(), _numbers(ranges)
+        for version, lo, hi in uses_in(block):
+            if version in self._undone:
+                abandoned.add_range(lo, hi)
+            else:
                 used.add_range(lo, hi)
                 block.used_in = version
-        return _runs(held & used), _runs(held - used)
+        return _runs(held & used), _runs(held & abandoned - used)
 
     def due_among(self, replays: int) -> int:
         """Their share of what is held, but at least half, or the last of them would wait for long."""
@@ -84,31 +128,74 @@ class UndoneSamples:
 
     def draw(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
         draws: list[Draw] = []
-        while wanted and (
-            blocks := [each for each in self._order[-self._most_open :] if fits(each, schemas)]
-        ):
+        while wanted and (blocks := [each for each in self._open() if fits(each, schemas)]):
             share = -(-wanted // len(blocks))
             for block in self._random.sample(blocks, -(-wanted // share)):
                 lo, hi = (ranges := self._ranges[block]).pop()
                 count = min(hi - lo, share, wanted)
                 draws.append(Draw(block, lo, lo + count, False, is_redone=True))
-                wanted, self.samples = wanted - count, self.samples - count
+                wanted -= count
+                self._count(-count)
                 if lo + count < hi:
                     ranges.append((lo + count, hi))
                 elif not ranges:
-                    self.discard(block)
+                    del self._ranges[block]
+                    if block not in self._aside:
+                        self._pool.remove(block)
         return draws
 
-    def discard(self, block: StoredBlock) -> None:
-        if block in self._ranges:
-            self.samples -= sum(hi - lo for lo, hi in self._ranges.pop(block))
-            self._nbytes -= block.nbytes
-            del self._order[next(at for at in reversed(range(len(self._order))) if self._order[at] is block)]
-            self._reservoir.is_refilling = bool(self._order)
+    def set_aside(self, draw: Draw) -> None:
+        """Its samples are served no more, whether it has been given back or not."""
+        block, refused = draw.block, [(draw.lo, draw.hi)]
+        waiting = _numbers(self._ranges.pop(block, []))
+        self._count(-len(waiting))
+        self.put(block, refused + self.let_go(block), is_set_aside=True)
+        self.put(block, _runs(waiting - _numbers(refused)))
+
+    def let_go(self, block: StoredBlock) -> Ranges:
+        """Returns the samples that it had here."""
+        waiting = self._ranges.pop(block, [])
+        self._count(-sum(hi - lo for lo, hi in waiting))
+        if block in self._pool:
+            self._pool.remove(block)
+        return waiting + self._aside.pop(block, [])
+
+    @property
+    def blocks(self) -> list[StoredBlock]:
+        return list(self._pool.blocks)
 
     def shrink(self, nbytes: float) -> None:
-        while self.nbytes > nbytes and len(self._order) > 1:
-            self.discard(self._order[-1])
+        """What is set aside may stay for good, so it gives the reservoir up to half of the room."""
+        self._pool.capacity = nbytes
+        room = nbytes if self._ranges else max(nbytes / 2, 0.9 * nbytes - self._reservoir.nbytes)
+        while self.nbytes > room and len(self._pool.blocks) > 1:
+            self.let_go(self._random.choice(self._pool.blocks))
+
+    def with_the_used(self) -> Reservoir:
+        """What the reservoir would be if nothing were undone. It is only for drawing a save from."""
+        reservoir = self._reservoir
+        if not self._pool.blocks:
+            return reservoir
+        whole = Reservoir(reservoir.use, math.inf, self._random)
+        whole.follow(reservoir.eras, 1)
+        for block in dict.fromkeys([*reservoir.blocks, *self._pool.blocks]):
+            ranges = self._ranges.get(block, []) + self._aside.get(block, [])
+            whole.add(replace(block, seen=_runs(_numbers(ranges + block.seen * (block in reservoir)))))
+        for stratum, own in zip(whole.strata, reservoir.strata, strict=True):
+            stratum.stands_for = own.stands_for
+        return whole
+
+
+def uses_in(block: StoredBlock) -> list[tuple[int, int, int]]:
+    """Each as its version, start and end, the earliest first."""
+    return list(zip(block.uses[::3], block.uses[1::3], block.uses[2::3], strict=True))
+
+
+def _numbers(ranges: Ranges) -> BitMap:
+    numbers = BitMap()
+    for lo, hi in ranges:
+        numbers.add_range(lo, hi)
+    return numbers
 
 
 def _runs(numbers: BitMap) -> Ranges:
