@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from headrace.core.columns import LENGTH, POSITION, Field, encode_schema, parse_schema
+from headrace.core.columns import LENGTH, POSITION, Field, encode_schema, parse_schema, with_meaning
 
 MAX_AXES = 8
 MAX_TARGETS = 256
@@ -308,4 +308,5 @@ def read_recipe(schema: bytes) -> Recipe | None:
         columns.append((MATCHED, np.dtype(bool), by_target, cut.bunch > 0))
     columns += [(prefix + s.name, s.dtype, axes, False) for prefix, axes in leading.items() for s in scalars]
     plain = encode_schema([*columns, (POSITION, np.dtype("<i8"), (cut.axes,), False)])
-    return Recipe(cut, fields, Declaration(attributes=attributes).schema(plain), scalars)
+    schema, halo = Declaration(attributes=attributes).schema(plain), any(cut.halo) and cut.halo
+    return Recipe(cut, fields, with_meaning(schema, target_after=cut.target_after, halo=halo), scalars)
