@@ -45,7 +45,7 @@ def trained():
 
 
 @pytest.mark.parametrize("model", [{}, {"fingerprint": 2}, {"fingerprint": 2, "structure": 1}], ids=str)
-def test_they_become_the_next_version_and_what_was_committed_stays_on_record(model):
+def test_they_become_the_next_version_and_undo_all_that_came_before(model):
     with trained() as run:
         committed, reached = run.committed, run.version
         drawn = start(run, *TRAINERS, replacement=1, **model)
@@ -53,7 +53,7 @@ def test_they_become_the_next_version_and_what_was_committed_stays_on_record(mod
         ((version, state),) = replacements(run).items()
         assert version > reached and state in drawn and run.committed >= version
         survives = {each.version: each.survives for each in run.close_and_audit().ledger.versions()}
-        assert survives[committed] and survives[version] and survives[version + 1]
+        assert not survives[committed] and survives[version] and survives[version + 1]
 
 
 @pytest.mark.parametrize(("again", "times"), [(0, 1), (1, 1), (2, 1), (3, 2)])

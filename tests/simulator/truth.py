@@ -68,7 +68,6 @@ class Truth:
         self.counts: Counter[str] = Counter()  # of what a range of seeds is meant to cover
         self.evaluations: list[Evaluation] = []
         self.initial: set[int] = set()
-        self.replaced: dict[int, int] = {}  # by a script's own state: the commit whose place it took
         self.job, self.replacement, self.joins = 1, 0, False  # of the trainers that start from now on
         self.steps: dict[int, Step] = {}  # by the state that resulted
         self.states: dict[int, int] = {}  # by version, as loaded
@@ -188,12 +187,9 @@ class Truth:
         if pointer.phase is Phase.CLOSED and self.pointer.phase is not Phase.CLOSED:
             self.closes.append((self._world.now, f"keeper-{pointer.keeper}"))
         if pointer.decision and pointer.decision.replaces and pointer.decision != self.pointer.decision:
-            if pointer.decision.continues is None:
-                self.replaced[pointer.state] = self.pointer.commit.state
-            else:
-                self.counts["retrains"] += 1
-                if not self.pointer.is_saved and len(self.damaged) < len(self.platters):
-                    raise Broken("P4", "a retrain abandoned a version that was not committed")
+            self.counts["retrains"] += 1
+            if not self.pointer.is_saved and len(self.damaged) < len(self.platters):
+                raise Broken("P4", "a retrain abandoned a version that was not committed")
         self.pointers.append(pointer)
         return version
 
@@ -231,7 +227,7 @@ class Truth:
             state = steps[-1].before
         if state not in self.initial:
             raise Broken("P4", "the checkpoint holds a state that no training led to")
-        return steps + self.lineage(self.replaced[state]) if state in self.replaced else steps
+        return steps
 
 
 def _summary(pointer: CommitPointer) -> tuple[int, int, str, int, int]:

@@ -40,7 +40,7 @@ from headrace.protocol.recovery.schedule_events import (
     ReleaseDonors,
     ScheduleEffect,
 )
-from headrace.protocol.recovery.takeovers import Takeover, takeover_in
+from headrace.protocol.recovery.takeovers import Takeover, after_replacement, takeover_in
 from headrace.protocol.replica.first_weights import is_held, needs_rewriting
 from headrace.protocol.round.coordinator import Coordinator
 from headrace.protocol.run.membership import Membership, SetModel
@@ -360,6 +360,10 @@ class Commits:
             undone = latest.used - (takeover.source.used if takeover.source else 0)
             first = replace(first, continues=takeover.continues, undone_samples=undone)
             retraining = takeover.record(number, latest)
+        elif snapshot.version < 0 and first.replaces and not self._source_for(attempt):
+            latest = self._commit_log.pointer.history[-1]
+            first = replace(first, continues=-1, undone_samples=latest.used)
+            retraining = after_replacement(number, latest)
         self._entered = Commit(
             snapshot.file,
             snapshot.state,

@@ -14,6 +14,8 @@ die before it, the old ones go on, and a new leader finds the offer in the statu
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from headrace.core.messages import Status
 from headrace.core.records import KeptCheckpoint, Retraining, RetrainRequest
 from headrace.protocol.log.commit_log import CommitLog
@@ -47,6 +49,12 @@ class Takeover(NamedTuple):
         if self.continues != latest.version:
             abandoned = (*abandoned, latest.version)[-MOST_ABANDONED:]
         return Retraining(self.request, version, undone, abandoned)
+
+
+def after_replacement(version: int, latest: KeptCheckpoint) -> Retraining:
+    """`replace_weights` undoes what a retrain from a file would. It dismisses nobody, and takes no number."""
+    before = latest.commit.retraining
+    return replace(Takeover(before.request, None).record(version, latest), version=before.version)
 
 
 def takeover_in(status: Status, commit_log: CommitLog) -> Takeover | None:
