@@ -3,7 +3,8 @@
 import pytest
 
 from headrace.core.config import LedgerSettings
-from headrace.core.records import Decision, Version
+from headrace.core.records import Decision, Phase, Scored, Version
+from headrace.protocol.log.log_state import LogState
 from tests.ledger.book import PUT, STAGER, Book, span, state_of
 from tests.ledger.test_archive import compacted
 
@@ -52,3 +53,25 @@ def test_a_later_use_supersedes_one_that_a_retrain_undid_and_no_other():
     assert second_uses(retrain(trained(), 1).update(span(1, 6)))
     assert second_uses(retrain(trained(), 1).update(span(2, 6)).update(span(2, 3)))
     assert second_uses(trained().restore(1).update(span(2, 6)))
+
+
+def test_a_restore_of_a_second_use_lets_a_third_follow():
+    book = retrain(Book().update(span(0, 6)), -1).update(span(0, 6))
+    assert not second_uses(book.restore(2).update(span(0, 6)))
+
+
+@pytest.mark.parametrize(("again", "is_right"), [(span(2, 6), True), (span(1, 6), False)])
+def test_only_an_undone_sample_of_an_earlier_job_may_be_fresh_on_several_stagers(again, is_right):
+    book = Book().update(span(0, 2)).commit().update(span(2, 6)).commit()
+    retrain(book.turn(Phase.CLOSED).turn(Phase.RUNNING).update(), 1).update(again).update(span(2, 6))
+    assert bool(second_uses(book)) != is_right
+
+
+def test_a_score_under_a_restores_number_stands_when_the_restore_is_repeated():
+    book = Book().update().commit().update().restore(1).update()
+    book.add(*(Scored(version, (("error", 1.0, 1),)) for version in (2, 3))).restore(1)
+    assert [(each.version, each.survives) for each in book.read().scores()] == [(2, False), (3, True)]
+    log_state = LogState()
+    for entry in book.entries:
+        log_state.enter(entry)
+    assert log_state.named_scores["error"].version == 3

@@ -160,7 +160,7 @@ def over_churn(seed, events=20):
 
 @pytest.mark.parametrize(("carry_over_mb", "is_shared"), [(256, True), (0.5, True), (0.5, False)])
 def test_replays_are_uniform_over_five_jobs_with_changing_nodes(carry_over_mb, is_shared):
-    assert_uniform([over_jobs(seed, carry_over_mb, is_shared).replays_over_truth() for seed in range(10)])
+    assert_uniform([over_jobs(seed, carry_over_mb, is_shared).replays_over_truth() for seed in range(20)])
 
 
 def test_replays_are_uniform_though_stagers_are_lost_and_replaced_again_and_again():

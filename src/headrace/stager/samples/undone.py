@@ -58,6 +58,7 @@ class UndoneSamples:
                 reservoir.stratum(block.era).stands_for = 0.0
             held[block] = held.get(block, []) + self._sort(block)
         for block in self._random.sample(list(held), len(held)):
+            block.deaths = block.deaths if block.unseen else ()  # another script may not die of them
             self.put(block, held[block])
 
     def erase_after(self, version: int, is_sure: bool) -> None:

@@ -1,0 +1,1 @@
+"""Random histories of closes, kills, retrains, copies and backups: see model.py."""

@@ -1,0 +1,85 @@
+"""A quick part of the random histories, and some that are written out."""
+
+import shutil
+from random import Random
+
+import pytest
+
+from headrace.core.columns import with_meaning
+from headrace.core.records import Reason
+from headrace.launch.rundir import create_run
+from tests.histories.in_process import SCHEMA, Job
+from tests.histories.model import ROWS, play
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_a_random_history_loses_no_save_and_serves_nothing_wrongly(seed, tmp_path):
+    play(seed, tmp_path, Job, 8)
+
+
+@pytest.fixture
+def launch(tmp_path):
+    (tmp_path / "run").mkdir(0o700)
+    create_run(tmp_path / "run", {"staging": {"carry_over_dir": str(tmp_path / "scratch")}})
+    random = Random(0)
+    return lambda nodes=1, name="run": Job(tmp_path / name, nodes, random)
+
+
+def train(job, steps, schema=SCHEMA):
+    """Returns the steps that were served."""
+    with job:
+        job.train(steps, schema)
+        job.drain()
+    return {step for _, batch in job.batches for (step, _), _ in batch}
+
+
+def saved_steps(directory):
+    return {step for step, _ in Job.saved(directory)}
+
+
+def test_a_file_that_was_out_of_sight_is_kept_until_a_save_has_drawn_from_it(launch, tmp_path):
+    train(launch(2), range(8))
+    hidden, other = tmp_path.rglob("*.samples")
+    hidden.rename(tmp_path / "aside")
+    job = launch()
+    (tmp_path / "aside").rename(hidden)
+    train(job, [8])
+    assert hidden.exists() and not other.exists()
+    train(launch(), [9])
+    assert not hidden.exists() and saved_steps(tmp_path / "run") == set(range(10))
+
+
+def test_a_run_that_has_moved_still_deletes_its_own_files(launch, tmp_path):
+    train(launch(), [0])
+    shutil.move(tmp_path / "run", tmp_path / "moved")
+    train(launch(name="moved"), [1])
+    assert len(list(tmp_path.rglob("*.samples"))) == 1 and saved_steps(tmp_path / "moved") == {0, 1}
+
+
+@pytest.mark.parametrize("how", ["target_after", "halo"])
+def test_saved_samples_that_only_look_like_the_new_ones_are_left_out_and_kept(launch, tmp_path, how):
+    train(launch(), range(4), with_meaning(SCHEMA, **{how: 1}))
+    (first,) = tmp_path.rglob("*.samples")
+    for steps in range(4, 8), range(8, 12):
+        assert min(train(job := launch(), steps, with_meaning(SCHEMA, **{how: 5}))) == 4
+        assert how in job.nodes[0].view.event_buffer.troubles[0] and first.exists()
+
+
+@pytest.mark.parametrize("how", ["refuses", "dies"])
+def test_what_a_retrain_will_not_have_is_saved_and_comes_back_with_the_next(launch, tmp_path, how):
+    with launch() as job:
+        job.train(range(8))
+        job.retrain(None)
+        buffer = job.nodes[0].buffer
+        for trainer in range(500):
+            draws = [draw for draw in buffer.draw(8, fill=True) if draw.is_redone]
+            if how == "refuses":
+                buffer.discard(draws, Reason.NON_FINITE)
+            else:
+                buffer.give_back(draws)
+                buffer.note_death(draws, trainer)
+        assert not buffer.undone.samples
+        job.retrain(None)
+        assert buffer.seen == 8 * ROWS
+        job.drain()
+    assert len(Job.saved(tmp_path / "run")) == 8 * ROWS
