@@ -7,7 +7,7 @@ from statistics import fmean
 import pytest
 
 from headrace.core.messages import Answer, Assignment, PastBlock
-from headrace.core.records import Phase
+from headrace.core.records import Phase, TrainOn
 from headrace.stager.past.sharing import PAUSES_S
 from tests.protocol.script import KEEPERS, story
 from tests.simulator.saved import DAMAGES
@@ -178,6 +178,18 @@ def test_after_a_crash_of_everything_the_last_save_is_loaded_and_what_came_since
         forgotten, steps = status(run)["forgotten"], [put.step for put in second]
         assert list(forgotten) == ["replayed", "evaluated"]
         assert forgotten["replayed"]["steps"] == [pytest.approx([min(steps), max(steps)], abs=8)]
+
+
+def test_stagers_with_only_saved_samples_go_on_with_the_training_on():
+    with a_job(checkpoint_every_s=0.3) as run:
+        requeue(run)
+        run.stop(deadline_s=0.0, train_on=TrainOn(versions=80))
+        log_state = run.site.posts[run.leader].program.leader.commit_log.log_state
+        run.until("it trains on", lambda: log_state.training_on_from, 20)
+        _, began = log_state.training_on_from
+        run.restart(*STAGERS)
+        ledger = run.close_and_audit().ledger
+        assert sum(v.survives and v.loss is not None for v in ledger.versions()[began + 1 :]) >= 80
 
 
 def test_a_copy_that_a_restore_overtakes_is_not_taken():

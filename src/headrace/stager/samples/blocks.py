@@ -158,6 +158,7 @@ class BlockPool:
         return self.blocks[self._place[luck]]
 
 
-def fits(block: StoredBlock, schemas: dict[str, bytes]) -> bool:
+def fits(block: StoredBlock, schemas: dict[str, bytes] | None) -> bool:
     """Whether the block can join a batch with these schemas: ranks may disagree about a kind's shapes."""
-    return schemas.setdefault(block.span.put.kind, block.columns.schema) == block.columns.schema
+    schema = block.columns.schema
+    return schemas is None or schemas.setdefault(block.span.put.kind, schema) == schema

@@ -22,7 +22,8 @@ from headrace.core.messages.samples import Death
 from headrace.core.records import Reason
 from headrace.core.samples import Span
 from headrace.stager.samples import deaths
-from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, without
+from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock
+from headrace.stager.samples.replay_mix import ReplayMix
 from headrace.stager.samples.replay_weights import ReplayWeights
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import DrawnShares, Sieve, Thresholds, rounded, threshold_for
@@ -49,6 +50,7 @@ class ReplayBuffer:
         self._overflows = Thresholds()  # the same for arrears, which only lack of memory thins
         self.reservoir = Reservoir(Use.REPLAY, usual.reservoir_bytes, random)
         self.undone, self._reservoir_bytes = UndoneSamples(self.reservoir, MIX, random), usual.reservoir_bytes
+        self._mix = ReplayMix(self.reservoir, self.undone, (self.queue, self._arrears), random)
         self._replays_owed = 0.0  # for batches that replays did not fit; negative after one of replays alone
         self.ready = 0  # unseen samples that can be drawn
         self.shapes = ShapeIndex()  # of those
@@ -212,7 +214,7 @@ class ReplayBuffer:
         """
         schemas = dict(form or {})
         share = self._config.training.replay_share
-        if draws := self._draw_former_shape(size, 1.0 if fill else share):
+        if draws := self._mix.own_batch(size, 1.0 if fill else share):
             self._replays_owed -= 0 if fill else (1 - share) * _count(draws)
             return draws
         due = rounded(self._random, max(0.0, size * share + self._replays_owed))
@@ -227,13 +229,12 @@ class ReplayBuffer:
                 if fill
                 else min(size - fresh, rounded(self._random, fresh * share / (1 - share)))
             )
-        redone = self.undone.draw(self.undone.due_among(replays), schemas) if self.undone.samples else []
-        draws += redone + self.reservoir.draw(replays - _count(redone), MIX, schemas)
+        draws += self._mix.draw(replays, size, schemas)
         replayed = _count(draws) - fresh
         # While there is little to replay the batch is short, but not of one sample: BatchNorm refuses that.
         draws += self._draw_fresh(max(0, min(2, size) - _count(draws)), schemas)
-        if _count(draws) == replayed == 1 < size and not redone and self.reservoir.reshaped_kinds:
-            replayed = _count(draws := self.reservoir.draw_like(draws[0], 2, MIX))
+        if _count(draws) == replayed == 1 < size and not draws[0].is_redone and self.reservoir.reshaped_kinds:
+            replayed = _count(draws := self.reservoir.draw_shape(draws[0].block.shape, 2, MIX) or draws)
         if replayed < min(replays, self.seen):
             # Its share is of what it has, not of `size`, or misfits could keep fresh samples out for ever.
             self._replays_owed = due - share * (size - _count(draws)) - replayed
@@ -246,25 +247,7 @@ class ReplayBuffer:
         schemas = dict(draw.block.shape for draw in reversed(draws))  # the first of each kind decides
         while more := self._draw_fresh(max(0, size - _count(draws)), schemas):
             draws = draws + more
-        blocks = list(self.reservoir.shapes.fitting(schemas)) if _count(draws) < size else []
-        for block in self._random.sample(blocks, min(size, len(blocks))):
-            for draw in without([Draw(block, lo, hi, False) for lo, hi in block.seen], draws):
-                if count := min(draw.hi - draw.lo, size - _count(draws)):
-                    lo = self._random.randint(draw.lo, draw.hi - count)
-                    draws = [*draws, replace(draw, lo=lo, hi=lo + count)]
-        return draws
-
-    def _draw_former_shape(self, size: int, odds: float) -> list[Draw]:
-        """Replays of a shape that no fresh sample has get batches of their own, as they fit no other."""
-        kinds = self.reservoir.reshaped_kinds
-        if not (kinds and size > 1 and self.reservoir.samples) or self._random.random() >= odds:
-            return []
-        fresh_shapes = self.queue.open_shapes() | self._arrears.open_shapes()
-        first = self.reservoir.pick()
-        if first.block.span.put.kind not in kinds or first.block.shape in fresh_shapes:
-            return []
-        draws = self.reservoir.draw_like(first, size, MIX)
-        return draws if _count(draws) > 1 else []
+        return self._mix.top_up(draws, size, schemas)
 
     def mark_used(self, draws: list[Draw], version: int) -> None:
         era = self.reservoir.era_of(version)
@@ -345,10 +328,7 @@ class ReplayBuffer:
         """These have been given back. A replayed sample keeps its fate, and is only replayed no more."""
         for draw in sorted(draws, key=lambda draw: draw.lo):
             block = draw.block
-            for lo, hi, count in list(deaths.counts(block.deaths, draw.lo, draw.hi)):
-                # A batch that was taken back from several trainers in turn dies with them all, undivided.
-                if count < deaths.SERVED_APART or draw.is_apart or not draw.fresh:
-                    block.deaths = deaths.noted(block.deaths, Death(lo, hi, trainer))
+            _count_death(draw, trainer)
             self.queue.note_death(block)
             if all(count < deaths.FATAL for _, _, count in deaths.counts(block.deaths, draw.lo, draw.hi)):
                 continue
@@ -454,6 +434,14 @@ class ReplayBuffer:
         elif not block.unseen:
             self._empty(block)
         return Draw(block, lo, stop, True, self._chance(block))
+
+
+def _count_death(draw: Draw, trainer: int) -> None:
+    block = draw.block
+    for lo, hi, count in list(deaths.counts(block.deaths, draw.lo, draw.hi)):
+        # A batch that was taken back from several trainers in turn dies with them all, undivided.
+        if count < deaths.SERVED_APART or draw.is_apart or not draw.fresh:
+            block.deaths = deaths.noted(block.deaths, Death(lo, hi, trainer))
 
 
 def _count(draws: list[Draw]) -> int:

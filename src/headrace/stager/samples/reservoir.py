@@ -94,7 +94,7 @@ class Stratum(BlockPool):
             self.mean_weight = float((weights * np.array(self._counts)).sum()) / self.samples
 
     def draw(
-        self, wanted: int, each: int, most_weighed: int, schemas: dict[str, bytes], random: Random
+        self, wanted: int, each: int, most_weighed: int, schemas: dict[str, bytes] | None, random: Random
     ) -> list[Draw]:
         """Cut the circle into arcs of `each` samples and take some, so that each sample has the same chance.
 
@@ -137,7 +137,7 @@ class Stratum(BlockPool):
                 break
         return draws
 
-    def _draw_few(self, wanted: int, schemas: dict[str, bytes], random: Random) -> list[Draw]:
+    def _draw_few(self, wanted: int, schemas: dict[str, bytes] | None, random: Random) -> list[Draw]:
         weights, draws = self._weights if self.is_weighted else [1.0] * len(self.blocks), []
         for at in self.sizes.picks(self.blocks, weights, random):
             if fits(block := self.blocks[at], schemas):
@@ -168,6 +168,10 @@ class Reservoir:
     @property
     def blocks(self) -> list[StoredBlock]:
         return [block for stratum in self.strata for block in stratum.blocks]
+
+    @property
+    def has_several_kinds(self) -> bool:
+        return len(self._first_schemas) > 1
 
     @property
     def nblocks(self) -> int:
@@ -261,8 +265,11 @@ class Reservoir:
         """The samples of the era at this index. The leader's count of held-out ones is a moment behind."""
         return max(self.eras[at].samples[self.use], self.strata[at].samples)
 
-    def draw(self, wanted: int, parts: int, schemas: dict[str, bytes]) -> list[Draw]:
-        """Up to `wanted` different samples, from about `parts` places, each of the run's as likely as any."""
+    def draw(self, wanted: int, parts: int, schemas: dict[str, bytes] | None) -> list[Draw]:
+        """Up to `wanted` different samples, from about `parts` places, each of the run's as likely as any.
+
+        They fit a batch with these schemas. With None, they need not fit each other.
+        """
         draws: list[Draw] = []
         each = -(-wanted // parts)
         for at, count in self._share_out(min(wanted, self.samples), each).items():
@@ -273,10 +280,12 @@ class Reservoir:
         """One sample, each of the run's as likely as any. There must be one."""
         return self.draw(1, 1, {})[0]
 
-    def draw_like(self, first: Draw, wanted: int, parts: int) -> list[Draw]:
-        """Up to `wanted` different samples of the same kind and shape."""
-        (kind, schema), draws = first.block.shape, list[Draw]()
-        each = -(-wanted // parts)
+    def draw_shape(self, shape: tuple[str, bytes], wanted: int, parts: int) -> list[Draw]:
+        """Up to `wanted` different samples of this kind and schema."""
+        (kind, schema), draws = shape, list[Draw]()
+        each, wanted = -(-wanted // parts), min(wanted, self.shapes.samples[shape])
+        if not wanted:
+            return []
         for _ in range(MOST_TRIES):
             taken = {draw.block for draw in draws}
             found = self.draw(parts * each, parts, {kind: schema})
@@ -285,7 +294,7 @@ class Reservoir:
                     draws.append(replace(draw, hi=min(draw.hi, draw.lo + wanted)))
                     if (wanted := wanted - (draw.hi - draw.lo)) <= 0:
                         return draws
-        return draws or [first]
+        return draws
 
     def _share_out(self, wanted: int, each: int) -> Counter[int]:
         """How many samples each stratum gives: `each` for every one of some evenly spaced points."""

@@ -45,6 +45,11 @@ class UndoneSamples:
         """Of the blocks, less those being drawn from that the reservoir counts already."""
         return self._pool.nbytes - sum(block.nbytes for block in self._open() if block in self._reservoir)
 
+    @property
+    def next_shape(self) -> tuple[str, bytes]:
+        """Some samples must be waiting."""
+        return next(reversed(self._ranges)).shape
+
     def _open(self) -> list[StoredBlock]:
         return list(islice(reversed(self._ranges), self._most_open))
 
