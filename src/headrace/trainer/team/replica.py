@@ -147,10 +147,16 @@ class TeamReplica(TorchReplica):
             for name, value in own.items()
             if isinstance(value, nn.Parameter) or is_distributed(value)
         }
+        unlisted = {
+            name: distributed_like(value, state["unlisted"].pop(name))
+            for name, value in self.state.contents.unlisted().items()
+            if is_distributed(value) and name in state.get("unlisted", ())
+        }
         moments = state["optimizer"].pop("state") if type(self._optimizer) in ELEMENTWISE else None
         text, rest = snapshot.flatten(state, canonical=False)
         state = snapshot.unflatten(text, [each.clone() for each in rest], like)
         state["model"] |= weights
+        state["unlisted"] = state.get("unlisted", {}) | unlisted
         state["outside"] = [*map(distributed_like, like["outside"], state["outside"])]
         if average := self.state.average:
             state["average"]["means"] = [*map(distributed_like, average.means, state["average"]["means"])]
