@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from headrace.core.layout import Layout
 from headrace.core.memory_budget import Budget
@@ -11,7 +12,7 @@ from headrace.core.messages.assignment import RunWeights
 from headrace.core.records import CommitPointer, Decision, FileRef, FirstWeights, Retraining, RetrainRequest
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.recovery.offers import Offers
-from headrace.protocol.replica.first_weights import OLD_NEWS_S, OTHER_WEIGHTS, Newcomer
+from headrace.protocol.replica.first_weights import OLD_NEWS_S, OTHER_WEIGHTS, Choice, Newcomer
 from headrace.protocol.replica.remote_replica import RemoteReplica
 from headrace.protocol.replica.session_events import RunFacts, SnapshotAtHand
 from headrace.protocol.replica.speed import Speed
@@ -48,6 +49,24 @@ def test_a_trainer_that_may_mean_to_join_or_to_correct_is_refused_once_the_news_
     newcomer = Newcomer(new_trainer(FirstWeights(11)), 0.0)
     assert newcomer.review(run, 0.0) == "" and newcomer.waits(run)
     assert newcomer.review(run, OLD_NEWS_S) == OTHER_WEIGHTS
+
+
+CHOSEN = {
+    "a file": FirstWeights(STATE, request=RetrainRequest(1, "file")),
+    "a checkpoint": FirstWeights(STATE, request=RetrainRequest(1, 0)),
+    "scratch": FirstWeights(STATE, request=RetrainRequest(1, "scratch")),
+    "replace_weights": FirstWeights(STATE, replacement=1),
+}
+
+
+@pytest.mark.parametrize("first", CHOSEN.values(), ids=CHOSEN)
+@pytest.mark.parametrize("has_closed", [False, True])
+@pytest.mark.parametrize("model", [{}, {"fingerprint": 77}, {"fingerprint": 77, "structure": 78}], ids=str)
+def test_weights_that_the_user_chose_stand_though_no_update_has_followed(first, has_closed, model):
+    run = run_with(Decision(1, restores=1), RunWeights(first, has_closed, is_held=False))
+    for more, choice in enumerate([Choice.LOAD, Choice.OFFER]):
+        attach = new_trainer(FirstWeights(11, replacement=first.replacement + more))
+        assert Newcomer(replace(attach, model=replace(MODEL, **model)), 0.0).choice(run) is choice
 
 
 def test_a_retrains_trainer_is_sent_no_snapshot_from_before_the_retrain():

@@ -7,7 +7,8 @@ trainer's. Later ones take the next number, and are taken only while no trainer 
     never trained      from a trainer with another model, which could not load the run's
     closed untrained   from a trainer with other weights, as the script may have been corrected
 
-A retrain's are taken even from trainers that hold it: see recovery/takeovers.py.
+A retrain's are taken even from trainers that hold it: see recovery/takeovers.py. Weights that came by a
+retrain or by `replace_weights` count as trained, since the user chose them: no later script corrects them.
 
 That leaves other weights in an untrained run that has not closed. They may be a correction, or the random
 draw of a trainer that only means to join. So it loads if it came with those that gave or hold the run's, or
@@ -75,7 +76,7 @@ def choose(
     first = weights.first or FirstWeights()
     if own.replacement > first.replacement or takes_over(own, weights):
         return Choice.OFFER
-    if own.request or not decision.is_untrained:
+    if own.request or first.request or first.replacement or not decision.is_untrained:
         return Choice.OFFER if needs_rewriting(own, model, runs, weights) else Choice.LOAD
     if own.digest == first.digest:
         return Choice.LOAD if model == runs else Choice.OFFER

@@ -84,6 +84,7 @@ class OwnWeights:
 
     def _digest(self) -> int:
         tensors = [each for each in self._model.state_dict().values() if isinstance(each, Tensor)]
+        tensors += self._replica.state.contents.unlisted().values()
         inside = set(self._model.parameters())
         return self._replica.device.digest(
             [tensors, [p for p in parameters_of(self._optimizer) if p not in inside]]

@@ -32,7 +32,7 @@ class Stepping:
         restart_schedule: int = 0,
     ) -> None:
         """`parameters` are the model's, and any others that the optimizer has."""
-        self._model, self.optimizer, self.scheduler = model, optimizer, scheduler
+        self.model, self.optimizer, self.scheduler = model, optimizer, scheduler
         self.parameters, self.gradients, self._clip_norm = parameters, gradients, clip_norm
         self.hides_mean = type(gradients) is Gradients  # it never becomes a `.grad` that the script can reach
         self.may_sweep = self.hides_mean and gradients.torch_dtype is torch.float32
@@ -42,7 +42,7 @@ class Stepping:
         )
 
     def tensors(self) -> list[Tensor]:
-        return [*self.parameters, *self._model.buffers()]
+        return [*self.parameters, *self.model.buffers()]
 
     def _loaded_apart(self) -> list[object]:
         groups = self.optimizer.param_groups

@@ -17,11 +17,13 @@ from torch import Tensor
 
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
+from headrace.storage import snapshot
 from headrace.trainer.device import Device
 from headrace.trainer.gradients.gradients import as_real
 from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.optimizer.unsaved_state import UnsavedState
+from headrace.trainer.state import unsaved_buffers
 from headrace.trainer.state.whole_state import WholeState
 from headrace.trainer.team.tensors import local
 
@@ -60,9 +62,9 @@ class Trial:
         """Run the trial, and leave everything as it was found."""
         optimizing.wake_vector_math()
         grads = [parameter.grad for parameter in self._parameters]
-        original = self._replica.save()
+        digests, original = self._replica.state.contents.digests(), self._replica.save()
         name, unsaved = type(self._optimizer).__name__, self.unsaved
-        with self._leaving_no_trace():
+        with self._leaving_no_trace(), self._first_tensors_put_back(original):
             try:
                 direct = self._trial(reload=False)
                 unsaved.note_first_trial()
@@ -78,6 +80,7 @@ class Trial:
                 self._replica.load(original)
                 for parameter, grad in zip(self._parameters, grads, strict=True):
                     parameter.grad = grad
+        self._replica.state.contents.require_back(digests)
         if direct != reloaded:
             raise HeadraceError(
                 f"{name} or its scheduler is not reproducible, so replicas would drift apart: it must draw "
@@ -99,15 +102,33 @@ class Trial:
 
     @contextmanager
     def _leaving_no_trace(self) -> Iterator[None]:
-        """For trial steps: in hooks, random numbers or warnings. The caller puts the state back."""
+        """For trial steps: in hooks, caches, random numbers or warnings. The caller puts the state back."""
         gpus = sorted({p.device.index for p in self._parameters if p.is_cuda})
         with (
             optimizing.hooks_suspended(self._optimizer),
+            unsaved_buffers.put_back(self._stepping.model, and_attributes=True),
             torch.random.fork_rng(gpus),
             warnings.catch_warnings(),
         ):
             warnings.simplefilter("ignore")
             yield
+
+    @contextmanager
+    def _first_tensors_put_back(self, original: Bytes | bytes) -> Iterator[None]:
+        """A load gives the optimizer new ones, but the script may share these, such as a mask."""
+        state = self._stepping.state()
+        saved = snapshot.views(original, like=state)
+        pairs = [
+            (local(own).data, local(value))
+            for part in ("optimizer", "scheduler")
+            for own, value in zip(_dense_in(state[part]), _dense_in(saved[part]), strict=True)
+        ]
+        try:
+            yield
+        finally:
+            for own, value in pairs:
+                if snapshot.digest(own) != snapshot.digest(value):
+                    own.copy_(value)
 
     def _trial(self, reload: bool) -> int:
         """The digest after known steps from known weights."""
@@ -151,6 +172,10 @@ class Trial:
             values = np.resize(np.roll(_PATTERN, -place.start - shift), len(place))
             gradients.write(values, 1, mean, place.start, seed=0)
         return mean
+
+
+def _dense_in(state: Any) -> list[Tensor]:
+    return [v for v in optimizing.contents(state) if isinstance(v, Tensor) and v.layout is torch.strided]
 
 
 def _fill(tensor: Tensor, pattern: NDArray[Any]) -> None:

@@ -9,16 +9,18 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from headrace.core.errors import HeadraceError
+from headrace.storage import snapshot
 from headrace.trainer.gradients.gradients import as_real
 from headrace.trainer.state.structure import Structure
+from headrace.trainer.team.tensors import local
 
 
 class WeightAverage:
     def __init__(self, model: nn.Module, trained: list[Tensor], decay: float) -> None:
         if not 0 < decay < 1:
             raise ValueError("Pass an ema_decay between 0 and 1, such as 0.999, or None.")
-        entries, chosen = model.state_dict(keep_vars=True), set(trained)
-        named = {name: v for name, v in entries.items() if isinstance(v, Tensor) and v in chosen}
+        named = _weights_by_entry(model, set(trained))
         self._weights = list(dict.fromkeys(named.values()))  # tied weights have several names
         places = {weight: place for place, weight in enumerate(self._weights)}
         self._places = {name: places[weight] for name, weight in named.items()}
@@ -44,3 +46,27 @@ class WeightAverage:
         self.updates = state["updates"]
         for mean, saved in zip(self.means, state["means"], strict=True):
             mean.copy_(saved)
+
+
+def _weights_by_entry(model: nn.Module, trained: set[Tensor]) -> dict[str, Tensor]:
+    """The trained weight that each entry of the `state_dict` is, or is a copy of, in any precision."""
+    entries = {k: v for k, v in model.state_dict(keep_vars=True).items() if isinstance(v, Tensor)}
+    own: dict[str, Tensor] = dict(model.named_parameters(remove_duplicate=False))
+    own.update(model.named_buffers(remove_duplicate=False))
+    tensors = set(own.values())
+    named = {
+        name: entry if entry in tensors else own[name]
+        for name, entry in entries.items()
+        if entry in tensors or (name in own and _is_copy(entry, own[name]))
+    }
+    made_up = [name for name in entries if name not in named and not name.endswith("_extra_state")]
+    if made_up and (trained & tensors).difference(named.values()):
+        raise HeadraceError(
+            f"The model's state_dict has {made_up[0]} in place of a trained weight, so the weights' average "
+            "has no place in it: leave the weights in the state_dict as they are, or pass no ema_decay."
+        )
+    return {name: weight for name, weight in named.items() if weight in trained}
+
+
+def _is_copy(entry: Tensor, weight: Tensor) -> bool:
+    return snapshot.digest(local(entry)) == snapshot.digest(local(weight).to(entry.dtype))

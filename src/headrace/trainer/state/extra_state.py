@@ -11,11 +11,13 @@ from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
 
 
+def has_extra_state(module: nn.Module) -> bool:
+    return type(module).set_extra_state is not nn.Module.set_extra_state
+
+
 class ExtraStates:
     def __init__(self, model: nn.Module) -> None:
-        self._modules = [
-            m for m in model.modules() if type(m).set_extra_state is not nn.Module.set_extra_state
-        ]
+        self._modules = [*filter(has_extra_state, model.modules())]
         self.settle()
 
     def present(self) -> list[Any]:

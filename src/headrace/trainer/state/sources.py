@@ -132,7 +132,11 @@ def _weights(own: dict[str, Any], saved: dict[str, Any], source: str) -> dict[st
             f"{wanted.get(name, 'absent')} here: for another model, use `headrace retrain --from scratch`."
         )
     entries = {name: model.get(snapshot.plain_name(name), value) for name, value in own["model"].items()}
-    return {"model": entries, "outside": outside}
+    theirs, ours = (_shapes(side.get("unlisted", {}), []) for side in (saved, own))
+    unlisted = {
+        name: v for name, v in saved.get("unlisted", {}).items() if theirs.get(name) == ours.get(name)
+    }
+    return {"model": entries, "outside": outside, "unlisted": unlisted}
 
 
 def _shapes(model: dict[str, Any], outside: list[Tensor]) -> dict[str, list[int]]:

@@ -1,6 +1,7 @@
 """All that a version is: weights, buffers, extra state, optimizer, scheduler and the weights' average.
 
 It takes three forms: a list for the digest, a tree for a file, and a copy in memory (agreed_copy.py).
+contents.py sees to it that the tree has all that the list has.
 """
 
 import copy
@@ -18,12 +19,14 @@ from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.state.agreed_copy import AgreedCopy
 from headrace.trainer.state.average import WeightAverage
+from headrace.trainer.state.contents import ModelContents
 from headrace.trainer.state.extra_state import ExtraStates
 from headrace.trainer.state.model_buffers import ModelBuffers
 from headrace.trainer.state.model_checks import ModelForm
 from headrace.trainer.state.structure import Structure
 
 MOST_READS = 16
+OPTIONAL_PARTS = {"layouts", "modules", "unlisted"}
 
 
 class WholeState:
@@ -48,6 +51,7 @@ class WholeState:
             model, averaged_buffers, gradients.elements, gradients.dtype == np.float32
         )
         self.average = None if ema_decay is None else WeightAverage(model, gradients.parameters, ema_decay)
+        self.contents = ModelContents(model)
         self.extras, self.form = ExtraStates(model), ModelForm(model, optimizer)
         self._modules = snapshot.module_metadata(model.state_dict())
         self._code = self._unsaved_code(saved={*self._parameters, *model.buffers()})
@@ -82,7 +86,7 @@ class WholeState:
         """
         with self.extras.put_aside():
             for left in reversed(range(reads)):
-                model, is_undisturbed = self._read_entries()
+                model, unlisted, is_undisturbed = self._read_entries()
                 if not left or is_undisturbed():
                     break
         return {
@@ -93,6 +97,7 @@ class WholeState:
             "average": self.average and self.average.state(self.structure),
             **self._stepping.state(),
             **self._saved_layouts,
+            **({"unlisted": unlisted} if unlisted else {}),
         }
 
     def load(
@@ -102,11 +107,12 @@ class WholeState:
         self.form.check_trained()
         own = self.tree()
         # Weights are copied into place, so a GPU need not hold them twice.
-        own["model"] = {name: v for name, v in own["model"].items() if not isinstance(v, nn.Parameter)}
+        for part in own.keys() & {"model", "unlisted"}:
+            own[part] = {name: v for name, v in own[part].items() if not isinstance(v, nn.Parameter)}
         # The state may be of another scheduler, whose functions this script lacks.
         own["scheduler"] = snapshot.Lenient(None if self._scheduler is None else self._scheduler.state_dict())
         state = read(data, own)
-        is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= {"layouts", "modules"}
+        is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= OPTIONAL_PARTS
         if not is_alike:
             raise ValueError("the saved state is of another model or optimizer")
         if self.structure.follow(state):  # `like` is looked up by the saved names
@@ -115,7 +121,9 @@ class WholeState:
         self._stepping.check(state)
         before_change()
         self.revert()
+        self.contents.write({}, state.get("unlisted", {}))  # the model's load may work something out of them
         self.structure.load(state["model"])
+        self.contents.write(state["model"], state.get("unlisted", {}))
         for parameter, value in zip(self._outside, state["outside"], strict=True):
             parameter.detach().copy_(value)
         self._stepping.load(state)
@@ -154,17 +162,21 @@ class WholeState:
         schedule = None if self._scheduler is None else self._scheduler.state_dict()
         return snapshot.local_values([groups, schedule, self.extras.present()], saved)
 
-    def _read_entries(self) -> tuple[dict[str, Any], Callable[[], bool]]:
+    def _read_entries(self) -> tuple[dict[str, Any], dict[str, Any], Callable[[], bool]]:
+        """The `state_dict`, what is unlisted, and a check that no forward pass got between."""
         self.extras.revert()
         homes = [(statistic.current, statistic) for statistic in self.buffers.statistics]
         settled = {id(current): statistic.settled for current, statistic in homes}
-        model = {
-            name: settled.get(id(value), value) if isinstance(value, Tensor) else copy.deepcopy(value)
-            for name, value in self._model.state_dict(keep_vars=True).items()
-        }
+        model, unlisted = (
+            {
+                name: settled.get(id(value), value) if isinstance(value, Tensor) else copy.deepcopy(value)
+                for name, value in entries.items()
+            }
+            for entries in (self._model.state_dict(keep_vars=True), self.contents.unlisted())
+        )
 
         def is_undisturbed() -> bool:
             are_in_place = all(statistic.current is current for current, statistic in homes)
             return are_in_place and self.extras.first_changed() is None
 
-        return model, is_undisturbed
+        return model, unlisted, is_undisturbed

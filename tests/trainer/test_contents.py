@@ -1,0 +1,155 @@
+"""Whatever a script's `state_dict` and `load_state_dict` do, commits and the trial lose nothing."""
+
+import copy
+
+import pytest
+import torch
+from torch import nn, optim
+
+from headrace import HeadraceError
+from headrace.storage import snapshot
+from headrace.trainer.state import sources
+from headrace.trainer.state.replica import TorchReplica
+from headrace.trainer.state.step_hooks import StepHooks
+from tests.trainer.test_whole_state import update
+
+
+class Net(nn.Sequential):
+    def __init__(self, seed):
+        torch.manual_seed(seed)
+        super().__init__(nn.Linear(3, 3), nn.BatchNorm1d(3), nn.Linear(3, 3).requires_grad_(False))
+        self.register_buffer("grid", torch.randn(3))
+        self.register_buffer("edges", torch.randn(3, 3).to_sparse(), persistent=False)
+        self.level = float(seed)
+
+    def get_extra_state(self):
+        return torch.tensor(self.level, dtype=torch.float64)
+
+    def set_extra_state(self, state):
+        self.level = state.item()
+
+    def values(self):
+        tensors = dict([*self.named_parameters(), *self.named_buffers()])
+        return snapshot.digest([tensors, self.level])
+
+
+def each_entry(change):
+    """The hook that does this to a `state_dict`. An entry that becomes None is left out."""
+
+    def hook(module, entries, *_):
+        for name in [*entries]:
+            entries.update(filter(None, [change(name, entries.pop(name))]))
+
+    return hook
+
+
+def without(part):
+    return lambda name, value: None if part in name else (name, value)
+
+
+def as_it_is(name, value):
+    return name, value
+
+
+# What is done to each entry as it is saved, and as it is loaded.
+WAYS = {
+    **{f"no {part}": (without(part), as_it_is) for part in ("0.", "2.", "running", "grid", "extra", "")},
+    **{f"loads no {part}": (as_it_is, without(part)) for part in ("0.", "running", "grid", "extra")},
+    "half": (lambda name, value: (name, value.half()), as_it_is),
+    "copies": (lambda name, value: (name, value.detach().clone()), as_it_is),
+    "renamed": (lambda name, value: (f"net.{name}", value), as_it_is),
+    "other units": (lambda name, value: (name, value * 3), lambda name, value: (name, value / 3)),
+    "rounds on loading": (as_it_is, lambda name, value: (name, value.half())),
+}
+
+
+def build(way, seed, kind=optim.Adam, **options):
+    model, (saving, loading) = Net(seed), WAYS[way]
+    model.register_state_dict_post_hook(each_entry(saving))
+    model.register_load_state_dict_pre_hook(each_entry(loading))
+    before, hooks = model.values(), StepHooks(after=lambda _: setattr(model, "level", model.level + 0.1))
+    replica = TorchReplica(model, kind(model.parameters()), hooks=hooks, **options)
+    assert model.values() == before
+    return model, replica
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_joiner_and_a_retrain_get_every_value_and_an_export_has_the_scripts_state_dict(way):
+    (model, replica), (joined, joiner), (retrained, other) = (
+        build(way, 0),
+        build(way, 1),
+        build(way, 2, optim.SGD),
+    )
+    update(replica, 1, 2)
+    joiner.load(saved := replica.save())
+    sources.load_checkpoint(other, saved, 2)
+    assert joined.values() == retrained.values() == model.values()
+    assert joiner.digest() == replica.digest() and joiner.save() == saved
+    assert snapshot.digest(snapshot.model_weights(snapshot.loads(saved))) == snapshot.digest(
+        model.state_dict()
+    )
+
+
+@pytest.mark.parametrize("way", ["no 0.", "half", "copies", "other units"])
+def test_a_file_of_weights_is_loaded_as_pytorch_would(way, tmp_path):
+    (model, replica), (plain, _) = build(way, 0), build(way, 0)
+    torch.save(weights := build(way, 1)[0].state_dict(), tmp_path / "good.pt")
+    sources.load_file(replica, replica._optimizer, tmp_path / "good.pt")
+    plain.load_state_dict(weights, strict=False)
+    assert model.values() == plain.values()
+
+
+def test_an_older_checkpoint_without_a_frozen_layer_still_resumes():
+    (_, replica), (_, resumed) = build("no 2.", 0), build("no 2.", 0)
+    update(replica, 1)
+    resumed.load(snapshot.dumps({k: v for k, v in replica.state.tree().items() if k != "unlisted"}))
+    assert resumed.digest() == replica.digest()
+
+
+def test_a_plain_model_is_saved_only_once():
+    model = Net(0)
+    del model.edges
+    assert "unlisted" not in TorchReplica(model, optim.Adam(model.parameters())).state.tree()
+
+
+@pytest.mark.parametrize("way", ["half", "copies"])
+def test_the_average_takes_the_place_of_a_weights_copy(way):
+    replicas = [build(each, 0, ema_decay=0.9)[1] for each in (way, "no grid")]
+    for replica in replicas:
+        update(replica, *range(1, 9))
+    got, expected = (replica.state.averaged()["0.weight"] for replica in replicas)
+    assert torch.equal(got, expected.to(got))
+
+
+def test_an_average_that_would_have_no_place_is_refused():
+    with pytest.raises(HeadraceError, match="in place of a trained weight"):
+        build("other units", 0, ema_decay=0.9)
+
+
+def test_extra_state_that_does_not_come_back_is_refused_by_name():
+    class Rounding(Net):
+        def set_extra_state(self, state):
+            self.level = state.half().item()
+
+    (model := Rounding(0)).level = 0.1
+    with pytest.raises(HeadraceError, match="_extra_state does not come back"):
+        TorchReplica(model, optim.Adam(model.parameters()))
+
+
+def test_the_trial_leaves_what_the_optimizer_and_scheduler_share_with_the_script():
+    class Annealing(optim.lr_scheduler.LRScheduler):
+        def get_lr(self):
+            for each in (model.cache, model.plain):
+                each.fill_(self.last_epoch)
+            model[1].p = self.last_epoch / 100
+            return self.base_lrs
+
+    model = nn.Sequential(nn.Linear(3, 3), nn.Dropout())
+    model.register_buffer("cache", torch.zeros(()), persistent=False)
+    model.plain, anchor = torch.zeros(()), torch.randn(3, 3)
+    optimizer = optim.SGD(model.parameters(), momentum=0.9)
+    optimizer.state[model[0].weight]["momentum_buffer"] = anchor.detach()
+    scheduler = Annealing(optimizer)
+    before = copy.deepcopy([anchor, model.cache, model.plain, model[1].p])
+    TorchReplica(model, optimizer, scheduler)
+    torch.testing.assert_close([anchor, model.cache, model.plain, model[1].p], before, rtol=0, atol=0)
