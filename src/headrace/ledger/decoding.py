@@ -7,7 +7,6 @@ Python decodes whatever it leaves. The claims are then the same, and take many t
 
 import struct
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from importlib import import_module
 from importlib.util import find_spec
 from typing import NamedTuple
@@ -31,6 +30,7 @@ from headrace.ledger.claims import (
     Column,
     describe_put,
 )
+from headrace.ledger.threads import ReadingThreads
 
 # An event batch's rows with None, or a receipt's spans with the version that used them. It may have none.
 Packed = tuple[bytes, int | None]
@@ -89,7 +89,7 @@ class ClaimsBuilder:
         """
         if not in_background:
             return self._results(items, lambda: _decode_natively(items, self._only_rank))
-        thread = ThreadPoolExecutor(1)
+        thread = ReadingThreads(1)
         runs = thread.submit(_decode_natively, items, self._only_rank)
         thread.shutdown(wait=False)
         return self._results(items, runs.result)

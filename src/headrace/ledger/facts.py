@@ -15,7 +15,7 @@ import weakref
 import zlib
 from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
@@ -34,6 +34,7 @@ from headrace.ledger import step_index
 from headrace.ledger.claims import PUT_WEIGHT, Claims
 from headrace.ledger.fold import Events, Fold, Summary
 from headrace.ledger.step_index import StepIndex, StepsByRank
+from headrace.ledger.threads import ReadingThreads
 
 if TYPE_CHECKING:
     from headrace.ledger.parquet import Engine
@@ -87,7 +88,7 @@ class Facts:
         """Moves what is in memory into a new part."""
         self.finish()
         claims = self._recent
-        with ThreadPoolExecutor(1) as writer:  # sorting and writing mostly leave the interpreter lock free
+        with ReadingThreads(1) as writer:  # sorting and writing mostly leave the interpreter lock free
             written = writer.submit(self.save_claims, iter([claims]))
             events, unoffered = self.save(self._fold.events), self.unoffered()
         del self._recent
@@ -182,7 +183,7 @@ class Facts:
             return work(self.select(steps, ranks, parts))
 
         threads = min(MOST_THREADS, len(os.sched_getaffinity(0)))
-        with ThreadPoolExecutor(threads) as pool:
+        with ReadingThreads(threads) as pool:
             running: deque[Future[T]] = deque()
             for batch in self._plan(wanted, parts):
                 running.append(pool.submit(load_and_work, *batch))

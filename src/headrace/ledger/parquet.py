@@ -10,7 +10,6 @@ import glob
 import os
 import resource
 from collections.abc import Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from operator import attrgetter
 from pathlib import Path
 from typing import Any
@@ -23,6 +22,7 @@ import pyarrow.parquet as pq
 from headrace.core.records import Offered
 from headrace.core.samples import PutId
 from headrace.ledger.claims import COLUMNS, PUT_WEIGHT, Claims, Column
+from headrace.ledger.threads import ReadingThreads
 
 ROW_GROUP_WEIGHT = 1 << 16
 ENGINE_MEMORY = "2GB"
@@ -62,7 +62,7 @@ def write_claims(path: Path, batches: Iterable[Claims]) -> None:
 
 def _as_table(claims: Claims) -> Any:
     order = np.lexsort((claims.ranks, claims.steps))
-    with ThreadPoolExecutor(1) as thread:  # NumPy sorts without the interpreter lock, which the puts need
+    with ReadingThreads(1) as thread:  # NumPy sorts without the interpreter lock, which the puts need
         sorting = thread.submit(_claims_by_row, claims, np.argsort(order))
         columns = {name: [*map(attrgetter(name), claims.puts)] for name in _PUT}
         columns |= {name: [offer and getattr(offer, name) for offer in claims.offers] for name in _OFFER}
@@ -77,7 +77,7 @@ def _claims_by_row(claims: Claims, row_of_put: Column) -> dict[str, Any]:
     if len(row_of_put) > 1 << 16:
         high = (row_of_put >> 16).astype(np.uint16).take(claims.put)
         by_row = by_row[np.argsort(high[by_row], kind="stable")]
-    with ThreadPoolExecutor(SORTING_THREADS) as pool:
+    with ReadingThreads(SORTING_THREADS) as pool:
         columns = pool.map(lambda name: getattr(claims, name).take(by_row), _LISTS)
         lengths = np.empty(len(row_of_put), np.int32)
         lengths[row_of_put] = np.bincount(claims.put, minlength=len(row_of_put))
