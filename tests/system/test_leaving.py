@@ -18,6 +18,7 @@ import torch
 import headrace
 from headrace.core.messages import Dismiss, Update
 from headrace.trainer.gradients.gradients import Gradients
+from headrace.trainer.loop import ending
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 from tests.system.test_loops import SIMULATION
 
@@ -517,3 +518,52 @@ def test_a_step_that_is_dismissed_before_its_update_does_not_return_with_an_olde
         else:
             assert trainer.step(loss).version == 1 <= trainer.version
             trainer.close()
+
+
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_with_no_stager_a_trainer_does_not_leave_a_damaged_checkpoint_behind(
+    tmp_path, monkeypatch, comes_back
+):
+    def read_and_let_the_stager_go(*arguments):
+        is_sound = is_readable(*arguments)
+        if comes_back:
+            run.release("stager-0")
+        return is_sound
+
+    is_readable = ending.is_readable
+    monkeypatch.setattr(ending, "is_readable", read_and_let_the_stager_go)
+    with launch(tmp_path, leave_timeout_s=PATIENCE_S if comes_back else 1.0) as run:
+        model, _, trainer = (site := Site(run)).join()
+        next(trainer.batches(4))
+        trainer.skip()
+        until(lambda: ending.news_on_disk(run.opened).version == 0)
+        run.hold("stager-0")
+        os.kill(run.pid("stager-0"), signal.SIGKILL)
+        until(lambda: run.pid("stager-0") is None)
+        (file,) = (tmp_path / "keeper-0" / "checkpoint").iterdir()
+        file.write_bytes(bytes(file.stat().st_size))
+        if comes_back:
+            trainer.close()
+            assert torch.equal(site.saved["weight"], model.weight)
+        else:
+            with pytest.raises(headrace.HeadraceError, match="good copy of checkpoint 0"):
+                trainer.close()
+
+
+def test_a_ctrl_c_in_an_update_does_not_skip_its_on_version(site):
+    model, told = torch.nn.Linear(2, 1), []
+    optimizer = torch.optim.SGD(model.parameters(), 1e-4)
+    optimizer.register_step_post_hook(lambda *_: trainer.version == 1 and signal.raise_signal(signal.SIGUSR1))
+    options = {
+        "run": site.run.directory,
+        "node": "stager-0",
+        "on_version": lambda number, _: told.append(number),
+    }
+    site.trainers.append(trainer := headrace.Trainer(model, optimizer, **options))
+    before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            train(model, trainer, 9)
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert told == [0, 1, 2]

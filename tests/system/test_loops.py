@@ -62,3 +62,26 @@ def test_a_forked_trainer_that_just_returns_has_its_version_committed(tmp_path):
     with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", SIMULATION]) as run:
         subprocess.run([sys.executable, "-c", FORKED, tmp_path], check=True, timeout=120)
         assert run.status()["committed"] == 3
+
+
+def test_a_statistic_belongs_to_the_batch_that_the_loop_was_on_and_a_scaled_gradient_is_refused(tmp_path):
+    model = torch.nn.Sequential(norm := headrace.RunningNorm(2), torch.nn.Linear(2, 1))
+    with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", SIMULATION]):
+        trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters()), run=tmp_path, node="stager-0")
+        for batches in (
+            trainer.batches,
+            lambda size: headrace.Loader(size, lambda b: b, trainer=trainer),
+        ) * 2:
+            for batch in batches(4):
+                assert not norm.count
+                norm(batch["x"])
+                break
+        for batch in trainer.batches(4):
+            torch.amp.GradScaler("cpu").scale(loss := model(batch["x"]).mean()).backward()
+            with pytest.raises(headrace.HeadraceError, match="still scaled"):
+                trainer.step(loss)
+            break
+        norm(next(trainer.batches(4))["x"])  # once that loop has been left
+        with pytest.raises(headrace.HeadraceError, match="no step to share"):
+            next(trainer.batches(4))
+        trainer.close()

@@ -75,3 +75,21 @@ def test_parts_are_left_whole_where_smaller_ones_take_as_long(monkeypatch):
 @pytest.mark.parametrize("size", [1, 2, 3, 5])
 def test_no_part_is_cut_to_one_sample_or_has_more_than_was_asked(monkeypatch, size):
     assert set(accumulate(monkeypatch, size)[0]) == set(range(min(2, size), size + 1))
+
+
+@pytest.mark.parametrize("exact", [False, True])
+@pytest.mark.parametrize("seconds", [None, 1e6])
+@pytest.mark.parametrize(
+    ("size", "expected"),
+    [(64, [64, 36]), (16, [16, 16, 2]), (16, [16, 15, 2]), (3, [2, 2]), (2, [2, 1]), (8, [1])],
+)
+def test_with_time_to_spare_every_sample_is_computed(size, expected, seconds, exact):
+    weight, sizes = torch.ones((), dtype=torch.float64, requires_grad=True), []
+    parts = Mock(driver=Mock(machine=SimpleNamespace(wants_exact=exact)))
+    accumulator = accumulation.Accumulator(parts, torch.optim.SGD([weight], 0.1), None)
+    values = torch.arange(sum(expected), dtype=torch.float64)
+    accumulator.run(
+        Rows(values), lambda part: sizes.append(len(part)) or weight * part.values.mean(), size, seconds
+    )
+    assert sizes == expected
+    torch.testing.assert_close(weight.grad, values.mean())

@@ -10,6 +10,7 @@ from torch import nn
 
 from headrace import HeadraceError
 from headrace.core import retraining
+from headrace.storage import snapshot
 from headrace.trainer.state import sources
 from headrace.trainer.state.replica import TorchReplica
 from tests.trainer.test_foreign_parts import SCRIPTS
@@ -128,3 +129,45 @@ def test_a_mistyped_variable_is_refused(text, monkeypatch):
     monkeypatch.setenv("HEADRACE_RETRAIN", text)
     with pytest.raises(HeadraceError, match="HEADRACE_RETRAIN"):
         retraining.requested()
+
+
+def scheduled(gamma, rate=0.1, **options):
+    model, optimizer = build(0, rate=rate)
+    scheduler = gamma and torch.optim.lr_scheduler.ExponentialLR(optimizer, gamma)
+    return optimizer, TorchReplica(model, optimizer, scheduler, **options)
+
+
+@pytest.mark.parametrize("is_unnumbered", [False, True])
+@pytest.mark.parametrize(
+    ("old_gamma", "gamma", "rate", "restart", "expected"),
+    [
+        (0.5, 0.5, 0.1, False, 0.1 / 8),
+        (0.5, 0.5, 0.1, True, 0.1 / 2),
+        (0.5, 1.0, 0.1, True, 0.1),
+        (0.5, 0.5, 0.4, True, 0.2),
+        (0.5, None, 0.3, False, 0.3),
+        (None, None, 0.3, False, 0.3),
+        (None, 0.5, 0.1, True, 0.1 / 2),
+        (0.5, 1.0, 0.1, False, None),
+        (0.5, 0.5, 0.4, False, None),
+        (None, 0.5, 0.1, False, None),
+    ],
+)
+def test_another_schedule_is_treated_alike_in_every_format(
+    is_unnumbered, old_gamma, gamma, rate, restart, expected
+):
+    (_, old), (optimizer, new) = scheduled(old_gamma), scheduled(gamma, rate, restart_schedule=restart)
+    mean = np.ones(old.spec.elements, "f4")
+    for _ in range(2):
+        old.apply(mean, 0.0)
+    tree = old.state.tree()
+    saved = snapshot.dumps(
+        {part: tree[part] for part in ("model", "optimizer", "scheduler")} if is_unnumbered else tree
+    )
+    if expected is None:
+        with pytest.raises(HeadraceError, match="restart_schedule=True"):
+            sources.load_checkpoint(new, saved, 2)
+        return
+    sources.load_checkpoint(new, saved, 2)
+    new.apply(mean, 0.0)
+    assert optimizer.param_groups[0]["lr"] == expected

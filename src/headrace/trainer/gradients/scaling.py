@@ -40,6 +40,7 @@ class Scaling:
         self._usual_scale = float(scaler.get_scale())  # that of a batch's first try
         self._is_lowered = False  # whether the scaler is set for a later try, and not to the usual scale
         self._has_fitted = False
+        vars(scaler)["_has_trainer"] = True  # for stray_scalers.py, which compiled code tests with no break
         self._retries: dict[int | None, tuple[float, float]] = {}  # each batch's first scale, and its next
 
     def unscale(self, loss: float, batch: int | None = None) -> bool:
@@ -76,6 +77,9 @@ class Scaling:
         """Between gradients: set the scale for the batch that the loop is likely to compute next."""
         if self._is_lowered or batch in self._retries:
             self._set(self._scale_for(batch))
+
+    def release(self) -> None:
+        self._scaler._has_trainer = False  # type: ignore[attr-defined]
 
     def give_up_retries(self, unless: Callable[[int | None], bool]) -> None:
         """A batch that has gone before it fitted still costs its one back-off, or none might ever fit."""

@@ -53,7 +53,7 @@ class Accumulator:
             raise
 
     def _go_through(self, batch: Batch, loss_of: Callable[[Batch], Tensor], size: int, until: float) -> float:
-        whole, done, samples, total = len(batch), 0, size, 0.0
+        whole, done, samples, total = len(batch), 0, _within(size, len(batch)), 0.0
         self._driver.hold_gradient()
         while samples:
             began_at, done = monotonic(), done + samples
@@ -63,8 +63,7 @@ class Accumulator:
             total += samples * number_in(loss)  # this waits for a GPU, so that the clock follows it
             forward_at = monotonic()
             left_s = until - forward_at - samples * median_low(self._backward_times_s or [0])
-            if not 0 < (following := self._next_size(size, left_s)) <= whole - done:
-                following = 0
+            if not (following := _within(self._next_size(size, left_s), whole - done)):
                 self._end_with(batch, done)
             self._scale(loss * (samples / len(batch))).backward()
             ended_at = monotonic()
@@ -105,3 +104,8 @@ class Accumulator:
                 "The model has a gradient already: call trainer.accumulate once for each batch, and have its "
                 "function return the whole loss without calling backward."
             )
+
+
+def _within(samples: int, left: int) -> int:
+    """A part's size. It leaves no single sample for the last, which batch norm would refuse."""
+    return samples - 1 if left - 1 == samples > FEWEST_SAMPLES else min(samples, left)

@@ -2,8 +2,9 @@
 
 A trainer that leaves may be the last replica, so it waits for its version to be committed, and fails if that
 does not happen. If it was committed already, the keepers first read that checkpoint once more, and have it
-saved again if it is damaged. A trainer that is behind when the run closes can no longer be sent updates, so
-it takes the final version from the checkpoint, and fails if it cannot.
+saved again if it is damaged. If they cannot be asked, the trainer reads it itself, and stays while it finds
+no good copy. A trainer that is behind when the run closes can no longer be sent updates, so it takes the
+final version from the checkpoint, and fails if it cannot.
 """
 
 import ctypes
@@ -13,6 +14,7 @@ import multiprocessing.util
 import os
 import sys
 import time
+from contextlib import suppress
 
 from headrace.client.close_detector import latest_pointer
 from headrace.core.errors import HeadraceError
@@ -74,6 +76,15 @@ def news_on_disk(run: Run) -> Committed:
     if (commit := pointer.commit if pointer else None) is None:
         return Committed(-1, None)
     return Committed(commit.file.number, None, commit.state)
+
+
+def is_readable(run: Run, committed: int) -> bool:
+    """Whether a disk here, or a keeper, has a good copy of that checkpoint or of a later one."""
+    with suppress(HeadraceError, OSError):
+        source = Source.with_records(run, at_hand=True)
+        if source.pointer and (commit := source.pointer.commit):
+            return source.checkpoint(commit)[0].file.number >= committed
+    return False
 
 
 def check_saved(run: Run, departure: Departure, why: str, has_version: bool) -> None:
@@ -138,12 +149,13 @@ class LeavingWait:
         self._looked_at, self._waited_s, self._alone_s = time.monotonic(), 0.0, 0.0
         self._complain_at_s = FIRST_COMPLAINT_S
         self._check_s = NO_LEADER_S + transfer_time_s(state_bytes)
+        self._read_at_s = 0.0
 
-    def gives_up_check(self, has_stager: bool) -> bool:
-        """Its version is committed, so keepers that are down do not hold it for long."""
-        if has_stager and self._waited_s <= self._check_s:
+    def is_time_to_read(self, has_stager: bool) -> bool:
+        """The checkpoint, once the keepers' answer is overdue or cannot come, and then now and again."""
+        if self._waited_s < (max(self._check_s, self._read_at_s) if has_stager else self._read_at_s):
             return False
-        log.warning("Leaving without word from the keepers that their checkpoint can still be read.")
+        self._read_at_s = self._waited_s + self._check_s
         return True
 
     def why_give_up(self, version: int, has_stager: bool) -> str:

@@ -4,18 +4,16 @@ Whether a trainer gets an evaluation depends on timing, so it must leave no trac
 """
 
 import logging
-import random
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
-import numpy as np
 import torch
 
 from headrace.core.config import TrainingSettings
 from headrace.core.measures import Means
 from headrace.trainer.batch import Batch
+from headrace.trainer.loop import random_states
 from headrace.trainer.loop.driver import Evaluator
 from headrace.trainer.loop.metrics import named_numbers
 from headrace.trainer.state import unsaved_buffers
@@ -43,7 +41,7 @@ def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> tuple[flo
     modes = [(module, module.training) for module in model.modules()]
     try:
         model.eval()
-        with torch.no_grad(), _random_state_put_back(model), unsaved_buffers.put_back(model):
+        with torch.no_grad(), random_states.put_back(model), unsaved_buffers.put_back(model):
             loss = evaluate(batch)
     finally:
         for module, training in modes:  # parents first, so a layer that was left in eval mode stays so
@@ -58,15 +56,3 @@ def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> tuple[flo
             'dictionary that has that as "loss".'
         ) from None
     return loss, named_numbers(others, max(1, len(batch)), "Headrace, from `evaluate`,", "score")
-
-
-@contextmanager
-def _random_state_put_back(model: torch.nn.Module) -> Iterator[None]:
-    gpus = {parameter.device for parameter in model.parameters() if parameter.is_cuda}
-    python_state, numpy_state = random.getstate(), np.random.get_state(legacy=False)
-    try:
-        with torch.random.fork_rng(devices=list(gpus)):
-            yield
-    finally:
-        random.setstate(python_state)
-        np.random.set_state(numpy_state)

@@ -104,6 +104,8 @@ class Closer:
             self._link.disconnect()
         if parts.scaling and not driver.hands_off:
             parts.scaling.prepare(None)  # a later Trainer takes the scale that it finds for the usual one
+        if parts.scaling:
+            parts.scaling.release()
         self._access.has_left = True
         self._link.seat.release()
         left_open.trainers.discard(self._entry)
@@ -182,7 +184,7 @@ class Closer:
                     break
                 refusal = error  # the replica has gone back to its copy, which can still be saved
                 link.disconnect()
-            if machine.lacks_only_the_answer and parts.team.agree(lambda: wait.gives_up_check(link.is_up)):
+            if machine.lacks_only_the_answer and self._has_looked(wait):
                 break
             why = parts.team.agree(lambda: wait.why_give_up(machine.departure.version, link.is_up))
         if why and self._is_next_a_move():
@@ -190,6 +192,20 @@ class Closer:
         ending.check_saved(parts.run, machine.departure, why, machine.has_version)
         if refusal:
             raise refusal
+        if why and machine.lacks_only_the_answer and not self._leaves_a_good_copy():
+            raise ending.not_saved_again(machine.committed, why)
+
+    def _has_looked(self, wait: ending.LeavingWait) -> bool:
+        """With no word from the keepers that the checkpoint is sound, the trainer reads it itself (I16)."""
+        is_time = self._parts.team.agree(lambda: wait.is_time_to_read(self._link.is_up))
+        return is_time and self._leaves_a_good_copy()
+
+    def _leaves_a_good_copy(self) -> bool:
+        """One that holds no version could not save it again."""
+        parts, machine = self._parts, self._driver.machine
+        return not machine.has_version or parts.team.agree(
+            lambda: ending.is_readable(parts.run, machine.committed)
+        )
 
     def _news_on_disk(self) -> Committed:
         return self._parts.team.agree(lambda: ending.news_on_disk(self._parts.run))

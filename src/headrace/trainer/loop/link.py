@@ -21,13 +21,12 @@ from headrace.core.messages import (
     Abandon,
     BatchRef,
     Dismiss,
+    EvalBatch,
     MeanArrived,
     Message,
     Present,
-    Repeat,
     Save,
     Slot,
-    Update,
 )
 from headrace.trainer.loop import signals
 from headrace.trainer.loop.ending import MISSED_THE_END
@@ -180,8 +179,7 @@ class StagerLink:
         if finished := parts.tracer.note(message):
             self._send(finished)
         match message:
-            case Update() | Repeat() if parts.outstanding.prefetched and parts.replica.has_step_hooks:
-                # A transform would share the generator that is seeded alike for every replica's hooks.
+            case EvalBatch():  # the random generators are put back after it, so no transform may be drawing
                 futures.wait(parts.outstanding.prefetched.values())
             case Dismiss():
                 self.seat.release()

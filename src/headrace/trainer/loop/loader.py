@@ -70,7 +70,8 @@ class Loader:
             yield from self._prefetching(trainer, self._transform)
             return
         while (batch := trainer._supply.take(self._limits)) is not None:
-            yield batch, self._transform(batch) if self._transform else batch
+            with trainer._outstanding.working_on(batch):
+                yield batch, self._transform(batch) if self._transform else batch
 
     def _prefetching(
         self, trainer: Trainer, transform: Callable[[Batch], Any]
@@ -96,7 +97,8 @@ class Loader:
                     pass
                 item = queue.popleft()[1].result()
                 if prefetched.pop(batch, None) is not None:
-                    yield batch, item
+                    with trainer._outstanding.working_on(batch):
+                        yield batch, item
                 # A loop inside this one, as for a plot, leaves behind what it had prefetched.
                 if strays := prefetched.copy().keys() - {own for own, _ in queue}:
                     trainer._supply.put_back([*strays])

@@ -1,7 +1,8 @@
 """The batches that a loop has taken, and has neither stepped nor skipped."""
 
+from collections.abc import Iterator
 from concurrent.futures import Future
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any, Literal
 
 from headrace.core.errors import HeadraceError
@@ -18,6 +19,7 @@ class Outstanding:
         self.batches: list[Batch] = []  # oldest first
         # Those of them that a Loader has not handed to the loop yet, with their transforms.
         self.prefetched: dict[Batch, Future[Any]] = {}
+        self._ended = 0  # counts those that were stepped or put down
         self._passed_over: list[Batch] = []  # those that are older than the last one that was stepped
 
     def handed_out(self) -> list[Batch]:
@@ -25,6 +27,16 @@ class Outstanding:
 
     def is_mid_gradient(self) -> bool:
         return bool(self.handed_out()) and self._replica.is_mid_gradient()
+
+    @contextmanager
+    def working_on(self, batch: Batch) -> Iterator[None]:
+        """From handing a batch out until the loop comes back, or is left. What changes meanwhile is its."""
+        ended = self._ended
+        try:
+            yield
+        finally:
+            if self._ended == ended and batch in self.batches:
+                self._replica.note_pass()
 
     def sparing_graphs(self) -> AbstractContextManager[None]:
         """The loop may yet call `backward` on weights that move in here, for a gradient that then misses."""
@@ -52,6 +64,7 @@ class Outstanding:
         driver, scaling = self._driver, self._scaling
         self._passed_over = self.batches[: self.batches.index(batch)]
         self.batches.remove(batch)
+        self._ended += 1
         if scaling and not could_count:
             scaling.forget()
         if scaling and could_count and not scaling.unscale(loss, driver.number_of(batch)):
@@ -62,6 +75,7 @@ class Outstanding:
 
     def put_down(self, batch: Batch, why: Literal["skipped", "unused"]) -> None:
         self.batches.remove(batch)
+        self._ended += 1
         self._driver.abandon(batch, why, batch._shortened_to)
         if self._scaling:
             self._scaling.forget()

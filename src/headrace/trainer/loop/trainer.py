@@ -24,6 +24,7 @@ from headrace.core.run import Run, check_settled, node_name
 from headrace.protocol.replica import Outcome
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.gradients.scaling import Scaling
+from headrace.trainer.gradients.stray_scalers import StrayScalers
 from headrace.trainer.loop import ending, signals
 from headrace.trainer.loop.access import OTHER_PROCESS
 from headrace.trainer.loop.accumulation import Accumulator
@@ -142,6 +143,7 @@ class Trainer:
             StepHooks(before_step, after_step),
         )
         scaling = None if scaler is None else Scaling(scaler, optimizer, team.any)
+        self._stray_scalers = StrayScalers(replica.trained_parameters)
         placement = replica.device.placement if fetch_to_device else Placement
         name = str(name or os.environ.get("HEADRACE_NAME") or f"{node}/{os.getpid()}")[:LONGEST_NAME]
         tell_launcher_of_name(name)
@@ -286,6 +288,7 @@ class Trainer:
         recorder.enter("step")
         if could_count := self._driver.could_count(batch):
             replica.require_gradient()
+            self._stray_scalers.refuse()
             replica.state.extras.refuse_change()
             batch._require_mask()
             self._team.complete_gradient(batch)
@@ -310,7 +313,7 @@ class Trainer:
         batch = self._outstanding.resolve(batch, "skip(batch)")
         with self._leaving.loop_call("skip"):
             if not (self._access.is_closed or self._replica.is_mid_gradient()):
-                self._replica.refuse_unshared_change()
+                self._replica.state.extras.refuse_change()
             self._outstanding.put_down(batch, "skipped")
             self._supply.resume()
 
@@ -332,7 +335,7 @@ class Trainer:
     def _batches(self, limits: WantBatch) -> Iterator[Batch]:
         self._supply.enter_loop()
         while (batch := self._supply.take(limits)) is not None:
-            with self._team.computing():
+            with self._team.computing(), self._outstanding.working_on(batch):
                 yield batch
 
     def _await_outcome(self) -> Outcome:
@@ -358,9 +361,15 @@ class Trainer:
         self._link.poll()
 
     def _call_on_version(self, on_version: Callable[[int, str], None], version: int, how: str) -> None:
-        is_mid_gradient = self._outstanding.is_mid_gradient()
-        with self._access.giving_way():
-            on_version(version, how)
+        is_mid_gradient, is_called = self._outstanding.is_mid_gradient(), False
+        try:
+            with self._access.giving_way():
+                is_called = True
+                on_version(version, how)
+        finally:
+            if not is_called:  # a signal's handler raised first, and this version is not announced again
+                with self._access.giving_way():
+                    on_version(version, how)
         if not (is_mid_gradient or self._access.is_closed):  # another update may follow at once
             self._replica.refuse_unshared_change()
 

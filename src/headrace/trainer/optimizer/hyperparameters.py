@@ -113,26 +113,27 @@ class Hyperparameters:
         raise HeadraceError(OTHER_SCHEDULE)
 
     def load(self, state: dict[str, Any], optimizer: Optimizer, scheduling: Scheduling) -> None:
-        """Loads the optimizer and, unless its schedule is to begin afresh, the scheduler."""
+        """Once the optimizer is loaded. It loads the scheduler, unless its schedule is to begin afresh."""
         self._restarts, self._record = self.must_restart(state, scheduling), dict(state["hyperparameters"])
         saved = state["scheduler"] and snapshot.loads(snapshot.dumps(state["scheduler"]), state["scheduler"])
         self._ended_schedule = saved if self._restarts else None
-        optimizing.load_optimizer(optimizer, state["optimizer"])
         if scheduling.scheduler is not None and not self._restarts:
             scheduling.load(saved)
         self.note(optimizer, scheduling)
 
-    def adopt(self, optimizer: Optimizer, scheduling: Scheduling) -> None:
-        """Put this script's settings in force. The moments are kept.
+    def adopt(self, optimizer: Optimizer, scheduling: Scheduling) -> set[tuple[int, str]]:
+        """Put this script's settings in force, and say which were set, by group. The moments are kept.
 
         Only what the scripts differ in is set, and what another schedule may have moved, since optimizers
         other than PyTorch's can keep running values in their groups.
         """
+        adopted: set[tuple[int, str]] = set()
         if self.are_in_force:
-            return
+            return adopted
         is_stock, is_scheduled = optimizing.is_pytorchs_own(optimizer), scheduling.scheduler is not None
         digests = zip(self._record["in_force"]["groups"], self.own["groups"], strict=True)
-        for group, values, (was, now) in zip(optimizer.param_groups, self._groups, digests, strict=True):
+        for number, (was, now) in enumerate(digests):
+            group, values = optimizer.param_groups[number], self._groups[number]
             for key in was.keys() - now.keys():
                 group.pop(key, None)
             keys = {key for key in values if was.get(key) != now[key]}
@@ -141,11 +142,31 @@ class Hyperparameters:
             elif is_scheduled:
                 keys.discard("lr")
             group.update({key: copy.deepcopy(value) for key, value in values.items() if key in keys})
+            adopted.update((number, key) for key in keys)
         if self._restarts and is_scheduled:
             scheduling.load(self._built(scheduling))
         self._record = {"in_force": self.own, "scheduler_steps": self._record["scheduler_steps"]}
         self._restarts, self._ended_schedule = False, None
         optimizing.add_missing_moments(optimizer)
+        return adopted
+
+    def from_unnumbered(self, saved: dict[str, Any], scheduling: Scheduling, version: int) -> dict[str, Any]:
+        """The optimizer's parts of a state from before formats had numbers, with a note of its settings.
+
+        Only its first rates and its scheduler can be told from it. So all the script's others are adopted.
+        """
+        groups = [
+            {key: snapshot.digest(value) for key, value in group.items() if key.endswith("_lr")}
+            for group in saved["optimizer"]["param_groups"]
+        ]
+        for noted, own in zip(groups, self.own["groups"], strict=True):
+            if scheduling.scheduler is not None and "lr" in own:  # the saved one has been scheduled
+                noted["lr"] = own["lr"]
+        is_same = migration.has_same_arguments(saved["scheduler"], self._built(scheduling), scheduling)
+        schedule = self.own["schedule"] if is_same else snapshot.digest(saved["scheduler"])
+        in_force = self.own | {"groups": groups, "schedule": schedule, "restart": 0}
+        record = {"in_force": in_force, "scheduler_steps": version}
+        return {"optimizer": saved["optimizer"], "scheduler": saved["scheduler"], "hyperparameters": record}
 
     def _built(self, scheduling: Scheduling) -> Any:
         return snapshot.loads(self._schedule, like=scheduling.state())

@@ -16,6 +16,8 @@ from headrace.trainer.optimizer.schedulers import Scheduling, annealed_in_place,
 FORMER_NAMES = {"Schedules": "_Schedules"}
 OUR_ARGUMENTS = {"total", "by_steps", "intervals"}  # as ProgressLR and Lightning's Schedules save them
 NO_CONSTANTS = {"last_epoch", "schedulers"}
+# What PyTorch's schedulers save in place of some of their arguments.
+DERIVED_CONSTANTS = {"schedule_phases", "anneal_func_type", "total_size", "step_ratio", "max_lrs", "min_lrs"}
 
 
 def has_same_scheduler(state: dict[str, Any], built: Any, scheduling: Scheduling) -> bool:
@@ -24,11 +26,8 @@ def has_same_scheduler(state: dict[str, Any], built: Any, scheduling: Scheduling
     names, forms = (name, FORMER_NAMES.get(name, name)), as_each_release_saves(built)
     if noted in (snapshot.digest([each, form]) for each in names for form in forms):
         return True
-    parts = parts_of(scheduling.scheduler)
-    arguments = OUR_ARGUMENTS.union(*(inspect.signature(type(part)).parameters for part in parts))
-    return scheduling.has_function and any(
-        _agree(state["scheduler"], form, arguments - NO_CONSTANTS) for form in forms
-    )
+    arguments = _arguments(scheduling)
+    return scheduling.has_function and any(_agree(state["scheduler"], form, arguments) for form in forms)
 
 
 def as_each_release_saves(state: Any) -> list[Any]:
@@ -47,23 +46,27 @@ def _with_flags(state: Any, kept: str) -> Any:
     return rest | {kept: False} if kept in flags else rest
 
 
-def from_unnumbered(saved: dict[str, Any], own: dict[str, Any]) -> dict[str, Any]:
-    """The optimizer's parts of a state from before formats had numbers, which has no note of its settings.
+def has_same_arguments(saved: Any, built: Any, scheduling: Scheduling) -> bool:
+    """For a scheduler's state from before formats had numbers, which has no note of how it was built."""
+    if saved is None or built is None:
+        return saved is built
+    names = _arguments(scheduling) | DERIVED_CONSTANTS
+    forms = as_each_release_saves(built)
+    return any(saved.keys() == form.keys() and _agree(saved, form, names) for form in forms)
 
-    So all of the script's are adopted. With a scheduler, its first rates show whether they are the same.
-    """
-    record, groups = own["hyperparameters"], [state["optimizer"]["param_groups"] for state in (saved, own)]
-    rates = [[(each["params"], each.get("initial_lr")) for each in side] for side in groups]
-    if rates[0] != rates[1] or set(saved["scheduler"] or ()) != set(own["scheduler"] or ()):
+
+def require_same_groups(saved: dict[str, Any], own: dict[str, Any]) -> None:
+    theirs, ours = ([each["params"] for each in side["optimizer"]["param_groups"]] for side in (saved, own))
+    if theirs != ours:
         raise HeadraceError(
-            "This run is of an early release, and this script has another optimizer, scheduler or first "
-            "rate: resume it once with the script that trained it."
+            "This run is of an early release, and this script has another optimizer: resume it once with the "
+            "script that trained it."
         )
-    noted = [{k: v for k, v in each.items() if k.endswith("lr")} for each in record["in_force"]["groups"]]
-    in_force = record["in_force"] | {"groups": [each if own["scheduler"] else {} for each in noted]}
-    return {part: saved[part] for part in ("optimizer", "scheduler")} | {
-        "hyperparameters": record | {"in_force": in_force}
-    }
+
+
+def _arguments(scheduling: Scheduling) -> set[str]:
+    signatures = (inspect.signature(type(part)) for part in parts_of(scheduling.scheduler))
+    return OUR_ARGUMENTS.union(*(each.parameters for each in signatures)) - NO_CONSTANTS
 
 
 def refuse_annealed(state: dict[str, Any], built: Any, scheduling: Scheduling) -> None:

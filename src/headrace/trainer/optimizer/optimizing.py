@@ -250,17 +250,6 @@ def as_written() -> Iterator[None]:
 
 
 @contextmanager
-def random_numbers_from(seed: int) -> Iterator[None]:
-    """Seed PyTorch's CPU generator for the block. The loop's own sequence is put back afterwards."""
-    state = torch.default_generator.get_state()
-    torch.default_generator.manual_seed(seed)
-    try:
-        yield
-    finally:
-        torch.default_generator.set_state(state)
-
-
-@contextmanager
 def keeping_groups(optimizer: Optimizer) -> Iterator[None]:
     """Loading makes new groups. A wrapper may have listed the old ones, and the user may hold one too."""
     held = [(each, list(each.param_groups)) for each in optimizers_in(optimizer)]

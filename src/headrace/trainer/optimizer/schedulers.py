@@ -17,6 +17,7 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 from headrace.core.errors import HeadraceError
 from headrace.storage import snapshot
 from headrace.trainer.optimizer import optimizing
+from headrace.trainer.optimizer.draws import drawing_from
 from headrace.trainer.optimizer.progress import ProgressLR
 from headrace.trainer.team.tensors import local
 
@@ -40,9 +41,11 @@ def annealed_in_place(name: str) -> HeadraceError:
 
 
 class Scheduling:
-    def __init__(self, scheduler: Any, loaded_apart: Callable[[], Iterable[object]]) -> None:
+    def __init__(
+        self, scheduler: Any, loaded_apart: Callable[[], Iterable[object]], generator: torch.Generator
+    ) -> None:
         """`scheduler` may be None."""
-        self.scheduler, self._loaded_apart = scheduler, loaded_apart
+        self.scheduler, self._loaded_apart, self._generator = scheduler, loaded_apart, generator
         parts = parts_of(scheduler)
         functions = [each for part in parts for each in getattr(part, "lr_lambdas", ())]
         self._users = [
@@ -68,10 +71,9 @@ class Scheduling:
 
     def step(self, loss: float) -> None:
         watched = [(name, value, snapshot.digest(value)) for name, value in self._watched()]
-        if isinstance(self.scheduler, ReduceLROnPlateau):
-            self.scheduler.step(loss)
-        elif self.scheduler is not None:
-            self.scheduler.step()
+        if self.scheduler is not None:
+            with drawing_from(self._generator):
+                self.scheduler.step(*[loss] * isinstance(self.scheduler, ReduceLROnPlateau))
         for name, value, digest in watched:
             if snapshot.digest(value) != digest:
                 raise annealed_in_place(name)

@@ -11,8 +11,10 @@ from torch.optim import Optimizer
 
 from headrace.trainer.gradients.gradients import Gradients, MeanReader
 from headrace.trainer.optimizer import optimizing, sweep
+from headrace.trainer.optimizer.draws import drawing_from
 from headrace.trainer.optimizer.hyperparameters import Hyperparameters
 from headrace.trainer.optimizer.schedulers import Scheduling
+from headrace.trainer.optimizer.shared_settings import SharedSettings
 from headrace.trainer.state.step_hooks import NO_HOOKS, StepHooks
 
 # It is called before anything is written. It may step some of the planned parameters, and returns those.
@@ -36,7 +38,9 @@ class Stepping:
         self.parameters, self.gradients, self._clip_norm = parameters, gradients, clip_norm
         self.hides_mean = type(gradients) is Gradients  # it never becomes a `.grad` that the script can reach
         self.may_sweep = self.hides_mean and gradients.torch_dtype is torch.float32
-        self.scheduling = Scheduling(scheduler, self._loaded_apart)
+        self.generator = torch.Generator()  # for whatever the script's code draws in a step
+        self._shared = SharedSettings(optimizer)
+        self.scheduling = Scheduling(scheduler, self._loaded_apart, self.generator)
         self.hyperparameters = Hyperparameters(
             optimizer, self.scheduling, restart_schedule, clip_norm=clip_norm, ema_decay=ema_decay
         )
@@ -67,7 +71,10 @@ class Stepping:
                     optimizing.step_stand_ins(optimizer, gradients.stand_ins(vector, self._clip_norm))
                 else:  # any thread could write to a parameter's own `.grad`
                     gradients.install(vector, self._clip_norm, read_only)
-                    hooks.step(optimizer)
+                    has_hooks = hooks or optimizing.has_step_hooks(optimizer)
+                    may_draw = has_hooks or not optimizing.is_pytorchs_own(optimizer)
+                    with drawing_from(self.generator) if may_draw else nullcontext():
+                        hooks.step(optimizer)
             return []
         finally:
             self.clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
@@ -108,7 +115,7 @@ class Stepping:
 
     def adopt(self) -> None:
         """See `Hyperparameters.adopt`."""
-        self.hyperparameters.adopt(self.optimizer, self.scheduling)
+        self._shared.rejoin_settings(self.hyperparameters.adopt(self.optimizer, self.scheduling))
 
     def state(self) -> dict[str, Any]:
         optimizer = dict(self.optimizer.state_dict())
@@ -116,9 +123,15 @@ class Stepping:
             optimizer["state"] = {k: v for k, v in state.items() if not isinstance(v, dict) or v}
         return {"optimizer": optimizer, **self.hyperparameters.state(self.scheduling)}
 
+    def saved(self) -> dict[str, Any]:
+        """The state, with a note for `load` that is in no digest."""
+        return self.state() | {"shared_settings": self._shared.in_place()}
+
     def check(self, state: dict[str, Any]) -> None:
         """Raises if `load` would refuse this state."""
         self.hyperparameters.must_restart(state, self.scheduling)
 
     def load(self, state: dict[str, Any]) -> None:
+        optimizing.load_optimizer(self.optimizer, state["optimizer"])
+        self._shared.rejoin(state.get("shared_settings"))
         self.hyperparameters.load(state, self.optimizer, self.scheduling)

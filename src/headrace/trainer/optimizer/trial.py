@@ -102,12 +102,10 @@ class Trial:
 
     @contextmanager
     def _leaving_no_trace(self) -> Iterator[None]:
-        """For trial steps: in hooks, caches, random numbers or warnings. The caller puts the state back."""
-        gpus = sorted({p.device.index for p in self._parameters if p.is_cuda})
+        """For trial steps: in hooks, caches or warnings. The caller puts the state back."""
         with (
             optimizing.hooks_suspended(self._optimizer),
             unsaved_buffers.put_back(self._stepping.model, and_attributes=True),
-            torch.random.fork_rng(gpus),
             warnings.catch_warnings(),
         ):
             warnings.simplefilter("ignore")

@@ -172,7 +172,7 @@ class AgreedCopy:
         self._in_place = [*(each for each in tensors if each.layout is torch.strided), *moments]
         self._sparse = [(each, each.detach().clone()) for each in tensors if each.layout is not torch.strided]
         with self._moments_aside():
-            self._rest, others = snapshot.flatten(self._stepping.state(), canonical=False)
+            self._rest, others = snapshot.flatten(self._stepping.saved(), canonical=False)
         self.tensors.keep([*self._in_place, *others], knows_peak, moments if owes_moments else ())
 
     def put_back(self) -> None:

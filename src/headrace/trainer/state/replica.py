@@ -173,6 +173,11 @@ class TorchReplica:
         """Whether a forward or backward pass may have run since the gradients were last cleared."""
         return self._has_gradient() or _autograd_position() != self._cleared_at
 
+    def note_pass(self) -> None:
+        """The loop has worked on a batch. Autograd knows nothing of a pass that only moved a statistic."""
+        if any(statistic.has_changed() for statistic in self.state.buffers.statistics):
+            self._cleared_at = (0, 0)
+
     def _has_gradient(self) -> bool:
         return any(parameter.grad is not None for parameter in self._gradients.parameters)
 
@@ -259,7 +264,8 @@ class TorchReplica:
         self.discard()
         # The trial sees neither hooks nor later steps, so what they draw must be alike on every replica.
         seed = checksum(vector[:: len(vector) // SEED_ELEMENTS + 1].tobytes(), float(loss).hex().encode())
-        with optimizing.random_numbers_from(seed), applying(decision):
+        self._stepping.generator.manual_seed(seed)
+        with applying(decision):
             hashed = self._stepping.step_optimizer(vector, self._hooks, step_first)
             if hashed and self._moments and not state.extras.settled:
                 self._moments.note_step(hashed)
@@ -286,10 +292,6 @@ class TorchReplica:
         if kept:
             kept.complete()
         return passes
-
-    @property
-    def has_step_hooks(self) -> bool:
-        return bool(self._hooks) or optimizing.has_step_hooks(self._optimizer)
 
     def keep_copy(self) -> None:
         self._copy = self._copy or self.state.new_copy()

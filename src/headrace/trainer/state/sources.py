@@ -36,7 +36,10 @@ def load_checkpoint(replica: TorchReplica, data: Bytes, version: int) -> None:
         _refuse_stale_copies(own, parts, f"Checkpoint {version}, being of another optimizer,")
         log.warning("Checkpoint %d is of another optimizer or average: only its weights are taken.", version)
     else:
-        parts |= migration.from_unnumbered(saved, own)
+        migration.require_same_groups(saved, own)
+        stepping = replica.state.stepping
+        parts |= stepping.hyperparameters.from_unnumbered(saved, stepping.scheduling, version)
+        del own["shared_settings"]
     replica.load_tree(own | parts)
 
 

@@ -26,7 +26,7 @@ from headrace.trainer.state.model_checks import ModelForm
 from headrace.trainer.state.structure import Structure
 
 MOST_READS = 16
-OPTIONAL_PARTS = {"layouts", "modules", "unlisted"}
+OPTIONAL_PARTS = {"layouts", "modules", "unlisted", "shared_settings"}
 
 
 class WholeState:
@@ -39,7 +39,7 @@ class WholeState:
         ema_decay: float | None,
     ) -> None:
         optimizer, gradients = stepping.optimizer, stepping.gradients
-        self._model, self._stepping, self._parameters = model, stepping, stepping.parameters
+        self._model, self.stepping, self._parameters = model, stepping, stepping.parameters
         self._optimizer, self._scheduler = optimizer, stepping.scheduler
         self._clip_norm, self._ema_decay = clip_norm, ema_decay
         optimized, inside = optimizing.parameters_of(optimizer), set(model.parameters())
@@ -63,10 +63,10 @@ class WholeState:
     def digested(self) -> list[Any]:
         model = [*self._parameters, *self.buffers.digested(), *self.extras.settled]
         average = self.average and self.average.state(self.structure)
-        return [self.structure.saved_digest, model, self._stepping.state(), average]
+        return [self.structure.saved_digest, model, self.stepping.state(), average]
 
     def new_copy(self) -> AgreedCopy:
-        return AgreedCopy(self._stepping, self.buffers, self.extras, self.average)
+        return AgreedCopy(self.stepping, self.buffers, self.extras, self.average)
 
     def settle(self) -> None:
         """The buffers and the extra state become the version's, as they are now."""
@@ -95,7 +95,7 @@ class WholeState:
             "modules": self._modules,
             "outside": self._outside,
             "average": self.average and self.average.state(self.structure),
-            **self._stepping.state(),
+            **self.stepping.saved(),
             **self._saved_layouts,
             **({"unlisted": unlisted} if unlisted else {}),
         }
@@ -118,7 +118,7 @@ class WholeState:
         if self.structure.follow(state):  # `like` is looked up by the saved names
             return self.load(data, read, before_change)
         del own  # or the old moments would outlive the loading of the new
-        self._stepping.check(state)
+        self.stepping.check(state)
         before_change()
         self.revert()
         self.contents.write({}, state.get("unlisted", {}))  # the model's load may work something out of them
@@ -126,7 +126,7 @@ class WholeState:
         self.contents.write(state["model"], state.get("unlisted", {}))
         for parameter, value in zip(self._outside, state["outside"], strict=True):
             parameter.detach().copy_(value)
-        self._stepping.load(state)
+        self.stepping.load(state)
         if self.average:
             self.average.load(state["average"])
         self.settle()

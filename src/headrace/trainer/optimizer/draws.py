@@ -1,0 +1,72 @@
+"""Gives the script's code in an update a random generator of its own, on that thread alone.
+
+What a step hook draws must be alike on every replica (P3). But PyTorch's CPU generator belongs to the whole
+process, and any other thread may be drawing from it. Seeding it for the update, and winding it back, would
+give that thread the same numbers twice. So it is never touched: the update's draws are sent elsewhere.
+"""
+
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+from torch._subclasses import FakeTensor
+from torch.utils._python_dispatch import TorchDispatchMode
+
+_CPU = torch._C.DispatchKeySet(torch._C.DispatchKey.CPU)
+_DEFAULT: Any = torch.default_generator
+_by_thread: dict[int, torch.Generator] = {}
+_lock = threading.RLock()
+
+
+@contextmanager
+def drawing_from(generator: torch.Generator) -> Iterator[None]:
+    """In place of PyTorch's CPU generator, also for `manual_seed`, `fork_rng` and the like."""
+    try:
+        with _lock:
+            _by_thread[threading.get_ident()] = generator
+            vars(torch.random)["default_generator"] = _ThreadsGenerator()
+        with _Redirection(generator):
+            yield
+    finally:
+        with _lock:
+            _by_thread.pop(threading.get_ident(), None)
+            if not _by_thread:
+                vars(torch.random)["default_generator"] = _DEFAULT
+
+
+class _ThreadsGenerator:
+    def __getattr__(self, name: str) -> Any:
+        return getattr(_by_thread.get(threading.get_ident(), _DEFAULT), name)
+
+
+class _Redirection(TorchDispatchMode):
+    """PyTorch keeps such a mode for each thread apart."""
+
+    def __init__(self, generator: torch.Generator) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self._generator = generator
+
+    def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs = kwargs or {}
+        if torch.Tag.nondeterministic_seeded not in operator.tags or not _is_on_cpu(args, kwargs):
+            return operator(*args, **kwargs)
+        if types:  # such as a DTensor, which then makes the same call on its own part
+            return NotImplemented
+        names = [argument.name for argument in operator._schema.arguments]
+        if "generator" not in names:  # such as `randn_like`, whose kernel calls one that takes a generator
+            with self:
+                return operator.redispatch(_CPU, *args, **kwargs)
+        named = dict(zip(names, args, strict=False)) | kwargs
+        if (given := named.get("generator")) is None or given._cdata == _DEFAULT._cdata:
+            named["generator"] = self._generator
+        args = [named.pop(name) for name in names[: len(args)]]
+        return operator(*args, **named)
+
+
+def _is_on_cpu(args: Any, kwargs: Any) -> bool:
+    if any(isinstance(each, FakeTensor) for each in args):  # with which a DTensor works shapes out
+        return False
+    devices = [kwargs.get("device"), *(each.device for each in args if isinstance(each, torch.Tensor))]
+    return next((device.type for device in devices if device), "cpu") == "cpu"

@@ -1,0 +1,89 @@
+"""An update, a trial and an evaluation leave the global generators to whoever else draws from them."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import torch
+from torch import nn, optim
+from torch.nn import functional
+
+from headrace.trainer.loop.evaluation import score
+from headrace.trainer.optimizer.draws import drawing_from
+from headrace.trainer.state.replica import TorchReplica
+from headrace.trainer.state.step_hooks import StepHooks
+from tests.trainer.test_whole_state import update
+
+X = torch.linspace(0.1, 0.9, 120).view(40, 3)
+
+
+def seeded_twice():
+    with torch.random.fork_rng():
+        return torch.stack([torch.manual_seed(3) and torch.randn(3) for _ in range(2)])
+
+
+DRAWS = {
+    "randn": lambda: torch.randn(30),
+    "randn into": lambda: torch.randn(3, out=torch.empty(3)),
+    "randn_like": lambda: torch.randn_like(X),
+    "randint_like": lambda: torch.randint_like(X, 7),
+    "randperm": lambda: torch.randperm(9),
+    "dropout": lambda: functional.dropout(X),
+    "native dropout": lambda: torch.native_dropout(X, 0.5, True)[0],
+    "poisson": lambda: torch.poisson(X),
+    "multinomial": lambda: torch.multinomial(X, 1),
+    "normal": lambda: torch.normal(X, 1.0),
+    "beta": lambda: torch.distributions.Beta(X, X).sample(),
+    "an initializer": lambda: nn.init.orthogonal_(X.clone()),
+    "its own seed": seeded_twice,
+    "its own generator": lambda: torch.rand(3, generator=torch.Generator().manual_seed(1)),
+    "the default by name": lambda: torch.rand(3, generator=torch.default_generator),
+}
+
+
+@pytest.mark.parametrize("draw", DRAWS.values(), ids=DRAWS)
+def test_an_update_draws_what_pytorch_would_from_that_seed(draw):
+    torch.manual_seed(5)
+    expected, state = draw(), torch.manual_seed(6).get_state()
+    with drawing_from(torch.Generator().manual_seed(5)):
+        drawn = draw()
+    assert torch.equal(drawn, expected) and torch.equal(torch.get_rng_state(), state)
+    assert torch.random.default_generator is torch.default_generator
+
+
+def seed_all(seed):
+    for each in (random.seed, np.random.seed, torch.manual_seed):
+        each(seed)
+
+
+def from_each():
+    return random.random(), np.random.random(), torch.rand(()).item()
+
+
+@pytest.mark.parametrize("place", ["hook", "scheduler", "evaluate"])
+def test_another_thread_gets_the_sequence_of_its_seed(place):
+    model, drawn = nn.Linear(2, 2), []
+    optimizer = optim.SGD(model.parameters())
+    with ThreadPoolExecutor(1) as other:
+
+        def meanwhile(where):
+            return lambda _: (where == place and drawn.append(other.submit(from_each).result())) or 1.0
+
+        seed_all(1)
+        scheduler = optim.lr_scheduler.LambdaLR(optimizer, meanwhile("scheduler"))
+        replica = TorchReplica(model, optimizer, scheduler, hooks=StepHooks(meanwhile("hook")))
+        for _ in range(3):
+            update(replica, 1)
+            score(model, meanwhile("evaluate"), [0])
+    seed_all(1)
+    assert len(drawn) >= 3 and drawn == [from_each() for _ in drawn]
+
+
+def test_an_evaluations_own_seed_is_undone_though_another_thread_ran():
+    with ThreadPoolExecutor(1) as other:
+        seed_all(1)
+        score(nn.Identity(), lambda _: seed_all(0) or other.submit(float).result(), [0])
+    after = from_each()
+    seed_all(1)
+    assert after == from_each()
