@@ -6,8 +6,9 @@
 
 **Cause.** A forward pass was known only by what autograd had recorded. A `RunningNorm` records nothing, and nor does batch norm under `no_grad`.
 
-**Fix.** `skip` takes a changed statistic as its batch's, as `step` does. When the loop is left, or fetches ahead, with no step since it got a batch, what has changed by then is that batch's too.
+**Fix.** Inside a loop, `skip` takes a changed statistic as its batch's, as `step` does. When the loop is left, or fetches ahead, with no step since it got a batch, what has changed by then is that batch's too.
 Taking any change for an outstanding batch's would have silently undone one that the script makes after a `break`. That still raises.
+The first fix let every `skip` through, and a test of statistics that are fitted to a first look at the data failed.
 
 **Cost.** None.
 

@@ -19,6 +19,7 @@ class Outstanding:
         self.batches: list[Batch] = []  # oldest first
         # Those of them that a Loader has not handed to the loop yet, with their transforms.
         self.prefetched: dict[Batch, Future[Any]] = {}
+        self.loops_at_work = 0  # those that have been given a batch, and were not left
         self._ended = 0  # counts those that were stepped or put down
         self._passed_over: list[Batch] = []  # those that are older than the last one that was stepped
 
@@ -33,8 +34,10 @@ class Outstanding:
         """From handing a batch out until the loop comes back, or is left. What changes meanwhile is its."""
         ended = self._ended
         try:
+            self.loops_at_work += 1
             yield
         finally:
+            self.loops_at_work -= 1
             if self._ended == ended and batch in self.batches:
                 self._replica.note_pass()
 

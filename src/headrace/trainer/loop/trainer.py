@@ -204,7 +204,7 @@ class Trainer:
     def metrics(self) -> dict[str, float]:
         """The `loss` and your metrics, averaged over this version. Empty if it came as a snapshot."""
         decision = self._decision
-        return {"loss": decision.loss, **dict(decision.metrics)} if decision.samples else {}
+        return dict([("loss", 0.0), *decision.metrics], loss=decision.loss) if decision.samples else {}
 
     @property
     def _decision(self) -> Decision:
@@ -312,8 +312,10 @@ class Trainer:
         self._access.check_process()
         batch = self._outstanding.resolve(batch, "skip(batch)")
         with self._leaving.loop_call("skip"):
+            if self._outstanding.loops_at_work:
+                self._replica.note_pass()
             if not (self._access.is_closed or self._replica.is_mid_gradient()):
-                self._replica.state.extras.refuse_change()
+                self._replica.refuse_unshared_change()
             self._outstanding.put_down(batch, "skipped")
             self._supply.resume()
 
