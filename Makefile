@@ -7,7 +7,7 @@ ETCD := $(BIN)/python -m headrace.keeper.etcd.binary > /dev/null
 WORKERS ?= $(shell n=$$(( $$(nproc) / 3 )); echo $$(( n < 1 ? 1 : n > 10 ? 10 : n )))
 
 # These start no run and wait for no clock, so each core can take one. They are dealt singly, the longest first.
-PURE := $(addprefix tests/,simulator model protocol trainer stager ledger core storage keeper)
+PURE := $(addprefix tests/,simulator model protocol trainer stager ledger core storage keeper histories)
 QUICK := $(filter-out tests/simulator tests/model,$(PURE)) $(addprefix tests/,packaging transport windows)
 ON_EVERY_CORE := OMP_NUM_THREADS=2 $(BIN)/pytest -n $(shell nproc) --maxschedchunk 1
 
