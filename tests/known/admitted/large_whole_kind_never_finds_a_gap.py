@@ -28,7 +28,7 @@ def judge(_):
             kept[kind] += receipt.kept / receipt.offered / STEPS
         if LATE:
             for block in sent:
-                block.put.answered(block, 5, 1, taken=True)
+                block.put.answered(block, 5, taken=True)
             while drain.source.read():
                 pass
             sent = []

@@ -2,7 +2,7 @@
 
 Promised: the simulation waits at most 500 ms a step.
 
-What happens: the program puts the 12 components of 8 million particles. Each is copied twice as its field is made,
+What happens: the program puts the 12 components of 8 million particles. Each is copied before the put begins,
 and no deadline bounds that. The control has the same values in a plain array.
 
 Cause: the cure of bug 410. gfortran 12 passes `particles%x` rightly only as a temporary, which its own code fills.
@@ -16,7 +16,7 @@ from _fortran import compiled
 from headrace.launch.rundir import create_run
 
 ARRAY = "plain({}, :)" if "control" in sys.argv else "particles%c({})"
-FIELDS = ", &\n".join(f'headrace_field("c{at}", {ARRAY.format(at)})' for at in range(1, 13))
+FIELDS = ", &\n".join(f'"c{at}", {ARRAY.format(at)}' for at in range(1, 13))
 PROGRAM = f"""
 program slow
     use headrace
@@ -31,7 +31,7 @@ program slow
     allocate ({"plain(12, 8000000), source=1d0" if "control" in sys.argv else "particles(8000000)"})
     call out%open()
     call cpu_time(began)
-    call out%put(0, [{FIELDS}])
+    call out%put(0, {FIELDS})
     call cpu_time(ended)
     print *, nint(1000*(ended - began))
     call out%close()

@@ -2,7 +2,7 @@
 
 Promised: a real array with the `target` attribute can be put, also a strided one, and arrives exact.
 
-What happens: a program with `headrace_field("im", psi%im)` does not compile, and the message names no fix. The control
+What happens: a program with `put(0, "im", psi%im)` does not compile, and the message names no fix. The control
 writes `aimag(psi)`.
 
 Cause: the cure of bug 410. gfortran 12 passes `particles%x` rightly only to a `target` argument of assumed rank, and
@@ -21,7 +21,7 @@ program parts
     type(headrace_producer) :: out
     complex, target :: psi(8) = (1.0, 7.0)
     call out%open()
-    call out%put(0, [headrace_field("im", {"aimag(psi)" if "control" in sys.argv else "psi%im"})])
+    call out%put(0, "im", {"aimag(psi)" if "control" in sys.argv else "psi%im"})
     call out%close()
 end program
 """
