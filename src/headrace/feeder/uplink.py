@@ -30,6 +30,7 @@ from headrace.core.messages import (
     Message,
     Redirect,
 )
+from headrace.core.messages.testimony import Testimony
 from headrace.core.relay import Children, patience_s
 
 FANOUT = 32
@@ -272,7 +273,8 @@ class FeederUplink(Receiver):
 
     def _dial(self, address: str) -> Link:
         link = self._host.dial(address, self)
-        link.send(FeederJoin(self._event_buffer.writer, self.address, self._lost_s))
+        told = Testimony.of(f"The feeder at {self.address}", segment=self._news.segment if self._news else 0)
+        link.send(FeederJoin(self._event_buffer.writer, self.address, self._lost_s, told))
         return link
 
     def _relay(self, reports: list[FeederReport]) -> None:

@@ -18,9 +18,10 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import Member
 from headrace.core.messages import Standing, WantDonor
+from headrace.core.messages.testimony import Testimony
 from headrace.core.messages.trainers import WeightsKind
 from headrace.core.records import Phase
-from headrace.core.run import Run
+from headrace.core.run import Run, node_name
 from headrace.core.weight_tree import SPARE_PLACES
 from headrace.follower.mailbox import Delivery, Postbox
 from headrace.follower.member import PLACES, TreeMember
@@ -95,7 +96,9 @@ class FollowerService:
             if run.link_key != self._run.link_key:
                 return KeepersWord(is_other_run=True)
             self._run = run
-        replies = ask(self._run, WantDonor("weights", failed), REPLY_S)
+        committed, version = self._member.standing.committed, self._delivery.version
+        told = Testimony.of(f"A follower on {node_name()}", committed, version)
+        replies = ask(self._run, WantDonor("weights", failed, told), REPLY_S)
         is_due = self._only_checkpoints or self._unserved_s > CHECKPOINT_AFTER_S
         answer = replies.answer
         donor = answer.donor if answer and answer.pointer.phase is not Phase.CLOSED else None

@@ -322,7 +322,7 @@ class Uplink(Receiver):
             keepers = view.config.run.keepers
             self._keeper = (self._keeper + 1) % len(keepers)
             link = view.host.dial(keepers[self._keeper], self)
-            link.send(StagerJoin(self._member, term, has_trainers, holds))
+            link.send(StagerJoin(self._member, term, has_trainers, holds, view.testimony(self._member.name)))
             self._joins[link] = now
             self._join_gap_s = min(1.3 * self._join_gap_s, LAST_JOIN_GAP_S / len(keepers))
             self._join_at = now + self._join_gap_s * view.host.random.uniform(0.5, 1.5)
@@ -360,7 +360,8 @@ class Uplink(Receiver):
         if before and assignment.term != before.term:
             view.event_buffer.resend(view.clock())
         self._quickest = way
-        self._join_at, self._join_gap_s = view.clock() + SILENCE_S + 4 * assignment.heartbeat_s, 0.05
+        if not view.is_behind_a_trainer(assignment):
+            self._join_at, self._join_gap_s = view.clock() + SILENCE_S + 4 * assignment.heartbeat_s, 0.05
         self._on_assignment(assignment, layout)
         if assignment.pulse_s and not self._is_pulsing:
             self._pulse()

@@ -20,6 +20,7 @@ from headrace.core.memory_budget import (
     fits_followers,
 )
 from headrace.core.messages import Assignment, Hello, Lane
+from headrace.core.messages.testimony import Testimony
 from headrace.core.records import Phase
 from headrace.core.trace import Recorder
 from headrace.protocol.replica.session_events import RunFacts
@@ -64,6 +65,16 @@ class View:
         self.group = -1
         self.routes: Routes | None = None
         self.facts = RunFacts(me, config.run.lost_after_s, self.budget)  # for the machines
+        self.trainers_know = Testimony()  # from before they attached to this stager
+
+    def testimony(self, name: str) -> Testimony:
+        term = self.assignment.term if self.assignment else 0
+        own = Testimony.of(f"Stager {name}", self.facts.committed, self.version, term=term)
+        return own.joined(self.trainers_know)
+
+    def is_behind_a_trainer(self, assignment: Assignment) -> bool:
+        """If so, its leader may have begun from old disks, and must hear the testimony."""
+        return self.trainers_know.version > (assignment.decision.version if assignment.decision else -1)
 
     @property
     def patience_s(self) -> float:

@@ -7,6 +7,7 @@ from msgspec import Meta
 from headrace.core.bounds import Int31, Name, Natural
 from headrace.core.measures import Means
 from headrace.core.messages.base import Cargo, Message
+from headrace.core.messages.testimony import Testimony
 from headrace.core.messages.trainers import BatchRef, WeightsKind
 from headrace.core.records import FileRef
 
@@ -18,6 +19,7 @@ class WantDonor(Message):
 
     of: Literal["weights", "held_out"]
     failed: Natural = 0  # the stager that was named last time, if it did not serve
+    testimony: Testimony = Testimony()
 
 
 class Follow(Message):

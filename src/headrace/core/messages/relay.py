@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from headrace.core.bounds import Amount, Int31, Name, Natural, Process, Reading
 from headrace.core.messages.base import Message
+from headrace.core.messages.testimony import Testimony
 from headrace.core.records import EventBatch, Phase
 
 
@@ -13,6 +14,7 @@ class FeederJoin(Message):
     feeder: int
     address: Name  # where the feeder would take children of its own
     searched_s: Amount = 0.0  # how long it has been looking for a place
+    testimony: Testimony = Testimony()
 
 
 class Redirect(Message):

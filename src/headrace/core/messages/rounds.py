@@ -3,6 +3,7 @@
 from headrace.core.bounds import Natural, Reading, Weight
 from headrace.core.layout import Layout, Member
 from headrace.core.messages.base import Cargo, Message
+from headrace.core.messages.testimony import Testimony
 from headrace.core.metrics import StagerMetrics
 from headrace.core.records import EventBatch
 
@@ -14,6 +15,7 @@ class StagerJoin(Message):
     term: int  # of the last assignment that it had, or 0 if it has never been in a layout
     has_trainers: bool = False
     holds: int = -1  # the latest version that any of its trainers has, busy or not
+    testimony: Testimony = Testimony()
 
 
 class Expelled(Message):

@@ -9,6 +9,7 @@ from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec
 from headrace.core.measures import Means, Measures
 from headrace.core.messages.base import Message
+from headrace.core.messages.testimony import Testimony
 from headrace.core.records import Decision, FileRef, FirstWeights
 from headrace.core.samples import Span
 
@@ -40,6 +41,7 @@ class Attach(Message):
     joins: bool = False  # the user has said that it is to load the run's weights, whatever its own
     hears_means: bool = False  # it wants to hear of the mean as that arrives
     sees_keepers: bool = True  # their directories, so it can read the last checkpoint when they have gone
+    testimony: Testimony = Testimony()
 
 
 class WantBatch(Message):

@@ -39,6 +39,7 @@ from headrace.core.messages import (
     Verdict,
     WantBatch,
 )
+from headrace.core.messages.testimony import Testimony
 from headrace.core.records import Decision
 from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
@@ -313,6 +314,7 @@ class ReplicaMachine:
             weights=event.weights,
             joins=event.joins,
             hears_means=self._hears_means,
+            testimony=Testimony.of(f"Trainer {self._name}", self.committed, self._held.furthest),
         )
         return [attach, *self.departure.request(), *self._batches.ask_new_stager()]
 
