@@ -9,8 +9,9 @@ import ctypes
 import glob
 import os
 import resource
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from operator import attrgetter
 from pathlib import Path
 from typing import Any
@@ -139,13 +140,24 @@ class Engine:
         return dict(zip(table[by].to_pylist(), table["weight"].to_pylist(), strict=True))
 
     def _query(self, columns: str, paths: Sequence[Path], rest: str) -> Any:
-        files = ", ".join("'" + glob.escape(str(path)).replace("'", "''") + "'" for path in paths)
-        query = f"SELECT {columns} FROM read_parquet([{files}], hive_partitioning = false) {rest}"
         try:
-            with self._database.cursor() as cursor:
+            with _quoted(paths) as files, self._database.cursor() as cursor:
+                query = f"SELECT {columns} FROM read_parquet([{files}], hive_partitioning = false) {rest}"
                 return cursor.sql(query).to_arrow_table()
         except duckdb.Error as error:
             raise OSError(str(error).partition("\n")[0]) from None
+
+
+@contextmanager
+def _quoted(paths: Sequence[Path]) -> Iterator[str]:
+    """By their folders' descriptors. DuckDB takes a path for a pattern, in which no backslash can stand."""
+    with ExitStack() as exits:
+        folders: dict[Path, int] = {}
+        for folder in {path.parent for path in paths}:
+            folders[folder] = os.open(folder, os.O_PATH)
+            exits.callback(os.close, folders[folder])
+        names = (f"/proc/self/fd/{folders[path.parent]}/{glob.escape(path.name)}" for path in paths)
+        yield ", ".join("'" + name.replace("'", "''") + "'" for name in names)
 
 
 def _between(column: str, ends: tuple[int, int]) -> str:
