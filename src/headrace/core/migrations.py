@@ -209,6 +209,7 @@ def read_settings(path: Path) -> dict[str, Any]:
     fields = msgspec.json.decode(content := path.read_bytes(), type=dict[str, Any])
     if "checksum" in fields:
         fields = json.loads(unseal_json(content))
+        fields = fields.get("settings", fields)  # up to format 6, they were all that it held
     if fields.setdefault("held_out_by", "rank") == "member":  # formats 3 and 4 had one name for two draws
         identity = path.with_name("identity.json")
         is_third = identity.exists() and identity.read_bytes().startswith(b'{"format":3,')
