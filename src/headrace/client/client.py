@@ -5,6 +5,7 @@ import os
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import lru_cache
 from typing import Any
 from weakref import WeakMethod
@@ -134,11 +135,7 @@ def stop(
         elif refusal and not alive and heard is None:
             raise HeadraceError(f"{refusal}.")
         elif unheard_s > GIVE_UP_S:
-            raise HeadraceError(
-                waiting
-                or f"No keeper of {run.directory} is in charge and the run has not closed, as far as can be "
-                "seen from here: start its keepers, then stop it again."
-            )
+            raise HeadraceError(waiting or _why_not_closed(run, replies))
         time.sleep(POLL_S)
 
 
@@ -173,4 +170,18 @@ def _closed_on_disk(run: Run, heard: CommitPointer | None, replies: Replies) -> 
         return None
     if heard:
         return source.pointer if source.pointer.serial > heard.serial else None
-    return None if (replies.silent or replies.refusal) and source.doubts() else source.pointer
+    return None if source.doubts() else source.pointer
+
+
+def _why_not_closed(run: Run, replies: Replies) -> str:
+    with suppress(HeadraceError):
+        source = Source(run, replies)
+        if source.pointer and source.pointer.phase is Phase.CLOSED and (doubts := source.doubts()):
+            return (
+                f"No keeper of {run.directory} is in charge, and the close on this disk may not be its end. "
+                f"{doubts[0]} Start its keepers, or copy their directories here, then stop it again."
+            )
+    return (
+        f"No keeper of {run.directory} is in charge and the run has not closed, as far as can be "
+        "seen from here: start its keepers, then stop it again."
+    )

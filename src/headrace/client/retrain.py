@@ -9,7 +9,6 @@ from contextlib import suppress
 from pathlib import Path
 
 from headrace.client.client import GIVE_UP_S, reply_s
-from headrace.client.close_detector import latest_pointer
 from headrace.client.training_order import has_launcher, order_training, withdraw_orphan
 from headrace.core.checkpoints import choose
 from headrace.core.errors import HeadraceError
@@ -17,6 +16,7 @@ from headrace.core.messages import Answer, Ask
 from headrace.core.records import CommitPointer, Phase, RetrainRequest
 from headrace.core.retraining import as_variable
 from headrace.core.run import Run
+from headrace.ledger.source import Source
 from headrace.transport.keepers import ask
 
 POLL_S = 0.2
@@ -130,8 +130,8 @@ def _require_open(pointer: CommitPointer) -> None:
 def _ask_leader(run: Run, question: Ask) -> Answer:
     began_at, unheard_s = time.monotonic(), 0.0
     while not (replies := ask(run, question, reply_s(unheard_s))).answer:
-        if not replies.alive and (pointer := latest_pointer(run)):
-            _require_open(pointer)
+        if not replies.alive and (source := Source(run, replies)).pointer and not source.doubts():
+            _require_open(source.pointer)
         if replies.error or unheard_s > GIVE_UP_S:
             raise HeadraceError(
                 replies.error

@@ -9,6 +9,7 @@ import os
 import secrets
 import socket
 import time
+import weakref
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
@@ -108,6 +109,30 @@ class Run:
         return self.keeper_directory(index) / "lock"
 
 
+@dataclass(frozen=True)
+class PinnedRun(Run):
+    """Reaches one keeper's directory by a descriptor, so as never to write in a backup moved to its path."""
+
+    index: int
+    home: Path
+
+    @staticmethod
+    def around(run: Run, index: int) -> "PinnedRun":
+        descriptor = os.open(run.keeper_directory(index), os.O_RDONLY | os.O_DIRECTORY)
+        home = Path("/proc/self").resolve() / "fd" / str(descriptor)  # good in this process's children too
+        pinned = PinnedRun(run.directory, run.config, run.secret, index, home)
+        weakref.finalize(pinned, os.close, descriptor).atexit = False  # threads may still use it then
+        return pinned
+
+    def keeper_directory(self, index: int) -> Path:
+        return self.home if index == self.index else super().keeper_directory(index)
+
+    @property
+    def path(self) -> Path:
+        """Where that directory was found, for messages."""
+        return super().keeper_directory(self.index)
+
+
 def check_path(directory: Path) -> None:
     """JSON, Parquet and TensorBoard can name no other."""
     try:
@@ -172,6 +197,7 @@ def _read_secret(path: Path, variable: bool = True) -> bytes:
 # machine with no such note in sight is refused by the others instead: see `Run.link_key`.
 
 SETTLED_FILE = "settled.json"
+SPARE_FILE = "settled.spare"  # a second copy, in a run whose draw of held-out steps is not in run.toml
 
 
 class FixedSettings(msgspec.Struct, forbid_unknown_fields=True):
@@ -180,6 +206,17 @@ class FixedSettings(msgspec.Struct, forbid_unknown_fields=True):
     held_out_steps: int = 1
     ensemble: str = ""  # see _ensemble
     held_out_by: str = "digits"  # the draw
+
+
+class SettledNote(msgspec.Struct):
+    """The first two releases know no formats, and would delete the checkpoints of a run that they cannot
+    read. But they heed the settings in this file. So it shows them some that no run.toml has.
+    """
+
+    settings: FixedSettings
+    seed: int = -1
+    held_out_share: float = -1.0
+    ensemble: str = "settings that only a later Headrace can read, so use that version"
 
 
 def check_settled(run: Run) -> None:
@@ -206,12 +243,14 @@ def check_settled(run: Run) -> None:
 def settle(run: Run, index: int) -> None:
     """The caller holds that keeper's lock."""
     check_settled(run)
-    if settled_by(run, index) is None:
-        path = run.keeper_directory(index) / SETTLED_FILE
-        # A keeper whose disk is full must still start.
-        with contextlib.suppress(OSError), path.open("wb", buffering=0) as file:
-            file.write(seal_json(msgspec.json.encode(_of(run))))
-            os.fsync(file)
+    directory, settings = run.keeper_directory(index), settled_by(run, index) or _of(run)
+    has_spare = settings.held_out_by != "digits" or os.path.exists(directory / SPARE_FILE)
+    for name in (SETTLED_FILE, SPARE_FILE) if has_spare else (SETTLED_FILE,):
+        if _read_note(directory / name) != settings:
+            # A keeper whose disk is full must still start.
+            with contextlib.suppress(OSError), (directory / name).open("wb", buffering=0) as file:
+                file.write(seal_json(msgspec.json.encode(SettledNote(settings))))
+                os.fsync(file)
 
 
 def _of(run: Run) -> FixedSettings:
@@ -238,10 +277,15 @@ def _notes(run: Run) -> list[FixedSettings]:
 def settled_by(run: Run, index: int) -> FixedSettings | None:
     """None if it is missing or damaged, or its keeper has had no part in the run. That writes it again."""
     directory = run.keeper_directory(index)
+    with contextlib.suppress(OSError):
+        if (directory / "head.json").exists() or any(directory.glob("segment/*")):
+            return _read_note(directory / SETTLED_FILE) or _read_note(directory / SPARE_FILE)
+    return None
+
+
+def _read_note(path: Path) -> FixedSettings | None:
     try:
-        if not ((directory / "head.json").exists() or any(directory.glob("segment/*"))):
-            return None
-        return msgspec.convert(migrations.read_settings(directory / SETTLED_FILE), FixedSettings)
+        return msgspec.convert(migrations.read_settings(path), FixedSettings)
     except (OSError, ValueError, msgspec.MsgspecError):
         return None
 

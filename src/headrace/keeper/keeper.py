@@ -43,7 +43,7 @@ from headrace.protocol.log.election import (
     LeadStore,
     StepDown,
 )
-from headrace.protocol.log.peers import Advertise, Learn
+from headrace.protocol.log.peers import Advertise, Learn, Testified
 from headrace.protocol.log.swap import CompareAndSwap, ReadStore, StoreRead
 from headrace.storage.blobs import BlobStore
 from headrace.storage.etcd.checked_store import CheckedStore
@@ -107,7 +107,8 @@ class Keeper(Receiver):
         self._exiting = False
         is_for_readers = by_hand and resume is None and self._peers.noted.phase is Phase.CLOSED
         self._awaits_readers_until = host.now() + FIRST_READER_S * is_for_readers
-        self._closed_at: float | None = None  # when we learnt that the run had closed
+        self._close: int | None = None  # the latest that we know of
+        self._closed_at = 0.0  # when we learnt of it
         self._tick()
 
     @property
@@ -122,7 +123,20 @@ class Keeper(Receiver):
     def pointer_on_disk(self) -> CommitPointer:
         return self._peers.machine.noted
 
+    @property
+    def is_current(self) -> bool:
+        """Whether its disk has caught up with a confirmed commit pointer, and nobody knows of a later."""
+        peers = self._peers.machine
+        return peers.has_caught_up and not (peers.objection or self._election.error)
+
+    def lacking_commit(self) -> str:
+        """Says so if a witness knows of a commit that no keeper in reach has. Any thread may call this."""
+        testimony, pointer = self._peers.machine.testimony, self._peers.pointer
+        return testimony.against(pointer) if testimony.has_later_commit(pointer) else ""
+
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if isinstance(message, StagerJoin | FeederJoin | WantDonor):
+            self._peers.step(Testified(message.testimony))
         match message:
             case Heartbeat():
                 link.receiver = self._peers
@@ -135,7 +149,7 @@ class Keeper(Receiver):
             case WantChunk() | Collect():
                 self._blobs.checkpoints.serve(link, message, payload)
             case StagerJoin() | FeederJoin() | Ask() | Stop() | WantTrace() | WantDonor() | ReportScores():
-                if self.leader and not self.leader.ended:
+                if self.leader and not (self.leader.ended or self._peers.machine.objection):
                     self.leader.on_request(link, message)
                 elif isinstance(message, FeederJoin) and message.searched_s > SEARCHING_S:
                     # It may be cut off from the leader, and yet reach a feeder that is not.
@@ -169,10 +183,10 @@ class Keeper(Receiver):
         """Only a closed run's copy can be. It is checked afresh, since nobody will check it again."""
         pointer, noted = self._peers.pointer, self._peers.noted
         if pointer.phase is not Phase.CLOSED:
-            self._closed_at = None
+            self._ledger.stop_checking()
             return False
-        if self._closed_at is None:
-            self._closed_at = self._host.now()
+        if self._close != pointer.close:  # our disk may have shown an earlier one
+            self._close, self._closed_at = pointer.close, self._host.now()
             self._ledger.check_again()
             self._history.check_again()
         is_noted = (noted.segment, noted.archive) == (pointer.segment, pointer.archive)

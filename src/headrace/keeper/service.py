@@ -9,7 +9,7 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from pathlib import Path
 
 from headrace.client.exits import note_keeper_without_launcher
@@ -17,11 +17,12 @@ from headrace.core.config import check_keeper_hosts
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
 from headrace.core.records import CommitPointer
-from headrace.core.run import Run, check_settled, locked, node_name, settle
+from headrace.core.run import PinnedRun, Run, check_settled, locked, node_name, settle
 from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.flow.admission import FANOUT
 from headrace.keeper.keeper import Keeper
-from headrace.storage.copies import note_home
+from headrace.ledger.source import Source
+from headrace.storage.copies import note_caught_up, note_home
 from headrace.storage.disk import POINTER_FILE, FileDisk, replace_durably
 from headrace.storage.etcd.client import EtcdClient
 from headrace.storage.etcd.move import check_not_moved
@@ -32,9 +33,9 @@ from headrace.storage.identity import (
     is_outdated,
     note_high_water,
     record_identity,
-    unused_mark,
 )
 from headrace.transport.host import RealHost
+from headrace.transport.keepers import Replies
 from headrace.transport.logs import start_logging
 
 # The relay tree's first level, the other keepers, and callers that come and go. The rest wait their turn.
@@ -47,23 +48,6 @@ OWN_DRAW = (
 )
 
 log = logging.getLogger(__name__)
-
-
-@dataclass(frozen=True)
-class PinnedRun(Run):
-    """Reaches one keeper's directory by a descriptor, so as never to write in a backup moved to its path."""
-
-    index: int
-    home: Path
-
-    @staticmethod
-    def around(run: Run, index: int, held: os.stat_result) -> "PinnedRun":
-        home = Path(f"/proc/self/fd/{os.open(run.keeper_directory(index), os.O_RDONLY | os.O_DIRECTORY)}")
-        _check_held(run, index, home, held)
-        return PinnedRun(run.directory, run.config, run.secret, index, home)
-
-    def keeper_directory(self, index: int) -> Path:
-        return self.home if index == self.index else super().keeper_directory(index)
 
 
 def _check_held(run: Run, index: int, directory: Path, held: os.stat_result) -> None:
@@ -82,12 +66,11 @@ def run_keeper(run: Run, index: int, resume: int | None, hold: Path | None = Non
     start_logging("keeper", f"{index}@{node_name()}")
     # On a shared file system, this keeper's earlier self may still be running on another machine.
     with locked(run.keeper_lock(index), "stop the keeper that has it") as held:
-        own = PinnedRun.around(run, index, held)
+        own = PinnedRun.around(run, index)
+        _check_held(run, index, own.home, held)
         check_not_moved(run, index)
         check_identity(run, index)
         check_settled(run)
-        with suppress(OSError):
-            unused_mark(own, index).unlink()
         record_identity(own, index)  # a keeper whose disk is full must still start
         note_home(own.home)
         settle(own, index)
@@ -95,21 +78,21 @@ def run_keeper(run: Run, index: int, resume: int | None, hold: Path | None = Non
             log.warning(OWN_DRAW, draw)
         if hold is None:  # a launcher always names one
             note_keeper_without_launcher(run)
-        _serve(run, index, resume, hold, own.home, held)
+        _serve(run, index, resume, hold, own, held)
 
 
 def _serve(
-    run: Run, index: int, resume: int | None, hold: Path | None, home: Path, held: os.stat_result
+    run: Run, index: int, resume: int | None, hold: Path | None, own: PinnedRun, held: os.stat_result
 ) -> None:
-    _check_held(run, index, run.keeper_directory(index), held)  # etcd takes only a path
-    world, member = RealHost(run), EtcdSupervisor(run, index)
+    _check_held(run, index, run.keeper_directory(index), held)
+    world, member = RealHost(run), EtcdSupervisor(own, index)
     try:
-        disk = FileDisk(home, world)
+        disk = FileDisk(own.home, world, member.renew_custody)
     except OSError as error:
-        path = os.path.realpath(error.filename or home)
+        path = os.path.realpath(error.filename or own.home)
         sys.exit(f"Cannot use {path} ({error.strerror}): mend that, and start this keeper again.")
     # It stays up when etcd cannot start, to say why, and because the others wait to hear from it.
-    store = EtcdClient(run, index, world)
+    store = EtcdClient(own, index, world)
     compactor = CompactorProcess(run, index, world)
     keeper = Keeper(
         world,
@@ -133,25 +116,53 @@ def _serve(
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     GarbageCollector(world, lambda: keeper.leader.commit_log.pointer.term if keeper.leader else None)
     _exit_without(run.keeper_lock(index), held, world, keeper)
+    _vouch_once_current(own, world, keeper)
+    member.heed_witnesses(keeper.lacking_commit)
     member.start()
     try:
         world.run()
     finally:
         compactor.close()
         member.stop()
-    # With nobody to ask, a keeper takes an earlier close on its disk for the run's end.
-    if is_incomplete := keeper.incomplete or is_outdated(run, keeper.pointer):
-        print(
-            f"The run has closed, but the copy in {run.keeper_directory(index)} is not whole: "
-            "start all the keepers together, where they can reach each other. If this log tells of a full "
-            "disk or a missing file, mend that first.",
-            file=sys.stderr,
-        )
+    if failure := _why_not_done(run, index, keeper):
+        print(failure, file=sys.stderr)
     if keeper.disk_hangs:  # Python's own exit would wait for the threads that the disk holds
         print("This keeper's disk hangs: mend that before it is started again.", file=sys.stderr, flush=True)
-        os._exit(INCOMPLETE if is_incomplete else 0)
-    if is_incomplete:
+        os._exit(INCOMPLETE if failure else 0)
+    if failure:
         sys.exit(INCOMPLETE)
+
+
+def _why_not_done(run: Run, index: int, keeper: Keeper) -> str:
+    """For a keeper that is about to exit on a close. Nothing, if the run has closed and its copy is whole."""
+    together = "start all the keepers together, where they can reach each other."
+    if not (keeper.is_current or _disks_show(run, keeper.pointer)) or is_outdated(run, keeper.pointer):
+        return (
+            f"This keeper knows of close {keeper.pointer.closes}, but cannot tell whether the run has gone "
+            f"on since: {together} If `headrace status` beside each of the others shows that close too, this "
+            "one may stay down."
+        )
+    if keeper.incomplete:
+        return (
+            f"The run has closed, but the copy in {run.keeper_directory(index)} is not whole: {together} "
+            "If this log tells of a full disk or a missing file, mend that first."
+        )
+    return ""
+
+
+def _disks_show(run: Run, closed: CommitPointer) -> bool:
+    """With nobody to confirm a close, a keeper is in the place of any reader."""
+    with suppress(HeadraceError):
+        source = Source(run, Replies(None, []))
+        return source.pointer is not None and source.pointer.close == closed.close and not source.doubts()
+    return False
+
+
+def _vouch_once_current(own: PinnedRun, world: RealHost, keeper: Keeper) -> None:
+    if keeper.is_current:
+        world.in_thread(lambda: note_caught_up(own, own.index), lambda _: None)
+    else:
+        world.after(MARK_LOOK_EVERY_S, lambda: _vouch_once_current(own, world, keeper))
 
 
 def _exit_without(lock: Path, held: os.stat_result, world: RealHost, keeper: Keeper) -> None:

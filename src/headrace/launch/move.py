@@ -19,13 +19,14 @@ from headrace.core.run import Run, check_settled, locked
 from headrace.launch.rundir import free_keepers
 from headrace.storage.disk import replace_durably
 from headrace.storage.etcd.move import check_can_move, move_members, moving_mark
+from headrace.storage.etcd.own_network import move_in_own_network, needs_own_network
 from headrace.storage.etcd.recovery import startup_state_on_disk
 from headrace.storage.etcd.settings import peer_addresses
 from headrace.storage.identity import (
-    BEGUN_FILE,
     check_directories,
     check_keeper_count,
     has_other_keepers,
+    mark_begun,
     record_identity,
     unused_mark,
     was_founded,
@@ -40,7 +41,8 @@ def has_begun(run: Run) -> bool:
 
 def note_begun(run: Run) -> None:
     """Mark the run as begun, outside the keepers' directories: a purge of old files may leave those empty."""
-    _write(run.directory / BEGUN_FILE, b"")
+    if not mark_begun(run):
+        raise HeadraceError(f"Cannot write in {run.directory}: check its file system, and try again.")
 
 
 def former_keepers(run: Run) -> dict[str, int]:
@@ -96,13 +98,14 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
         for index, address in enumerate(keepers):
             if former.setdefault(address, index) != index:
                 raise HeadraceError(f"{address} was keeper {former[address]}'s address: choose another port.")
-        _write(run.directory / FORMER_FILE, json.dumps(former).encode())
         known = {peer_addresses(_at(run, [address]))[0]: index for address, index in former.items()}
+        move = move_in_own_network if begun and count > 1 and needs_own_network(known) else move_members
+        _write(run.directory / FORMER_FILE, json.dumps(former).encode())
         here = _at(run, exits.enter_context(free_keepers(len(keepers))))
         marks = [moving_mark(run, index) for index in range(len(keepers))]
         for mark in marks:
             _write(mark, b"")
-        move_members(here, known, peer_addresses(moved))
+        move(here, known, peer_addresses(moved))
         _write(run.directory / "run.toml", text)
         for index, mark in enumerate(marks):
             if not record_identity(moved, index):

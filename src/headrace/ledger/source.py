@@ -37,7 +37,7 @@ from headrace.core.run import Run, check_settled, is_held
 from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
 from headrace.ring.overruns import read_overruns
-from headrace.storage.copies import outdated_copies
+from headrace.storage.copies import is_in_doubt, outdated_copies
 from headrace.storage.identity import (
     check_directories,
     check_formats,
@@ -66,9 +66,13 @@ class MissingFile(HeadraceError):
 
 def pointers_on_disk(run: Run) -> list[CommitPointer]:
     """The commit pointers that can be read here. It is an error if there are some, and none can."""
+    return list(_pointers_by_keeper(run).values())
+
+
+def _pointers_by_keeper(run: Run) -> dict[int, CommitPointer]:
     paths = [run.keeper_directory(index) / "head.json" for index in range(len(run.config.run.keepers))]
-    pointers, problem = [], None
-    for path in paths:
+    pointers, problem = {}, None
+    for index, path in enumerate(paths):
         try:
             pointer = CommitPointer.from_json(path.read_bytes())
             if not pointer.is_of(run.config.run.id):
@@ -80,7 +84,7 @@ def pointers_on_disk(run: Run) -> list[CommitPointer]:
                 f"Cannot read {path} ({error}): start the keepers, or copy in another keeper's directory."
             )
         else:
-            pointers.append(pointer)
+            pointers[index] = pointer
     if problem and not pointers:
         raise HeadraceError(problem)
     return pointers
@@ -107,24 +111,31 @@ class Source:
         if not self.is_leaders:
             check_formats(run)
         marks = [] if self.is_leaders else marks_in_sight(run)  # first, in case the run is going on
+        on_disk = {} if self.is_leaders else _pointers_by_keeper(run)
         pointers = (
-            [pointer] if pointer else [replies.answer.pointer] if replies.answer else pointers_on_disk(run)
+            [pointer] if pointer else [replies.answer.pointer] if replies.answer else [*on_disk.values()]
         )
         self.pointer = max(pointers, key=lambda pointer: pointer.serial, default=None)
         self.is_superseded = any(self.pointer and is_superseded(self.pointer, mark) for mark in marks)
-        unused = {index for index in everyone if not self.is_leaders and unused_mark(run, index).exists()}
+        unused = {index for index in on_disk if unused_mark(run, index).exists()}
         self._is_unused = 0 < len(pointers) <= len(unused)  # the run may not have been resumed at all
         outdated = outdated_copies(run, self.pointer) if self.pointer and not self.is_leaders else set()
+        # A copy that its keeper could not confirm is as good as it gets only if no directory is missing.
+        is_short = len(on_disk) < len(everyone)
+        doubted = {index for index in on_disk if is_short and is_in_doubt(run.keeper_directory(index))}
         self._left_out = (
             ", besides copies that a move left behind"
             if unused
-            else ", besides copies that were made before the run went on" * bool(outdated)
+            else ", besides copies that were made before the run went on"
+            if outdated
+            else ", besides copies on which a keeper has yet to catch up" * bool(doubted)
         )
-        self._directories = len(pointers) - (0 if self._is_unused else len(unused | outdated))
+        self._directories = len(pointers) - (0 if self._is_unused else len(unused | outdated | doubted))
         # A pointer is sure to be on two disks only (C3), so any two that are out of sight may have a later.
         self.may_be_behind = not self.is_leaders and bool(pointers) and self._directories < len(everyone) - 1
         self._keepers = [] if self.down else list(dict.fromkeys([*replies.alive, *everyone]))
         self._disks = list(everyone)
+        self._chosen_close: int | None = None
         self._connections: dict[int, Connection] = {}
 
     @staticmethod
@@ -164,6 +175,7 @@ class Source:
             )
         self.pointer = max(found, key=lambda pointer: pointer.serial)
         self.is_superseded = self.may_be_behind = self._is_unused = False
+        self._chosen_close = close
 
     def doubts(self) -> list[str]:
         """Why there may be later records than these."""
@@ -212,10 +224,20 @@ class Source:
         try:
             return read(self)
         except MissingFile:
-            now = Source(self._run, await_keepers(self._run))
+            now = self._afresh()
             if now.pointer and self.pointer and _generation(now.pointer) > _generation(self.pointer):
                 return now.follow(read)
             raise
+
+    def _afresh(self) -> "Source":
+        """The run as it is now, unless a close was asked for and it has gone on since."""
+        now = Source(self._run, await_keepers(self._run))
+        if self._chosen_close is None:
+            return now
+        if now.pointer is None or now.pointer.close != self._chosen_close:
+            return self
+        now._choose(self._chosen_close, now.pointer)
+        return now
 
     def archive(self) -> Archive | None:
         def read(file: FileRef) -> bytes:
@@ -303,7 +325,7 @@ class Source:
         try:
             return commit, self.file(commit.file)
         except MissingFile:
-            now = Source(self._run, await_keepers(self._run))
+            now = self._afresh()
             if now.pointer and now.pointer.commit and now.pointer.commit.file.number > commit.file.number:
                 return now.checkpoint(now.pointer.commit)
             raise

@@ -1,24 +1,46 @@
 """Tells the directory in which a keeper ran from a copy of it, which stops following the run as it is made.
 
 A reader trusts the newest commit pointer in sight only if it sees enough directories that would have any
-later one. A keeper's own directory would. A copy would not, if the run has gone on since it was made.
+later one. A keeper's own directory would. A copy would not, if the run has gone on since it was made. Nor
+does it help that a keeper is started on a copy: the directory is its own only once it has caught up there.
 """
 
 import contextlib
+import ctypes
+import os
+import struct
 from pathlib import Path
 
 from headrace.core.records import CommitPointer
 from headrace.core.run import Run
 from headrace.storage.disk import POINTER_FILE, replace_durably
+from headrace.storage.identity import unused_mark
 
 HOME_FILE = "home"  # the directory's inode, which a copy does not keep
+IN_DOUBT = b"in doubt"  # in its place: a keeper was started on this copy, and has not caught up yet
+AT_FDCWD, STATX_BTIME, BIRTH = -100, 0x800, struct.Struct("=I76xqI")  # of statx, which Python lacks
 
 
-def note_home(directory: Path) -> None:
+def note_home(directory: Path, has_caught_up: bool = False) -> None:
     """The caller holds that keeper's lock. A keeper whose disk is full must still start."""
     with contextlib.suppress(OSError):
-        if _noted_home(directory) != (inode := _inode(directory)):
-            replace_durably(directory / HOME_FILE, memoryview(inode))
+        noted, inode = _noted_home(directory), _inode(directory)
+        home = inode if has_caught_up or noted in (None, inode) else IN_DOUBT
+        if home != noted:
+            replace_durably(directory / HOME_FILE, memoryview(home))
+
+
+def note_caught_up(run: Run, index: int) -> None:
+    """From now on, readers count this keeper's directory."""
+    note_home(run.keeper_directory(index), has_caught_up=True)
+    with contextlib.suppress(OSError):
+        unused_mark(run, index).unlink()
+
+
+def is_in_doubt(directory: Path) -> bool:
+    with contextlib.suppress(OSError):
+        return _noted_home(directory) == IN_DOUBT
+    return True
 
 
 def outdated_copies(run: Run, newest: CommitPointer) -> set[int]:
@@ -30,8 +52,18 @@ def outdated_copies(run: Run, newest: CommitPointer) -> set[int]:
             if (home := _noted_home(directory)) == _inode(directory):
                 written_at = max(written_at, head.st_mtime)
             elif home and not _has(directory, newest):
-                copied_at[index] = head.st_ctime  # which no way of copying can carry over
+                copied_at[index] = _made_at(directory / POINTER_FILE)
     return {index for index, at in copied_at.items() if at < written_at}
+
+
+def _made_at(path: Path) -> float:
+    """No way of copying carries this over. The time of change stands in for it, though `chmod` moves that."""
+    statx, facts = getattr(ctypes.CDLL(None), "statx", None), ctypes.create_string_buffer(256)
+    if statx and not statx(AT_FDCWD, os.fsencode(path), 0, STATX_BTIME, facts):
+        known, seconds, nanoseconds = BIRTH.unpack_from(facts)
+        if known & STATX_BTIME and seconds:
+            return float(seconds + nanoseconds / 1e9)
+    return path.stat().st_ctime
 
 
 def _has(directory: Path, pointer: CommitPointer) -> bool:

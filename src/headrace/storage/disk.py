@@ -115,8 +115,11 @@ class DamagedFiles:
 
 
 class FileDisk:
-    def __init__(self, directory: Path, host: RealHost) -> None:
-        self._host = host
+    def __init__(
+        self, directory: Path, host: RealHost, before_note: Callable[[], None] = lambda: None
+    ) -> None:
+        """`before_note` is called, on a thread, before each write of head.json."""
+        self._host, self._before_note = host, before_note
         self._queues: dict[str, JobQueue] = defaultdict(lambda: JobQueue(host))
         self._queued_bytes = dict.fromkeys(KINDS, 0)
         self._next_note: tuple[CommitPointer, list[Callable[[bool], None]]] | None = None
@@ -261,7 +264,11 @@ class FileDisk:
             for done in waiting:
                 done(succeeded)
 
-        self._host.in_thread(lambda: replace_durably(self._directory / POINTER_FILE, content), written)
+        def write() -> bool:
+            self._before_note()
+            return replace_durably(self._directory / POINTER_FILE, content)
+
+        self._host.in_thread(write, written)
 
     def _path(self, file: FileRef) -> Path:
         return self._directory / file.kind / file.name

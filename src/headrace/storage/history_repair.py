@@ -21,14 +21,14 @@ class HistoryRepair:
         self._failed: dict[FileRef, bool] = {}  # those that we could not get, and whether a peer had each
         self._is_reading, self._scrub_at = False, host.now() + SCRUB_S
         self._disk_has_hung = False  # since a file was last tried again for that
+        self._asked: dict[FileRef, set[int]] = {}  # the keepers that were in reach when each of those failed
         self._scrubbed = -1  # the version whose turn it last was
-        self.progress = 0  # grows with each file that `check_again` has had read
+        self.progress = 0  # grows with each file that `check_again` has had read, or that is mended at last
         self._tick()
 
     @property
     def caught_up(self) -> bool:
-        """A checkpoint that no keeper in reach has is not waited for, as the run can go on without it."""
-        return not (self._urgent() or any(self._failed.values()))
+        return not (self._urgent() or self._failed)
 
     def check_again(self) -> None:
         self._unchecked = set(self._listed())
@@ -37,7 +37,9 @@ class HistoryRepair:
         return [each.commit.file for each in self._peers.pointer.history[:-1]]
 
     def _urgent(self) -> list[FileRef]:
-        settled = {*self._disk.checkpoints(), *self._failed} - self._unchecked
+        in_reach = self._peers.fresh().keys()
+        hopeful = {file for file, asked in self._asked.items() if in_reach - asked}
+        settled = {*self._disk.checkpoints(), *self._failed} - self._unchecked - hopeful
         return [file for file in self._listed() if file not in settled]
 
     def _tick(self) -> None:
@@ -48,6 +50,7 @@ class HistoryRepair:
     def _read_next(self) -> None:
         listed = self._listed()
         self._failed = {file: found for file, found in self._failed.items() if file in listed}
+        self._asked = {file: asked for file, asked in self._asked.items() if file in self._failed}
         if self._is_reading or not listed:
             return
         if urgent := self._urgent():
@@ -63,15 +66,18 @@ class HistoryRepair:
             self._read(file)
 
     def _read(self, file: FileRef) -> None:
+        asked = {*self._asked.get(file, ()), *self._peers.fresh()}
+
         def checked(found: bool, denied: bool, stored: bool) -> None:
             self._is_reading = False
-            self.progress += file in self._unchecked
+            self.progress += file in self._unchecked or (stored and file in self._failed)
             self._unchecked.discard(file)
             if denied and file in self._listed() and file not in self._failed:
                 log.error("No keeper has a good copy of the earlier checkpoint %s", file.name)
             if not stored:
-                self._failed[file] = found
+                self._failed[file], self._asked[file] = found, asked
             elif self._failed.pop(file, False):  # our disk works again, so the rest need not await their turn
+                self._unchecked |= {each for each, was_found in self._failed.items() if was_found}
                 self._failed = {each: was_found for each, was_found in self._failed.items() if not was_found}
             self._read_next()
 

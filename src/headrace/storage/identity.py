@@ -7,6 +7,7 @@ is in sight, no keeper founds the run again, or leads it from an earlier commit 
 """
 
 import contextlib
+import os
 from collections.abc import Iterable
 from pathlib import Path
 from typing import TypeVar
@@ -20,7 +21,7 @@ from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.migrations import FORMAT
 from headrace.core.records import CommitPointer, Phase
-from headrace.core.run import SETTLED_FILE, Run, settled_by
+from headrace.core.run import SETTLED_FILE, Run, SettledNote, settled_by
 from headrace.storage.disk import read_pointer, replace_durably
 from headrace.storage.etcd.recovery import startup_state_on_disk
 
@@ -43,6 +44,7 @@ class HighWaterMark(msgspec.Struct, frozen=True):
     # What the keeper's own head.json had by then. A crash can leave that behind the two above, never these.
     committed: int = 0  # the version of its checkpoint
     on_disk: int | None = None  # its last segment
+    run: int = 0  # its id. Marks of format 6 and before have none.
 
 
 def record_identity(run: Run, index: int) -> bool:
@@ -52,8 +54,8 @@ def record_identity(run: Run, index: int) -> bool:
     if known and not identity.id:
         identity = msgspec.structs.replace(identity, id=known.id)
     # What an earlier format's settings mean depends on its number, so they are written anew before that goes.
-    settings = settled_by(run, index) if known and known.format < FORMAT else None
-    if settings and not _write(run.keeper_directory(index) / SETTLED_FILE, settings):
+    settings = settled_by(run, index) if not known or known.format < FORMAT else None
+    if settings and not _write(run.keeper_directory(index) / SETTLED_FILE, SettledNote(settings)):
         return False
     return known == identity or _write(run.keeper_directory(index) / IDENTITY_FILE, identity)
 
@@ -97,18 +99,19 @@ def note_high_water(
 ) -> bool:
     """`on_disk` is the pointer in that keeper's head.json, if it is another."""
     on_disk = on_disk or pointer
-    mark = HighWaterMark(pointer.serial, _last_segment(pointer), _committed(on_disk), _last_segment(on_disk))
+    mark = HighWaterMark(
+        pointer.serial, _last_segment(pointer), _committed(on_disk), _last_segment(on_disk), run.config.run.id
+    )
     return _write(_mark_path(run, index), mark)
 
 
 def high_water(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> int:
     """The serial of the latest commit pointer that those keepers have noted here, or 0."""
-    marks = (_read(_mark_path(run, index), HighWaterMark) for index in keepers)
-    return max((mark.serial for mark in marks if mark), default=0)
+    return max((mark.serial for mark in marks_in_sight(run, keepers)), default=0)
 
 
-def marks_in_sight(run: Run) -> list[HighWaterMark]:
-    return [mark for index in range(MOST_KEEPERS) if (mark := _read(_mark_path(run, index), HighWaterMark))]
+def marks_in_sight(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> list[HighWaterMark]:
+    return [mark for mark in _own_marks(run, keepers).values() if mark]
 
 
 def is_outdated(run: Run, pointer: CommitPointer) -> bool:
@@ -135,9 +138,28 @@ def unused_mark(run: Run, index: int) -> Path:
 
 
 def was_founded(run: Run) -> bool:
-    """Even a damaged mark shows that."""
-    marks = [_mark_path(run, index) for index in range(MOST_KEEPERS)]
-    return any(path.exists() for path in (*marks, run.directory / BEGUN_FILE))
+    return bool(signs_of_founding(run))
+
+
+def signs_of_founding(run: Run) -> list[Path]:
+    """The files beside the keepers' directories which show that this run has begun."""
+    signs, begun = list(_own_marks(run, range(MOST_KEEPERS))), run.directory / BEGUN_FILE
+    return [*signs, begun] if begun.exists() and _is_own(run, _read(begun, HighWaterMark)) else signs
+
+
+def mark_begun(run: Run) -> bool:
+    return _write(run.directory / BEGUN_FILE, HighWaterMark(0, run=run.config.run.id))
+
+
+def _own_marks(run: Run, keepers: Iterable[int]) -> dict[Path, HighWaterMark | None]:
+    paths = (_mark_path(run, index) for index in keepers)
+    marks = {path: _read(path, HighWaterMark) for path in paths if os.path.exists(path)}
+    return {path: mark for path, mark in marks.items() if _is_own(run, mark)}
+
+
+def _is_own(run: Run, mark: HighWaterMark | None) -> bool:
+    """Unless it names another run, which once lay at this path. So a damaged one still shows a founding."""
+    return not mark or mark.run == run.config.run.id or not (mark.run and run.config.run.id)
 
 
 def _committed(pointer: CommitPointer) -> int:
@@ -166,7 +188,7 @@ def _check_belongs(run: Run, index: int, known: Identity) -> None:
     if not _has_id(run, known):
         raise HeadraceError(
             f"{directory} belongs to another run, with id = {known.id}: "
-            f"move it away, or put that run's run.toml back in {run.directory}."
+            f"move it away with reached-{index}.json, or put that run's run.toml back in {run.directory}."
         )
 
 

@@ -3,7 +3,7 @@
 For the ledger, it walks the chain of segments back until it meets one that it has checked, and fetches each
 file of the archive that it lacks. So a keeper with an old or empty disk catches up by the same path as one
 that missed a single file. A durable *mark* says how far the chain was whole, so that a restart reads only
-what came after. Damage behind the mark is found by the scrubber.
+what came after. Damage behind the mark is found by the scrubber, and at the close, when all is read again.
 
 A keeper deletes a file only once it has read a good copy of what replaces it on its own disk, the commit
 pointer there names that, and etcd or a leader has confirmed the pointer. Whoever had a checkpoint, or a copy
@@ -129,49 +129,47 @@ class LedgerRepair:
         self._found_damage = False  # which stays in place, so the mark must tell a restart of it at once
         self._walking = self._fetching = self._sweeping = self._marking = False
         self._mark, self._marked_at, self._unmarked_bytes = disk.marked(), host.now(), 0
-        self._scrubber = Scrubber(host, blobs, settings, self._mark.scrub_next, self._on_damage)
-        self._started, self._next_manifest_at = False, 0.0
-        self._listings = 0  # that `check_again` is waiting for
-        self.progress = (
-            0  # grows with each file that was lacking or unchecked and is now good, and each slice
+        self._scrubber = Scrubber(
+            host, blobs, settings.scrub_mb_s * MB, self._mark.scrub_next, self._on_damage
         )
+        self._last_look: Scrubber | None = None  # see `check_again`
+        self._started, self._next_manifest_at = False, 0.0
+        self.progress = 0  # grows with each slice, and each lacking or unchecked file that is now good
         disk.listing("segment", self._trust_mark)
 
     @property
     def caught_up(self) -> bool:
+        return self._lacks_nothing() and (self._last_look is None or self._last_look.has_read_all)
+
+    def _lacks_nothing(self) -> bool:
         pointer = self._peers.pointer
         whole = not pointer.segment or self._whole_to(pointer.first_segment) >= pointer.segment.number
         archived = self._archive == pointer.archive and not self._lacking
-        return self._started and whole and archived and not self._listings and self._scrubber.has_made_a_start
+        return self._started and whole and archived
 
     def check_again(self) -> None:
-        """As at a start: see that no file has gone, and have the scrubber read a part."""
-        good, files = self._good.copy(), self._files
+        """Reads every file at full speed. The copy is whole only after a pass that found all of them good."""
 
-        def listed_segments(present: list[FileRef]) -> None:
-            self._listings -= 1
-            gone = good - BitMap(file.number for file in present)
-            if gone and gone.max() >= self._peers.pointer.first_segment:
-                self._good = BitMap()  # only the chain has their names
+        def on_damage(file: FileRef) -> None:
+            self._on_damage(file)
+            if self._last_look is look:  # the segments behind that one have not been read
+                self.check_again()
 
-        def listed_archive(present: list[FileRef]) -> None:
-            self._in_slices(self._look_for_gone(files, present), looked)
+        self.stop_checking()
+        self._last_look = look = Scrubber(
+            self._host, self._blobs, float("inf"), None, on_damage, self._get_on
+        )
 
-        def looked(any_gone: bool) -> None:
-            self._listings -= 1
+    def stop_checking(self) -> None:
+        if self._last_look:
+            self._last_look.is_stopped, self._last_look = True, None
 
-        self._listings += 2
-        self._disk.listing("segment", listed_segments)
-        self._disk.listing("archive", listed_archive)
-        self._scrubber.start_again()
+    def _get_on(self) -> None:
+        self.progress += 1
 
     def _in_slices(self, work: Work[T], done: Callable[[T], None]) -> None:
         """A week's archive takes longer than a closed run's keeper waits for a copy that gets no further."""
-
-        def on_slice() -> None:
-            self.progress += 1
-
-        in_slices(self._host, work, done, on_slice)
+        in_slices(self._host, work, done, self._get_on)
 
     def _trust_mark(self, segments: list[FileRef]) -> None:
         """Only if no segment has gone from behind it. Otherwise the chain is walked to its start."""
@@ -200,6 +198,8 @@ class LedgerRepair:
         self._sweep()
         if self._archive or not pointer.archive:
             self._scrubber.tick(pointer, self._files)
+        if self._last_look and not self._last_look.has_read_all and self._lacks_nothing():
+            self._last_look.tick(pointer, self._files)
         self._save_mark()
 
     def _walk(self) -> None:
@@ -354,7 +354,6 @@ class LedgerRepair:
 
 REST_S = 60.0  # between passes, or a small ledger would be read without pause
 LEAST_BYTES = 16 << 10  # that a file counts for
-START_BYTES, LONGEST_START_S = 16 * MB, 8.0
 
 
 class Scrubber:
@@ -369,28 +368,19 @@ class Scrubber:
         self,
         host: Host,
         blobs: BlobStore,
-        settings: LedgerSettings,
+        bytes_per_s: float,
         resume_at: FileRef | None,
         on_damage: Callable[[FileRef], None],
+        on_good: Callable[[], None] = lambda: None,
     ) -> None:
         """`on_damage` hears of each file that could be neither read nor replaced."""
         self._host, self._blobs, self._on_damage = host, blobs, on_damage
-        self._bytes_per_s = settings.scrub_mb_s * MB
+        self._bytes_per_s, self._on_good = bytes_per_s, on_good
         self.next = resume_at  # None between passes
         self._pointer, self._archive = CommitPointer(), FileSet()
         self._pass: FileSet | None = None  # the archive's files, once this pass has come to them
-        self._whole_pass = self._busy = self._finished_one = False
-        self._rest_until, self._read_bytes, self._started_at = 0.0, 0, host.now()
-
-    @property
-    def has_made_a_start(self) -> bool:
-        """A keeper waits for this before it exits, so it checks all of a small ledger."""
-        overdue = self._host.now() > self._started_at + LONGEST_START_S
-        return self._finished_one or self._read_bytes >= START_BYTES or overdue
-
-    def start_again(self) -> None:
-        self._whole_pass = self._finished_one = False
-        self._rest_until, self._read_bytes, self._started_at = 0.0, 0, self._host.now()
+        self._whole_pass = self._busy = self.has_read_all = self.is_stopped = False
+        self._rest_until = 0.0
 
     def tick(self, pointer: CommitPointer, archive: FileSet) -> None:
         """Call it often, with the latest commit pointer and the files of its archive."""
@@ -402,6 +392,8 @@ class Scrubber:
         self._step()
 
     def _step(self) -> None:
+        if self.is_stopped:
+            return
         file = self.next
         if file and file.kind == "segment" and file.number < self._pointer.first_segment:
             file = self._archived_after(None)
@@ -409,19 +401,20 @@ class Scrubber:
         if file:
             self._blobs.keep(file, lambda data, denied: self._on_read(file, data))
         elif self._whole_pass:
-            self._finished_one, self._rest_until, self._pass = True, self._host.now() + REST_S, None
+            self.has_read_all, self._rest_until, self._pass = True, self._host.now() + REST_S, None
         else:
             self._pass = None
 
     def _on_read(self, file: FileRef, data: Bytes | None) -> None:
         if data is None:
             self._on_damage(file)
+        else:
+            self._on_good()
         if file.kind == "segment":
             self.next = (None if data is None else previous_segment(data.data)) or self._archived_after(None)
         else:
             self.next = self._archived_after(file)
-        self._read_bytes += (nbytes := max(file.nbytes, LEAST_BYTES))
-        self._host.after(nbytes / self._bytes_per_s, self._step)
+        self._host.after(max(file.nbytes, LEAST_BYTES) / self._bytes_per_s, self._step)
 
     def _archived_after(self, file: FileRef | None) -> FileRef | None:
         """A pass may name a file that has been replaced since it began. Nobody minds if that one is gone."""

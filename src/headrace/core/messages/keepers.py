@@ -8,6 +8,7 @@ from headrace.core.bounds import Name, Natural, Seconds
 from headrace.core.chunks import MOST_SHARES
 from headrace.core.layout import Member
 from headrace.core.messages.base import Cargo, Message
+from headrace.core.messages.testimony import Testimony
 from headrace.core.records import CommitPointer, FileRef, TrainOn
 
 
@@ -37,6 +38,7 @@ class Heartbeat(Message):
     accused: int | None = None  # the keeper that it finds slow: see protocol/log/slow_keepers.py
     syncs_s: tuple[Seconds, Seconds] | None = None  # the least and the median of its disk's latest
     worked_s: float = 0.0  # its processor time so far: tells a keeper that is busy from one that is throttled
+    testimony: Testimony | None = None  # what it has heard from witnesses, if `pointer` lacks any of that
 
 
 class Knock(Message):

@@ -16,6 +16,9 @@ keepers who each reach only one of the two do not take turns, and commit nothing
 A leader that a majority find slow is replaced as well, and so is etcd's (slow_keepers.py). In case leading is
 what makes a keeper slow, each such change puts the next off for twice as long.
 
+No keeper leads from an etcd that lacks what a keeper's disk has, or what a live process was told. A leader
+that hears of such a thing steps down, since it has either been replaced or begun from old disks.
+
 Once the run has closed, keepers stay until each has a whole copy of it, for as long as any gets on with that.
 Each also stays while it is being read.
 """
@@ -65,6 +68,10 @@ TELL_S = 0.2  # for a few heartbeats to say that our copy is whole
 FORGOTTEN = (
     "etcd has forgotten part of this run: put back the keepers' latest directories, "
     "or start a new run from the weights that `headrace export` saves."
+)
+CONTRADICTED = (
+    "{}: put back the keepers' latest directories. To go back to these older ones on purpose, "
+    "end every process of the run, the keepers too, before you start any again."
 )
 NOT_RESUMING = (
     "The run is at close {at}, so --resume {told} does not open it: to go on with it, pass --resume {at}."
@@ -188,6 +195,7 @@ class Election:
         self.error = ""  # why no keeper may lead until somebody steps in
         # What was known when the last read began.
         self._read_at, self._known, self._heard_at = float("-inf"), peers.pointer, peers.leader_heard_at
+        self._testimony, self._may_bid = peers.testimony, False
         self._serial, self._unchanged_since = -1, 0.0  # of the commit pointer, as reads have found it
         self._joining_since = self._join_asked_at = self._feeder_asked_at = float("-inf")
         self._holding_since = self._holder_asked_at = float("-inf")  # with more than the leader has
@@ -246,7 +254,7 @@ class Election:
         # Our disk may have missed the close that is meant.
         resuming = any(number >= peers.pointer.closes for number in wanted)
         asked_late = close in wanted and close != self._reopened  # only the start of a term opens the run
-        replaced = peers.pointer.term > self._bid.term
+        replaced = peers.pointer.term > self._bid.term or peers.objection
         if self.phase is ElectionPhase.LEADING and (tick.resigned or replaced or asked_late):
             self.phase = ElectionPhase.STANDING_BY
             if tick.deaf or tick.reach.cannot_commit or tick.reach.lacks_after is not None:
@@ -254,12 +262,10 @@ class Election:
             if peers.is_accused(now):  # or it would take the lead back as soon as the next is found slow
                 self._respite.begin(now, RESPITE_MARGIN * tick.reach.busy_s)
             effects += [Notice(logging.INFO, "No longer in charge"), StepDown()]
-        whole = not is_open and tick.caught_up and tick.member_is_sound
+        whole = not is_open and tick.caught_up and tick.member_is_sound and peers.confirmed
         effects.append(self._advertise(tick.deaf, whole, tick.progress, tick.reach))
-        if self.phase is ElectionPhase.STANDING_BY and self._is_time_to_read(now):
-            self.phase, self._read_at = ElectionPhase.READING, now
-            self._known, self._heard_at = peers.pointer, peers.leader_heard_at
-            effects.append(ReadStore(""))
+        if self.phase is ElectionPhase.STANDING_BY and now - self._read_at > READ_EVERY_S:
+            effects += self._read(now)
         if resuming or is_open:
             self._open_at = now
         if not whole:
@@ -309,13 +315,23 @@ class Election:
         leads, resume = self.phase is ElectionPhase.LEADING, self._told_to_resume
         return Advertise(leads, leads and deaf, resume, whole, progress, reach or LeaderReach())
 
-    def _is_time_to_read(self, now: float) -> bool:
+    def _read(self, now: float) -> list[ElectionEffect]:
+        """A keeper reads as it starts, and goes on until it is confirmed, even if it then hears a leader."""
+        peers, self._may_bid = self._peers, self._is_time_to_bid(now)
+        is_unanswered = self._read_at > float("-inf") and not peers.confirmed
+        if not (self._may_bid or is_unanswered):
+            return []
+        self.phase, self._read_at = ElectionPhase.READING, now
+        self._known, self._heard_at, self._testimony = peers.pointer, peers.leader_heard_at, peers.testimony
+        return [ReadStore("")]
+
+    def _is_time_to_bid(self, now: float) -> bool:
         peers = self._peers
         network_s = DELAY_MARGIN * max(0.0, peers.recurring_delay_s(now) - USUAL_DELAY_S)
         usual_s = SILENCE_S + network_s + peers.leaders_reach(now).busy_s
         silence_s = min(max(usual_s, 2.5 * peers.longest_gap_s), UNHEARD_SILENCE_S)
         wanted = now - peers.leader_heard_at > silence_s + self._turn * STAGGER_S
-        return (wanted or self._is_better_placed(now)) and now - self._read_at > READ_EVERY_S
+        return wanted or self._is_better_placed(now)
 
     @property
     def _turn(self) -> int:
@@ -350,8 +366,9 @@ class Election:
             pointer = migrations.decode(keys[POINTER_KEY], CommitPointer)
         reached = max(known.serial, self._high_water)
         if pointer.serial < reached:  # I1: an etcd that has forgotten versions would decide them again
-            told, self.error = self.error, FORGOTTEN
-            return [] if told else [Notice(logging.ERROR, FORGOTTEN)]
+            return self._refuse(FORGOTTEN)
+        if objection := self._testimony.against(pointer):  # I1: every disk may have forgotten them too
+            return self._refuse(CONTRADICTED.format(objection))
         self.error = ""
         if pointer.serial != self._serial:
             self._serial, self._unchanged_since = pointer.serial, now
@@ -363,7 +380,7 @@ class Election:
         just_stopped &= pointer.serial <= peers.leaders_serial + 4 or is_still
         vacant = pointer.keeper in (-1, peers.index) or now - self._unchanged_since > UNHEARD_SILENCE_S
         still_cut_off = pointer.term <= peers.pointer.term and self._is_better_placed(now)
-        if not (just_stopped or vacant or still_cut_off):
+        if not (self._may_bid and (just_stopped or vacant or still_cut_off)):
             return [Learn(pointer)]
         self.phase = ElectionPhase.SWAPPING
         self._bid = replace(pointer, serial=pointer.serial + 1, term=pointer.term + 1, keeper=peers.index)
@@ -371,6 +388,10 @@ class Election:
         puts = {POINTER_KEY: msgpack.encode(self._bid)}
         self._keys = keys | puts
         return [Learn(pointer), CompareAndSwap(revision, puts, [])]
+
+    def _refuse(self, error: str) -> list[ElectionEffect]:
+        told, self.error = self.error, error
+        return [] if told else [Notice(logging.ERROR, error)]
 
     def _lead(self, revision: int, now: float) -> list[ElectionEffect]:
         reopens = self._bid.close in self._closes_to_open(now)

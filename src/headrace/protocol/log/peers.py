@@ -4,6 +4,10 @@ A heartbeat says whether its sender is the leader, the newest commit pointer tha
 copy on its disk goes. Every keeper *notes* each commit pointer that names a new segment or archive, by
 writing it on its own disk. So the leader learns when a segment could be found without etcd, and a standby
 learns when the leader has fallen silent (election.py).
+
+What a keeper finds on its disk at its start may be old, and so may what it hears from the others. Its commit
+pointer is *confirmed* once it is known to be no older than etcd's was at some moment since that start. Until
+then the keeper notes nothing, deletes nothing, and vouches for nothing.
 """
 
 from collections import deque
@@ -11,6 +15,7 @@ from dataclasses import dataclass, field
 from statistics import median
 
 from headrace.core.messages import Heartbeat, LeaderReach
+from headrace.core.messages.testimony import Testimony
 from headrace.core.records import CommitPointer
 from headrace.protocol.log.slow_keepers import Stumbles
 
@@ -47,6 +52,13 @@ class Learn:
 
 
 @dataclass(slots=True)
+class Testified:
+    """A process that looks for a leader has said how far it knows the run to have got."""
+
+    testimony: Testimony
+
+
+@dataclass(slots=True)
 class Advertise:
     """What our heartbeats say of us from now on. See `Heartbeat`."""
 
@@ -77,7 +89,9 @@ class NoteWritten:
     seconds: float
 
 
-PeersEvent = PeersTicked | HeartbeatHeard | Learn | Advertise | CopiesWanted | CountCopies | NoteWritten
+PeersEvent = (
+    PeersTicked | HeartbeatHeard | Learn | Testified | Advertise | CopiesWanted | CountCopies | NoteWritten
+)
 
 
 # Effects.
@@ -135,7 +149,10 @@ class Peers:
         self.keepers, self.index, self.copies = keepers, index, keepers // 2 + 1
         self.noted = noted  # the commit pointer on our disk
         self.pointer = noted  # the newest that we know to have been in etcd
-        self.confirmed = False  # one has come from etcd or from a leader, and not only from a disk
+        self.confirmed = False
+        self.has_caught_up = False  # a confirmed commit pointer is on our disk
+        self.testimony = Testimony()  # all that witnesses have told any keeper, and `pointer` then lacked
+        self._first_serials: dict[int, int] = {}  # in each keeper's first heartbeat as a leader
         self.leader_heard_at = float("-inf")  # from the keeper that made `pointer`
         self.leaders_serial = 0  # of the commit pointer in that heartbeat
         self.leader_is_deaf = False
@@ -154,6 +171,11 @@ class Peers:
     def sync_s(self) -> float:
         """What one sync takes on our disk. A note takes two: of the file, and of its directory."""
         return median(self._notes_s or [0.0]) / 2
+
+    @property
+    def objection(self) -> str:
+        """What a witness knows and `pointer` lacks. Only a read of etcd can tell whether that is lost."""
+        return self.testimony.against(self.pointer)
 
     def recurring_delay_s(self, now: float) -> float:
         """What the network has lately added to keepers' heartbeats, again and again."""
@@ -205,6 +227,7 @@ class Peers:
             self._accused,
             (min(self._notes_s) / 2, self.sync_s) if len(self._notes_s) == self._notes_s.maxlen else None,
             worked_s,
+            self.testimony if self.objection else None,
         )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:
@@ -218,6 +241,9 @@ class Peers:
                 return self._on_heartbeat(heartbeat, same_link, now) + self._count_copies()
             case Learn(pointer):
                 return self._learn(pointer, confirmed=True)
+            case Testified(testimony):
+                self._hear(testimony)
+                return []
             case Advertise():
                 self._own = event
                 return []
@@ -230,7 +256,7 @@ class Peers:
                 self._noting = False
                 if not ok:  # the next tick tries again
                     return []
-                self.noted = pointer
+                self.noted, self.has_caught_up = pointer, True
                 self._notes_s.append(seconds)
                 return [SendHeartbeats(), *self._count_copies(), *self._note()]
 
@@ -248,7 +274,9 @@ class Peers:
         self._progress[heartbeat.keeper] = max(heartbeat.progress, self._progress.get(heartbeat.keeper, 0))
         effects: list[PeersEffect] = []
         if heartbeat.pointer.serial >= self.pointer.serial:
-            effects = self._learn(heartbeat.pointer, confirmed=heartbeat.leads)
+            effects = self._learn(heartbeat.pointer, confirmed=self._shows_a_new_swap(heartbeat))
+        if heartbeat.testimony:
+            self._hear(heartbeat.testimony)
         made_pointer = (heartbeat.pointer.term, heartbeat.keeper) == (self.pointer.term, self.pointer.keeper)
         if heartbeat.leads and made_pointer:
             if self.leader_heard_at > float("-inf"):
@@ -256,6 +284,16 @@ class Peers:
             self.leader_heard_at, self.leader_is_deaf = now, heartbeat.deaf
             self.leaders_serial = heartbeat.pointer.serial
         return effects
+
+    def _shows_a_new_swap(self, heartbeat: Heartbeat) -> bool:
+        """A leader may have been replaced unawares, and the answer to its last swap may have come late."""
+        serial = heartbeat.pointer.serial
+        is_own = heartbeat.leads and heartbeat.pointer.keeper == heartbeat.keeper
+        return is_own and serial > self._first_serials.setdefault(heartbeat.keeper, serial) + 1
+
+    def _hear(self, testimony: Testimony) -> None:
+        if testimony.against(self.pointer):
+            self.testimony = self.testimony.joined(testimony)
 
     def _learn(self, pointer: CommitPointer, confirmed: bool) -> list[PeersEffect]:
         first, self.confirmed = confirmed and not self.confirmed, self.confirmed or confirmed
@@ -270,6 +308,9 @@ class Peers:
     def _note(self) -> list[PeersEffect]:
         pointer, noted = self.pointer, self.noted
         is_news = _last_segment(pointer) > _last_segment(noted) or pointer.archive != noted.archive
+        self.has_caught_up |= self.confirmed and not is_news
+        if not self.confirmed:  # C3: readers would count a copy of a laggard's pointer as a second witness
+            return []
         if self._noting or not is_news:
             return []
         self._noting = True

@@ -6,8 +6,10 @@ to be current, it writes this note several times a second. The next keeper belie
 
 - the machine has not booted since, as it would have to come back from an image of its disk;
 - etcd's directory is the same inode with the same time of change, which no copy has;
-- the log goes at least as far as the note says, and nothing in the directory was changed after it; and
-- the note is recent, since a file system that is rolled back as a whole brings back an old note that fits.
+- the log goes at least as far as the note says, and nothing in the directory was changed after it;
+- the note is recent; and
+- the log also goes as far as the note's *counterfoil* says. That is a copy among the machine's temporary
+  files, since a file system that is rolled back as a whole brings back an old note that fits.
 
 A keeper may be paused while its etcd writes on. etcd's doorman then renews the note in its place, but only
 one that the keeper wrote for this very start of etcd. So this module must stay light enough for the doorman.
@@ -17,19 +19,25 @@ The note also says whose log this is, which exposes a directory that was copied 
 
 import contextlib
 import os
+import threading
 import time
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
+import xxhash
 from msgspec.structs import replace
 
 from headrace.core.checksums import seal_json, unseal_json
-from headrace.storage.etcd.wal import LogExtent, LogPosition, measure_log
+from headrace.storage.etcd.wal import LogExtent, LogPosition, measure_log, whole_extent
 
 LAST_WRITES_S = 1.0  # etcd goes on writing between the last note and the crash
-BELIEVED_FOR_S = 600.0
+BELIEVED_FOR_S = 600.0  # if one file system has both the log and the counterfoil
+LONGER_IF_APART = 1000  # times that, or a week. It only bounds how many counterfoils lie about.
 NOTE_BYTES = 512
 STAND_IN_AFTER_S = 0.35  # a keeper that runs renews the note sooner
+# Not TMPDIR, which is often on the run's file system, and may differ from one start to the next.
+COUNTERFOIL_PLACES, COUNTERFOIL_PREFIX = (Path("/tmp"), Path("/var/tmp")), "headrace-custody-"
 
 
 class CustodyNote(msgspec.Struct, frozen=True):
@@ -53,6 +61,7 @@ class Custody:
         self._path = data.with_name("etcd.custody")
         self._written: CustodyNote | None = None
         self._renewed_at = 0.0  # by the keeper, as its stand-in saw it
+        self._keeping = threading.Lock()
 
     def is_owner(self, log: LogPosition) -> bool | None:
         """Whether that log is this keeper's own. None if there is no note to tell."""
@@ -61,30 +70,39 @@ class Custody:
 
     def is_unbroken(self, log: LogPosition) -> bool:
         with contextlib.suppress(OSError):
-            if not (note := self._read()):
+            if not (note := self._read()) or not (counterfoil := _read_counterfoil(note)):
                 return False
             now = replace(self._as_it_is(log.member_id), noted_at=note.noted_at, start=note.start)
             changed_at = max(path.stat().st_ctime for path in (self.data, *self.data.rglob("*")))
-            is_recent = note.noted_at > max(changed_at - LAST_WRITES_S, time.time() - BELIEVED_FOR_S)
-            return is_recent and now.extent >= note.extent and replace(now, extent=note.extent) == note
+            is_recent = note.noted_at > max(changed_at - LAST_WRITES_S, time.time() - _believed_for_s(note))
+            is_whole = whole_extent(self.data) >= max(note.extent, counterfoil.extent)
+            return is_recent and is_whole and replace(now, extent=note.extent) == note
         return False
 
     def keep(self, member_id: int) -> None:
         """Call it often, for as long as that member's log is known to be current."""
-        with contextlib.suppress(OSError), contextlib.ExitStack() as exits:
+        with self._keeping, contextlib.suppress(OSError), contextlib.ExitStack() as exits:
             # Before the look, so that a directory which is moved here after it is not written to.
             directory = os.open(self._path.parent, os.O_RDONLY | os.O_DIRECTORY)
             exits.callback(os.close, directory)
             note, last = self._as_it_is(member_id), self._written
             if last and (note.inode != last.inode or note.extent < last.extent):  # it was changed under us
                 return
+            _write_counterfoil(note)
             # In place, so that neither a kill nor a full disk empties it.
             descriptor = os.open(self._path.name, os.O_RDWR | os.O_CREAT, 0o666, dir_fd=directory)
             with open(descriptor, "r+b") as file:
                 os.utime(file.fileno())
                 note = replace(note, noted_at=os.fstat(file.fileno()).st_mtime)
-                file.write(seal_json(msgspec.json.encode(note)).ljust(NOTE_BYTES))
+                file.write(_sealed(note))
             self._written = note
+            if not last:
+                _clear_old_counterfoils()
+
+    def renew(self) -> None:
+        """Before the keeper vouches for a commit, so that no log which has lost that passes for current."""
+        if last := self._written:
+            self.keep(last.member_id)
 
     def stand_in(self) -> None:
         """Call it often, for as long as this start of etcd lasts. It does nothing while the keeper runs."""
@@ -96,7 +114,13 @@ class Custody:
         elif last and time.monotonic() > self._renewed_at + STAND_IN_AFTER_S:
             self.keep(last.member_id)
 
+    def forget(self) -> None:
+        """Before etcd runs on a log that is in doubt. No note follows what it writes, so none may count."""
+        if note := self._read():
+            _remove_counterfoil(note)
+
     def give_up(self) -> None:
+        self.forget()
         self._path.unlink(missing_ok=True)
 
     def _as_it_is(self, member_id: int) -> CustodyNote:
@@ -106,6 +130,69 @@ class Custody:
         return CustodyNote(self.index, member_id, boot, inode, data.st_ctime_ns, extent, start=self.start)
 
     def _read(self) -> CustodyNote | None:
-        with contextlib.suppress(OSError, ValueError, msgspec.MsgspecError):
-            return msgspec.json.decode(unseal_json(self._path.read_bytes().rstrip()), type=CustodyNote)
+        with contextlib.suppress(OSError):
+            return _unsealed(self._path.read_bytes())
         return None
+
+
+def _sealed(note: CustodyNote) -> bytes:
+    return seal_json(msgspec.json.encode(note)).ljust(NOTE_BYTES)
+
+
+def _unsealed(content: bytes) -> CustodyNote | None:
+    with contextlib.suppress(ValueError, msgspec.MsgspecError):
+        return msgspec.json.decode(unseal_json(content.rstrip()), type=CustodyNote)
+    return None
+
+
+# Counterfoils. Other users may write where they lie, and can at worst make a keeper wait.
+
+
+def _counterfoil_path(note: CustodyNote) -> Path:
+    """On another file system than etcd's, if there is one. Raises OSError."""
+    places = (place for place in COUNTERFOIL_PLACES if os.access(place, os.W_OK))
+    place = min(places, key=lambda each: each.stat().st_dev == note.inode[0], default=COUNTERFOIL_PLACES[0])
+    whose = msgspec.json.encode((note.keeper, note.member_id, note.inode))
+    return place / (COUNTERFOIL_PREFIX + xxhash.xxh3_64_hexdigest(whose))
+
+
+def _believed_for_s(note: CustodyNote) -> float:
+    is_apart = _counterfoil_path(note).parent.stat().st_dev != note.inode[0]
+    return BELIEVED_FOR_S * (LONGER_IF_APART if is_apart else 1)
+
+
+def _open_counterfoil(note: CustodyNote, flags: int = 0) -> BinaryIO:
+    descriptor = os.open(_counterfoil_path(note), os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK | flags, 0o600)
+    if (facts := os.fstat(descriptor)).st_uid != os.geteuid() or facts.st_nlink != 1:
+        os.close(descriptor)
+        raise PermissionError("it is somebody else's")
+    return open(descriptor, "r+b")
+
+
+def _read_counterfoil(note: CustodyNote) -> CustodyNote | None:
+    with _open_counterfoil(note) as file:
+        return _unsealed(file.read(NOTE_BYTES))
+
+
+def _write_counterfoil(note: CustodyNote) -> None:
+    try:
+        with _open_counterfoil(note, os.O_CREAT) as file:
+            file.write(_sealed(note))
+    except OSError:
+        _remove_counterfoil(note)  # an earlier one would vouch for an earlier log
+
+
+def _remove_counterfoil(note: CustodyNote) -> None:
+    with contextlib.suppress(OSError):
+        _counterfoil_path(note).unlink()
+
+
+def _clear_old_counterfoils() -> None:
+    for place in COUNTERFOIL_PLACES:
+        for path in place.glob(f"{COUNTERFOIL_PREFIX}*"):
+            with contextlib.suppress(OSError):
+                facts = path.lstat()
+                if facts.st_uid != os.geteuid() or (age_s := time.time() - facts.st_mtime) < BELIEVED_FOR_S:
+                    continue
+                if not (note := _unsealed(path.read_bytes())) or age_s > _believed_for_s(note):
+                    path.unlink()

@@ -24,8 +24,7 @@ import sys
 import tempfile
 import threading
 import time
-import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -33,18 +32,19 @@ import msgspec
 import xxhash
 
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run
+from headrace.core.run import PinnedRun, Run
 from headrace.storage.etcd import doorman
 from headrace.storage.etcd.client import AdminClient, EtcdMember, NoAnswer
 from headrace.storage.etcd.custody import Custody
 from headrace.storage.etcd.recovery import (
     StartupState,
     awaited,
+    lacking,
     learner_mark,
     starters,
     startup_state_on_disk,
 )
-from headrace.storage.etcd.roll_call import RollCall
+from headrace.storage.etcd.roll_call import WITHOUT_A_COMMIT, RollCall
 from headrace.storage.etcd.settings import (
     NO_PROXY,
     Address,
@@ -56,7 +56,7 @@ from headrace.storage.etcd.settings import (
     write_credentials,
 )
 from headrace.storage.etcd.wal import LogPosition
-from headrace.storage.identity import was_founded
+from headrace.storage.identity import signs_of_founding
 
 log = logging.getLogger(__name__)
 
@@ -175,7 +175,7 @@ class EtcdProcess:
             # Beside a file etcd ignores other flags. The directory is there for whoever reads `ps`.
             flags = [
                 f"--config-file=/proc/self/fd/{settings.fileno()}",
-                f"--data-dir={data}",
+                f"--data-dir={os.path.realpath(data)}",
             ]
             self._log_start = log.tell()
             self.process = subprocess.Popen(
@@ -243,7 +243,9 @@ def _would_mislead(variable: str) -> bool:
 POLL_S = 0.05
 WAIT_FOR_ALL_S = 2.0  # even where fewer would do
 WAIT_FOR_BARE_MAJORITY_S = 6.0  # after which more start, if that is safe: one may be damaged
+HEARING_S = 2.0  # a stager that hears no leader calls every keeper within this
 GIVE_WAY_AFTER_S = 1.0  # a joiner that nobody holds up has a log sooner
+LEARNERS_TURN_S = 8.0  # a sound learner is promoted sooner
 MOST_REJECTIONS = 3  # in a row, before that is called an error
 COMPLAIN_EVERY_S = 10.0
 MIN_TIMEOUT_S, MAX_TIMEOUT_S = 0.3, 3.0
@@ -258,14 +260,11 @@ HOPELESS = (
 class EtcdSupervisor:
     def __init__(self, run: Run, index: int) -> None:
         """HeadraceError if there is no safe etcd."""
-        self._binary, self._run, self._index = find_etcd(), run, index
-        self._data, self._url = data_directory(run, index), peer_addresses(run)[index].url
-        # By its descriptor, so as never to change a backup that is moved to the directory's path.
-        self._data.parent.mkdir(mode=0o700, exist_ok=True)
-        descriptor = os.open(self._data.parent, os.O_RDONLY | os.O_DIRECTORY)
-        weakref.finalize(self, os.close, descriptor).atexit = False  # its thread may still run
-        self._home = Path(f"/proc/self/fd/{descriptor}")
-        self._learner_mark = self._home / learner_mark(run, index).name
+        run.keeper_directory(index).mkdir(mode=0o700, exist_ok=True)
+        self._run = run = PinnedRun.around(run, index)
+        self._binary, self._index, self._home = find_etcd(), index, run.home
+        self._data = run.path / data_directory(run, index).name  # as people know it
+        self._url, self._learner_mark = peer_addresses(run)[index].url, learner_mark(run, index)
         self.waiting = ""  # for which keepers, and what the operator can do
         self._context = write_credentials(run, index).client_context()
         self._members = len(run.config.run.keepers)
@@ -274,10 +273,14 @@ class EtcdSupervisor:
         self._child: EtcdProcess | None = None
         self._log: LogPosition | None = None
         self._running = self._rejected = self._current = self._owner = self._hopeless = False
-        self._has_history, self._rejections = was_founded(run), 0
+        self._signs = ", ".join(map(str, signs_of_founding(run)))
+        self._has_history, self._rejections = bool(self._signs), 0
         self._unwritable_at, self._remedy = float("-inf"), ""
         self._gone: frozenset[int] = frozenset()
+        self._lacking_commit: Callable[[], str] = lambda: ""
+        self._hears_until = 0.0
         self._timeout_s, self._give_way_after_s = MIN_TIMEOUT_S, GIVE_WAY_AFTER_S
+        self._blocker, self._learners_turn_s = (0, 0.0), LEARNERS_TURN_S  # see _await_learners_place
         self._complained_at = -COMPLAIN_EVERY_S
         self._stopping, self._damaged = threading.Event(), threading.Event()
         self._thread = threading.Thread(target=self._supervise, name="etcd-member", daemon=True)
@@ -295,7 +298,17 @@ class EtcdSupervisor:
                 f"etcd keeps failing on {self._data}, and too few other keepers have its data: "
                 "see etcd.log beside it, or start a new run from what `headrace export` saves."
             )
-        return HOPELESS if self._hopeless else ""
+        signs = f" A new run needs a directory without {self._signs[-600:]}." if self._signs else ""
+        return HOPELESS + signs if self._hopeless else ""
+
+    def heed_witnesses(self, lacking_commit: Callable[[], str]) -> None:
+        """Call it as the keeper begins to listen. Logs that may be old then give witnesses time to call."""
+        self._lacking_commit, self._hears_until = lacking_commit, time.monotonic() + HEARING_S
+
+    def renew_custody(self) -> None:
+        """Any thread may call this."""
+        if child := self._child:
+            child.custody.renew()
 
     def start(self) -> None:
         self._thread.start()
@@ -345,6 +358,7 @@ class EtcdSupervisor:
             self._owner,
             self._rejected,
             self._gone,
+            self._lacking_commit(),
         )
 
     def _on_gone(self, keepers: set[int]) -> None:
@@ -380,7 +394,10 @@ class EtcdSupervisor:
                 except NoAnswer as error:
                     self._complain(f"etcd did not let this member join yet: {error}")
             elif all(now - heard_at[index] > WAIT_FOR_ALL_S for index in absent):
-                if self._index in chosen:
+                may_be_old = any(
+                    present[index].has_history and not present[index].current for index in chosen
+                )
+                if self._index in chosen and not (may_be_old and now < self._hears_until):
                     break
                 self._explain_wait(present, absent, chosen, now - began, now - able_since)
             self._stopping.wait(POLL_S)
@@ -402,6 +419,8 @@ class EtcdSupervisor:
         member = self._own_entry(peer)
         if member and not self._rejected and self._log and self._log.member_id == member.id:
             return [self._url]
+        if not member or member.has_started or self._rejected:
+            self._await_learners_place(peer)
         if member and (member.has_started or self._rejected):
             log.warning("etcd's data here is missing, old or damaged: joining again as a new member")
             self._learner_mark.touch()
@@ -414,15 +433,32 @@ class EtcdSupervisor:
             peer.add_learner(self._url)
         return [other.peer_url for other in peer.members()]
 
+    def _await_learners_place(self, peer: AdminClient) -> None:
+        """etcd takes one learner at a time, so one that is stuck or gone must make way. Raises NoAnswer.
+
+        A learner has no vote to lose, and its keeper joins again. It may only be slow, so the turns grow.
+        """
+        for other in (each for each in peer.members() if each.is_learner and each.peer_url != self._url):
+            if other.id != self._blocker[0]:
+                self._blocker = other.id, time.monotonic()
+            if time.monotonic() - self._blocker[1] < self._learners_turn_s:
+                raise NoAnswer(f"the member at {other.peer_url} is joining first")
+            log.warning("etcd's member at %s does not catch up, and makes way for this one", other.peer_url)
+            peer.remove(other)
+            self._learners_turn_s *= 2
+
     def _live(self, joining: list[str] | None, roll_call: RollCall) -> None:
-        if not self._home.samefile(self._data.parent):  # what was read at that path is not about this one
+        if not self._home.samefile(self._data.parent):  # its keeper is about to exit
             raise OSError(f"{self._data.parent} was replaced")
         # A new member has nothing to forget, and a live quorum holds all that an old one acknowledged.
         self._current |= not self._log or joining is not None
+        custody = Custody(self._home / self._data.name, self._index)
+        if not self._current:
+            custody.forget()
         if not self._log:
-            Custody(data := self._home / self._data.name, self._index).give_up()
-            if data.exists():
-                shutil.rmtree(data)
+            custody.give_up()
+            if custody.data.exists():
+                shutil.rmtree(custody.data)
         self._child = child = EtcdProcess(self._binary, self._run, self._index, joining, home=self._home)
         self._damaged.clear()
         self._running, self._hopeless, self.waiting, votes = True, False, "", False
@@ -459,7 +495,7 @@ class EtcdSupervisor:
         makes its log and answers. Two at once would wait for ever. Ending one fails the other's question, so
         that the other goes on. With no log, the one that ends has neither voted nor acknowledged anything.
         """
-        wal = self._data / "member" / "wal"
+        wal = data_directory(self._run, self._index) / "member" / "wal"
         if waited_s < self._give_way_after_s or wal.exists():
             return False
         ahead = [state for index, state in roll_call.ask().items() if index < self._index]
@@ -490,7 +526,7 @@ class EtcdSupervisor:
         except NoAnswer:
             return False
         self._learner_mark.unlink(missing_ok=True)
-        self._give_way_after_s = GIVE_WAY_AFTER_S
+        self._give_way_after_s, self._learners_turn_s = GIVE_WAY_AFTER_S, LEARNERS_TURN_S
         return True
 
     def _explain_stall(self, waited_s: float) -> str:
@@ -522,7 +558,9 @@ class EtcdSupervisor:
             self.waiting = (
                 f"Waiting for keepers {sorted(absent)}: start them, and let TCP and UDP reach them."
             )
-            if 2 * len(present) > self._members:
+            if lacks := lacking(present):
+                self.waiting = f"Waiting for keepers {sorted(absent)}. {lacks}: {WITHOUT_A_COMMIT}"
+            elif 2 * len(present) > self._members:
                 self.waiting += (
                     " They may know of later commits than the others do. Only if they are gone for good, "
                     f"run {go_on} {','.join(map(str, sorted(absent)))}`."

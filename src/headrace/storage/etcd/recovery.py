@@ -7,9 +7,12 @@ to win an election, and so erase what was committed. A majority may therefore vo
 - every keeper has been heard, and the majority has the longest log of all. A winner needs its vote, and it
   votes for none that is shorter.
 
-Silence is never taken for absence: only the operator can say that a keeper is gone. The keepers that do not
-start wait for the quorum, and join it as they would any live one (process.py). They learn each other's states
-by a roll call (roll_call.py).
+Silence is never taken for absence: only the operator can say that a keeper is gone. Neither that word nor a
+note of custody counts while a live process knows of a commit that the keepers at hand lack, since an election
+would erase it from the log of the one that has it.
+
+The keepers that do not start wait for the quorum, and join it as they would any live one (process.py). They
+learn each other's states by a roll call (roll_call.py).
 """
 
 from itertools import combinations
@@ -36,6 +39,7 @@ class StartupState(msgspec.Struct, frozen=True):
     owner: bool = False  # its log is known not to be a copy of another keeper's
     rejected: bool = False  # etcd would not run on its data
     gone: frozenset[int] = frozenset()  # the keepers that the operator has told it not to wait for
+    lacks: str = ""  # names a witness, and a commit that it knows of and no keeper in reach has
 
 
 def learner_mark(run: Run, index: int) -> Path:
@@ -60,12 +64,19 @@ def startup_state_on_disk(run: Run, index: int, running: bool = False) -> Startu
 
 def awaited(present: dict[int, StartupState], members: int) -> set[int]:
     """The keepers that have not answered, and that nobody has said are gone."""
-    return set(range(members)).difference(present, *(state.gone for state in present.values()))
+    gone = [] if lacking(present) else [state.gone for state in present.values()]
+    return set(range(members)).difference(present, *gone)
+
+
+def lacking(present: dict[int, StartupState]) -> str:
+    return max((state.lacks for state in present.values()), default="")
 
 
 def starters(present: dict[int, StartupState], members: int, *, bare: bool = True) -> set[int]:
     """The members that should be running: a bare majority or, without `bare`, as many more as is safe."""
     majority, all_heard = members // 2 + 1, not awaited(present, members)
+    if lacking(present) and not all_heard:
+        return set()
     if not any(state.has_history for state in present.values()):
         return set(present) if all_heard and len(present) >= majority else set()
     logs = _usable_logs(present, majority, all_heard)

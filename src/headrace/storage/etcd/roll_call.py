@@ -17,14 +17,18 @@ import msgspec
 
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
-from headrace.storage.etcd.recovery import StartupState, awaited, starters
+from headrace.storage.etcd.recovery import StartupState, awaited, lacking, starters
 from headrace.storage.etcd.settings import peer_addresses
 from headrace.transport.logs import ThrottledLog
 
 ANSWER_WITHIN_S = 0.2
 OPERATOR_WAITS_S = 2.0
-NONCE_BYTES, SIGNATURE_BYTES, MOST_BYTES = 16, 32, 1024
+NONCE_BYTES, SIGNATURE_BYTES, MOST_BYTES = 16, 32, 2048
 QUESTION, ANSWER, GONE = b"?", b"!", b"-"
+WITHOUT_A_COMMIT = (
+    "start the missing keepers on their own directories. To give that commit up, end every process of the "
+    "run, start the keepers again, and only then use `headrace go-on`."
+)
 
 
 class RollAnswer(NamedTuple):
@@ -94,6 +98,8 @@ def go_on_without(run: Run, gone: set[int]) -> None:
         raise HeadraceError(
             f"Keeper {answering[0]} answers, so it is not gone: end it first, if it is broken."
         )
+    if lacks := lacking(present):
+        raise HeadraceError(f"{lacks}, so going on would lose it: {WITHOUT_A_COMMIT}")
     if silent := sorted(awaited(present, len(peers))):
         raise HeadraceError(f"Keeper {silent[0]} does not answer either: start it, and let UDP reach it.")
     if not starters(present, len(peers)):

@@ -3,20 +3,23 @@
 A file is a row of frames: 8 bytes of length, a protobuf record (type, checksum, data), and padding. Each
 checksum goes on from the one before. Only the last are checked here, to step over a write that a power cut
 tore. The rest are left to etcd, which refuses to start on a damaged log.
+
+Files are read and never mapped, since a sector that cannot be read would then kill the process.
 """
 
 import contextlib
-import mmap
 import os
+from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 METADATA, ENTRY, SNAPSHOT = 1, 2, 5  # types of record, and then the numbers of their fields
 MEMBER_ID = 1
 ENTRY_TERM, ENTRY_INDEX = 2, 3
 SNAPSHOT_INDEX, SNAPSHOT_TERM = 1, 2
 RECORD_CHECKSUM, RECORD_DATA_TAG = 2, 0x1A
-HEAD_BYTES = 9  # of a frame: its length, and its record's first tag
+LENGTH_BYTES, HEAD_BYTES = 8, 9  # of a frame: its length, and that with its record's first tag
+BLANK_SECTOR = bytes(512)
 
 
 class LogPosition(NamedTuple):
@@ -29,8 +32,8 @@ def read_log(data_directory: Path) -> LogPosition | None:
     """None if there is no log, or it makes no sense."""
     try:
         for path in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
-            with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content:
-                last = _last_records(content)
+            with path.open("rb") as file:
+                last = _last_records(file)
             ends = [(last[ENTRY][ENTRY_TERM], last[ENTRY][ENTRY_INDEX])] if ENTRY in last else []
             if SNAPSHOT in last:  # one that the leader sent lies beyond the entries
                 ends.append((last[SNAPSHOT][SNAPSHOT_TERM], last[SNAPSHOT][SNAPSHOT_INDEX]))
@@ -61,34 +64,55 @@ def measure_log(data_directory: Path, earlier: LogExtent | None = None) -> LogEx
     return LogExtent(path.name, at, file_bytes)
 
 
+def whole_extent(data_directory: Path) -> LogExtent:
+    """As `measure_log`, less what etcd would drop as it starts. It reads all of the last file."""
+    extent = measure_log(data_directory)
+    with (data_directory / "member/wal" / extent.file).open("rb") as file:
+        return extent._replace(frames_bytes=sum(map(len, _frames(file))))
+
+
 def _frame_bytes(head: bytes) -> int:
     """0 if no frame begins so."""
     length = int.from_bytes(head[:8], "little")
     return 8 + (length & (1 << 56) - 1) + (length >> 56 & 7) if length and head[8:] == b"\x08" else 0
 
 
-def _last_records(content: mmap.mmap) -> dict[int, dict[int, int]]:
+def _frames(file: BinaryIO) -> Iterator[bytes]:
+    """Up to the first that has lost a sector. etcd takes that for a torn write, and drops the rest."""
+    left, before = os.fstat(file.fileno()).st_size, b""
+    while HEAD_BYTES < (nbytes := _frame_bytes(head := file.read(HEAD_BYTES))) <= left:
+        yield (frame := head + file.read(nbytes - HEAD_BYTES))
+        if BLANK_SECTOR in frame and not _is_whole(frame, before):
+            return
+        left, before = left - nbytes, frame
+
+
+def _last_records(file: BinaryIO) -> dict[int, dict[int, int]]:
     """The leading integer fields of the last whole record of each type that we use."""
-    starts, at = [], 0
-    while 0 < (nbytes := _frame_bytes(content[at : at + HEAD_BYTES])) <= len(content) - at:
-        starts.append(at + 8)
-        at += nbytes
-    while len(starts) > 1 and not _is_whole(content, starts[-1], before=starts[-2]):
-        starts.pop()
-    last, records = {content[start + 1]: start for start in starts}, {}
+    kinds, bounds = [], [0]
+    for each in _frames(file):
+        kinds.append(each[HEAD_BYTES])
+        bounds.append(bounds[-1] + len(each))
+
+    def frame(number: int) -> bytes:
+        return os.pread(file.fileno(), bounds[number + 1] - bounds[number], bounds[number])
+
+    while len(kinds) > 1 and not _is_whole(frame(len(kinds) - 1), before=frame(len(kinds) - 2)):
+        kinds.pop()
+    last, records = {kind: number for number, kind in enumerate(kinds)}, {}
     for kind in last.keys() & {METADATA, ENTRY, SNAPSHOT}:
-        _, data_tag = _integers(content, last[kind])
+        _, data_tag = _integers(content := frame(last[kind]), LENGTH_BYTES)
         _, data = _varint(content, data_tag + 1)
         records[kind], _ = _integers(content, data)
     return records
 
 
-def _is_whole(content: mmap.mmap, start: int, before: int) -> bool:
+def _is_whole(frame: bytes, before: bytes) -> bool:
     with contextlib.suppress(ValueError, LookupError):
-        (fields, data_tag), (earlier, _) = _integers(content, start), _integers(content, before)
-        length, data = _varint(content, data_tag + 1)
-        checksum = _crc32c(content[data : data + length], earlier[RECORD_CHECKSUM])
-        return content[data_tag] == RECORD_DATA_TAG and checksum == fields[RECORD_CHECKSUM]
+        (fields, data_tag), (earlier, _) = _integers(frame, LENGTH_BYTES), _integers(before, LENGTH_BYTES)
+        length, data = _varint(frame, data_tag + 1)
+        checksum = _crc32c(frame[data : data + length], earlier[RECORD_CHECKSUM])
+        return frame[data_tag] == RECORD_DATA_TAG and checksum == fields[RECORD_CHECKSUM]
     return False
 
 
@@ -108,7 +132,7 @@ def _crc32c(data: bytes, earlier: int) -> int:
     return crc ^ 0xFFFFFFFF
 
 
-def _integers(content: mmap.mmap, at: int) -> tuple[dict[int, int], int]:
+def _integers(content: bytes, at: int) -> tuple[dict[int, int], int]:
     """Fields 1, 2, ... for as long as they are integers, and where they end."""
     fields: dict[int, int] = {}
     while content[at] == (len(fields) + 1) << 3:
@@ -117,7 +141,7 @@ def _integers(content: mmap.mmap, at: int) -> tuple[dict[int, int], int]:
     return fields, at
 
 
-def _varint(content: mmap.mmap, at: int) -> tuple[int, int]:
+def _varint(content: bytes, at: int) -> tuple[int, int]:
     value = 0
     for place, byte in enumerate(content[at : at + 10]):
         value |= (byte & 0x7F) << 7 * place
