@@ -61,10 +61,12 @@ before, and 0.5-0.7 s after (three runs each, on a fully busy machine).
 
 ### What cannot be detected
 
+The first four pass unnoticed only if no process that was told of the lost commit [can reach a keeper](bugs/bug-1009-backup-under-a-live-trainer.md).
+
 - An old disk, when every member that holds a later entry is destroyed too, or is declared gone with `headrace go-on`.
 - An old disk, if another keeper was stopped between its member's promotion and the removal of `etcd.learner`. That takes two
   bad disks, one after the other.
-- A machine put back with its memory, or a file system rolled back by under ten minutes with no reboot, or rot in just the last 0.2 s of a killed keeper's log: each only beside a laggard and a late keeper.
+- A machine put back with its memory, or a file system rolled back [together with `/tmp`](bugs/bug-1007-rolled-back-file-system.md) and with no reboot: each only beside a laggard and a late keeper.
 - A whole run directory put back from a backup on every keeper's machine, `reached-N.json` included. Nothing is left that knows better.
 - With five keepers: a forgotten vote in an election still under way.
 
@@ -126,4 +128,4 @@ Soaks later failed on this, and [two settings now keep it level](high-water-mark
 **Reading etcd** (`storage/etcd/checked_store.py`). The pointer is stored with a checksum, and carries the checksum of all other keys. A keeper that has just started believes only what a majority of members say alike.
 Later, one member's answer will do if it is sound and no older than the pointer that the keeper knows. The swap that begins a term counts only once a majority are seen to have it. A member that answers wrongly is passed over, and its own keeper has it replaced by a copy of the others.
 
-**Exiting.** Once the run has closed, each keeper checks its copy afresh, and its heartbeats say whether that is whole. Keepers stay until all are, or until none is getting any further.
+**Exiting.** Once the run has closed, each keeper reads all of its copy afresh, and its heartbeats say whether that is whole. Keepers stay until all are, or until none is getting any further.

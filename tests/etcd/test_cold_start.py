@@ -1,5 +1,7 @@
 """Keepers that start with no quorum to join: late, on old, empty, torn or copied disks."""
 
+import errno
+import io
 import json
 import os
 import random
@@ -9,6 +11,7 @@ import time
 from itertools import combinations
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -18,7 +21,7 @@ from headrace.storage.etcd import custody, process
 from headrace.storage.etcd.recovery import StartupState, starters, startup_state_on_disk
 from headrace.storage.etcd.roll_call import go_on_without
 from headrace.storage.etcd.settings import data_directory
-from headrace.storage.etcd.wal import ENTRY, LogPosition, measure_log, read_log
+from headrace.storage.etcd.wal import ENTRY, METADATA, LogPosition, _crc32c, measure_log, read_log
 from tests.etcd.test_member import back_up, wipe
 
 
@@ -41,10 +44,11 @@ def redate(note, at=None):
     note.write_bytes(seal_json(json.dumps(fields).encode()))
 
 
-def lone_member_after_a_crash(new_cluster):
+def lone_member_after_a_crash(new_cluster, *later_values):
     alone = new_cluster(1)
     alone.start(0)
-    alone.put(b"first")
+    for value in b"first", *later_values:
+        alone.put(value)
     alone.until(lambda: is_current(alone, 0))
     alone.kill(0)
     return alone, max(data_directory(alone.run, 0).glob("member/wal/*.wal"))
@@ -312,3 +316,73 @@ def test_a_doorman_renews_no_note_of_an_earlier_start(new_cluster, monkeypatch):
 def noted_extent(cluster):
     note = custody.Custody(data_directory(cluster.run, 0), 0)._read()
     return note and note.extent
+
+
+def test_a_file_system_that_is_rolled_back_with_its_note_is_not_taken_for_current(new_cluster):
+    alone = new_cluster(1)
+    alone.start(0)
+    alone.put(b"first")
+    data, note = data_directory(alone.run, 0), alone.run.keeper_directory(0) / "etcd.custody"
+    alone.until(lambda: is_current(alone, 0))
+    snapshots = []
+    alone.until(lambda: snapshots.append(custody.Custody(data, 0)._read()) or snapshots[-1])
+    alone.put(b"after the snapshot")
+    alone.kill(0)
+    redate(note)
+    assert is_current(alone, 0)
+    name, frames_bytes, file_bytes = snapshots[-1].extent
+    for nbytes in frames_bytes, file_bytes:
+        os.truncate(data / "member/wal" / name, nbytes)
+    note.write_bytes(seal_json(msgspec.json.encode(snapshots[-1])))
+    redate(note)  # a real rollback would bring the files' old times back
+    assert not is_current(alone, 0)
+
+
+def test_a_log_ends_at_a_sector_that_has_been_lost_inside_an_entry(new_cluster):
+    """etcd takes that for a torn write, and starts with what comes before it."""
+    alone, wal = lone_member_after_a_crash(new_cluster, b"\xa5" * 2000, b"last")
+    data, note = data_directory(alone.run, 0), alone.run.keeper_directory(0) / "etcd.custody"
+    whole, at = read_log(data), next(at for at, frame in frames(wal) if len(frame) > 2000)
+    with wal.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes(512), (at // 512 + 2) * 512)
+    redate(note)
+    assert read_log(data) < whole and not is_current(alone, 0)
+
+
+def test_a_log_with_a_sector_that_cannot_be_read_counts_as_none(new_cluster, monkeypatch):
+    class BadSector(io.FileIO):
+        def read(self, nbytes):
+            raise OSError(errno.EIO, "Input/output error")  # through a map, it would be SIGBUS
+
+    alone, _ = lone_member_after_a_crash(new_cluster)
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "open", lambda path, mode: BadSector(path))
+        found = read_log(data_directory(alone.run, 0))
+    assert found is None
+
+
+def test_nobody_goes_on_without_a_keeper_while_a_witness_knows_of_a_commit_that_the_rest_lack(trio):
+    trio.kill(0, 1, 2)
+    trio.start(0)
+    trio.members[0].heed_witnesses(lambda: "Stager far was told of commit 7")
+    trio.start(2)
+    trio.until(lambda: "Waiting for keepers [1]. Stager far" in trio.members[2].waiting)
+    with pytest.raises(HeadraceError, match="commit 7, so going on would lose it"):
+        go_on_without(trio.run, {1})
+    assert not any(member.pid for member in trio.members.values())
+    trio.start(1)
+    assert trio.pointer() == b"first"
+
+
+@pytest.mark.parametrize("id_bytes", range(1, 9))
+def test_a_log_is_read_however_its_frames_are_padded(tmp_path, id_bytes):
+    def frame(kind, checksum, data):
+        number = bytes(checksum >> 7 * place & 0x7F | 0x80 * (place < 4) for place in range(5))
+        record = bytes([8, kind, 16, *number, 26, len(data), *data])
+        padding = -len(record) % 8
+        return (len(record) | padding << 56).to_bytes(8, "little") + record + bytes(padding)
+
+    member, entry = bytes([8, *[0x80] * (id_bytes - 1), 1]), bytes([8, 0, 16, 2, 24, 9])
+    (wal := tmp_path / "member/wal/0.wal").parent.mkdir(parents=True)
+    wal.write_bytes(frame(METADATA, 0, member) + frame(ENTRY, _crc32c(entry, 0), entry))
+    assert read_log(tmp_path) == LogPosition(2, 9, 1 << 7 * (id_bytes - 1))

@@ -1,3 +1,4 @@
+import contextlib
 import os
 import shutil
 import signal
@@ -17,6 +18,7 @@ from headrace.storage.etcd.recovery import StartupState, starters
 from headrace.storage.etcd.roll_call import go_on_without
 from headrace.storage.etcd.settings import client_addresses, data_directory, peer_addresses
 from headrace.storage.etcd.wal import LogPosition, read_log
+from tests.etcd.conftest import make_run
 
 
 def wipe(cluster, index):
@@ -303,3 +305,32 @@ def test_a_member_with_no_log_leaves_a_backup_that_is_moved_to_its_path_alone(ne
     member.start()
     cluster.until(lambda: member.pid or "was replaced" in caplog.text)
     assert sorted(data.parent.rglob("*")) == [data, data / "precious"]
+
+
+def test_a_member_writes_nothing_in_a_backup_that_is_moved_in_while_it_looks_for_etcd(tmp_path, monkeypatch):
+    own = (run := make_run(tmp_path, 1)).keeper_directory(0)
+    own.mkdir()
+    monkeypatch.setattr(process, "find_etcd", lambda: (own.rename(tmp_path / "astray"), own.mkdir()))
+    process.EtcdSupervisor(run, 0)
+    assert not list(own.iterdir())
+
+
+def test_a_learner_that_never_catches_up_makes_way_for_the_next(new_cluster, monkeypatch):
+    monkeypatch.setattr(process, "LEARNERS_TURN_S", 0.5, raising=False)
+    cluster = new_cluster(5)
+    cluster.start(*range(5))
+    cluster.voters()
+    cluster.kill(3, 4)
+    peer = AdminClient(client_addresses(cluster.run)[0], cluster.context, 5)
+    url = peer_addresses(cluster.run)[4].url
+
+    def is_left_as_a_learner():
+        with contextlib.suppress(NoAnswer):
+            member = next((each for each in peer.members() if each.peer_url == url), None)
+            return member.is_learner or peer.remove(member) if member else peer.add_learner(url)
+
+    cluster.until(is_left_as_a_learner)
+    wipe(cluster, 3)
+    cluster.start(3)
+    cluster.size = 4
+    assert len(cluster.voters()) == 4

@@ -1,8 +1,10 @@
 """Keepers that come back at other addresses, with everything that they had committed."""
 
 import shutil
+import socket
 import subprocess
 import sys
+from contextlib import ExitStack
 
 import pytest
 
@@ -11,8 +13,10 @@ from headrace.core.run import Run, locked
 from headrace.keeper import service
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import render
+from headrace.storage.etcd import own_network
 from headrace.storage.etcd.client import AdminClient
 from headrace.storage.etcd.move import check_not_moved
+from headrace.storage.etcd.settings import peer_addresses
 from headrace.storage.identity import unused_mark
 from tests.etcd.conftest import make_run
 
@@ -137,3 +141,24 @@ def test_moves_that_could_lose_the_run_are_refused(trio):
     with pytest.raises(HeadraceError, match="put them back"):
         move_keepers(run, FAR_AWAY)
     assert Run.open(run.directory) == run
+
+
+@pytest.mark.parametrize("has_namespaces", [True, False])
+def test_a_move_needs_no_port_that_it_leaves_or_else_changes_nothing(
+    trio, new_cluster, monkeypatch, has_namespaces
+):
+    if not has_namespaces:
+        monkeypatch.setattr(own_network, "IN_OWN_NETWORK", ["false"])
+    elif subprocess.run([*own_network.IN_OWN_NETWORK, ""]).returncode:
+        pytest.skip("this machine gives no network namespace")
+    run = stopped(trio)
+    with ExitStack() as strangers:
+        for address in peer_addresses(run):
+            trio.until(lambda address=address: not own_network._is_taken(address))  # by its doorman
+            strangers.enter_context(socket.create_server(address))
+        if has_namespaces:
+            assert restarted(run, new_cluster).pointer() == b"first"
+        else:
+            with pytest.raises(HeadraceError, match="are in use"):
+                move_keepers(run, FAR_AWAY)
+            check_not_moved(run, 0)

@@ -120,3 +120,19 @@ def test_segments_are_deleted_only_once_the_archive_is_whole_and_noted_here(keep
     keeper.world.run(3 * DELETE_AFTER_S)
     assert keeper.segments() == list(range(90, SEGMENTS + 1))
     assert {file for file in keeper.platter.files if file.kind == "archive"} == {summary, manifest, coming}
+
+
+@pytest.mark.parametrize("is_alone_at_first", [False, True])
+def test_at_a_close_the_copy_is_whole_only_once_all_of_it_has_been_read(keeper, is_alone_at_first):
+    rotten = [file for file in keeper.platter.files if file.number in (2, 5)]
+    keeper.platter.files |= {file: bytes(file.nbytes) for file in rotten}
+    elsewhere = keeper.elsewhere
+    keeper.start(scrub_mb_s=0.01)
+    keeper.copy.check_again()
+    if is_alone_at_first:
+        keeper.elsewhere = {}
+        keeper.world.run(20)
+        assert not keeper.copy.caught_up
+    keeper.elsewhere = elsewhere
+    keeper.world.run(20, lambda: keeper.copy.caught_up)
+    assert keeper.copy.caught_up and all(map(keeper.platter.holds, rotten))

@@ -22,7 +22,7 @@ from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.flow.admission import FANOUT
 from headrace.keeper.keeper import Keeper
 from headrace.ledger.source import Source
-from headrace.storage.copies import note_caught_up, note_home
+from headrace.storage.copies import note_home
 from headrace.storage.disk import POINTER_FILE, FileDisk, replace_durably
 from headrace.storage.etcd.client import EtcdClient
 from headrace.storage.etcd.move import check_not_moved
@@ -33,6 +33,7 @@ from headrace.storage.identity import (
     is_outdated,
     note_high_water,
     record_identity,
+    unused_mark,
 )
 from headrace.transport.host import RealHost
 from headrace.transport.keepers import Replies
@@ -73,6 +74,8 @@ def run_keeper(run: Run, index: int, resume: int | None, hold: Path | None = Non
         check_settled(run)
         record_identity(own, index)  # a keeper whose disk is full must still start
         note_home(own.home)
+        with suppress(OSError):
+            unused_mark(own, index).unlink()
         settle(own, index)
         if (draw := run.config.training.held_out_draw) != "digits":
             log.warning(OWN_DRAW, draw)
@@ -160,7 +163,7 @@ def _disks_show(run: Run, closed: CommitPointer) -> bool:
 
 def _vouch_once_current(own: PinnedRun, world: RealHost, keeper: Keeper) -> None:
     if keeper.is_current:
-        world.in_thread(lambda: note_caught_up(own, own.index), lambda _: None)
+        world.in_thread(lambda: note_home(own.home, has_caught_up=True), lambda _: None)
     else:
         world.after(MARK_LOOK_EVERY_S, lambda: _vouch_once_current(own, world, keeper))
 

@@ -14,7 +14,6 @@ from pathlib import Path
 from headrace.core.records import CommitPointer
 from headrace.core.run import Run
 from headrace.storage.disk import POINTER_FILE, replace_durably
-from headrace.storage.identity import unused_mark
 
 HOME_FILE = "home"  # the directory's inode, which a copy does not keep
 IN_DOUBT = b"in doubt"  # in its place: a keeper was started on this copy, and has not caught up yet
@@ -28,13 +27,6 @@ def note_home(directory: Path, has_caught_up: bool = False) -> None:
         home = inode if has_caught_up or noted in (None, inode) else IN_DOUBT
         if home != noted:
             replace_durably(directory / HOME_FILE, memoryview(home))
-
-
-def note_caught_up(run: Run, index: int) -> None:
-    """From now on, readers count this keeper's directory."""
-    note_home(run.keeper_directory(index), has_caught_up=True)
-    with contextlib.suppress(OSError):
-        unused_mark(run, index).unlink()
 
 
 def is_in_doubt(directory: Path) -> bool:

@@ -80,6 +80,8 @@ def _source(seen: Overview) -> Text:
     if seen["live"]:
         return Text(f"{seen['phase']}, with keeper {seen['keeper']} in charge", "dim")
     whence = "read from the ledger" if seen["exact"] else f"the keeper's running totals: {TO_BE_EXACT}"
+    if seen.get("may_be_behind") or seen.get("superseded"):
+        whence += "; if the run was resumed, other keepers have more"
     return Text(f"closed {duration(seen['age_s'])} ago (close {seen.get('close')}); {whence}", "dim")
 
 

@@ -135,7 +135,7 @@ def _crc32c(data: bytes, earlier: int) -> int:
 def _integers(content: bytes, at: int) -> tuple[dict[int, int], int]:
     """Fields 1, 2, ... for as long as they are integers, and where they end."""
     fields: dict[int, int] = {}
-    while content[at] == (len(fields) + 1) << 3:
+    while at < len(content) and content[at] == (len(fields) + 1) << 3:
         number = len(fields) + 1
         fields[number], at = _varint(content, at + 1)
     return fields, at

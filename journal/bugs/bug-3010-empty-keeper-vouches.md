@@ -1,0 +1,18 @@
+# Bug 3010: a keeper with an empty disk vouched for a laggard
+
+**How it showed.** An empty keeper and a laggard rightly waited for the third. Their directories were gathered, and `export` wrote version 57 for 201, with no warning.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** The empty keeper wrote the laggard's pointer in its own `head.json`, and readers count each such file as a witness.
+
+**Fix.** A keeper writes no pointer until it is *confirmed*: since its start it has read etcd, or seen a leader's serial grow by two. One heartbeat of a leader used to confirm, but a leader that is cut off may have been replaced, and the answer to its last swap may be late.
+A new leader makes no swap until its pointer is on enough disks, so a keeper goes on reading etcd until it has an answer, even if it hears a leader.
+
+The same mistake was in another file: a keeper's mere start made a copied directory its own. That now waits until it has caught up, and the copy is marked as in doubt meanwhile.
+
+**Two leads, both real.** `chmod -R` made an old copy look new, since its age was its time of change. It is now the file's time of birth, where the file system has one. And under `--close N`, a reader that missed a file went on to the records of a later job. It now fails, and names the file.
+
+**Cost.** Keepers with no quorum still copy each other's files, but not each other's `head.json`.
+
+**Test.** `test_an_empty_disk_notes_only_the_word_of_a_leader_that_still_swaps`, in `tests/protocol/test_witnesses.py`, and `tests/ledger/test_old_disks.py`.

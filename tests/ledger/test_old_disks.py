@@ -1,0 +1,124 @@
+"""Which keepers' directories count as witnesses that a run has got no further, and for which run."""
+
+import os
+import shutil
+import subprocess
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+import headrace
+from headrace.client import client
+from headrace.core.records import Phase
+from headrace.core.run import Run, settle
+from headrace.keeper import service
+from headrace.launch.move import note_begun
+from headrace.launch.rundir import create_run
+from headrace.ledger import source
+from headrace.ledger.source import Source
+from headrace.storage.copies import note_home
+from headrace.storage.identity import high_water, note_high_water, record_identity, unused_mark, was_founded
+from headrace.transport.keepers import Replies
+from tests.ledger.book import Book, span
+
+NOBODY = Replies(None, [])
+KEEPERS = ["127.0.0.1:1", "127.0.0.1:11", "127.0.0.1:21"]  # never dialled
+
+
+@pytest.fixture
+def run(tmp_path, monkeypatch):
+    for module in client, source:
+        monkeypatch.setattr(module, "ask", lambda *_: NOBODY)
+    monkeypatch.setattr(client, "GIVE_UP_S", 0.0)
+    create_run(tmp_path, {"run": {"keepers": KEEPERS}, "training": {"held_out_share": 0.1}})
+    return Run.open(tmp_path)
+
+
+def closed_on(run, *keepers):
+    book = Book().update(span(0, 2)).commit().turn(Phase.CLOSED)
+    for index in keepers:
+        book.store(run.keeper_directory(index))
+        note_home(run.keeper_directory(index))
+    return book
+
+
+def replace_by_a_copy(directory):
+    shutil.copytree(directory.rename(directory.with_suffix(".old")), directory)
+
+
+@pytest.mark.parametrize("keepers", [(2,), (1, 2)])
+def test_stop_and_an_unconfirmed_keeper_believe_a_close_only_where_a_reader_would(run, keepers):
+    keeper = SimpleNamespace(is_current=False, incomplete=False, pointer=closed_on(run, *keepers).pointer())
+    if len(keepers) == 2:
+        assert headrace.stop(run.directory) == 1 and not service._why_not_done(run, 2, keeper)
+        return
+    assert "cannot tell whether the run has gone on" in service._why_not_done(run, 2, keeper)
+    with pytest.raises(headrace.HeadraceError, match="may not be its end"):
+        headrace.stop(run.directory)
+
+
+def test_a_keeper_that_a_move_left_out_takes_nothing_from_the_count(run):
+    closed_on(run, 0, 1)
+    run.keeper_directory(2).mkdir()
+    unused_mark(run, 2).touch()
+    assert not Source(run, NOBODY).doubts()
+
+
+def test_a_copy_on_which_a_keeper_has_started_counts_only_once_that_has_caught_up(run):
+    closed_on(run, 0, 2)
+    replace_by_a_copy(run.keeper_directory(0))
+    note_home(run.keeper_directory(0))
+    assert "has yet to catch up" in Source(run, NOBODY).doubts()[0]
+    note_home(run.keeper_directory(0), has_caught_up=True)
+    assert not Source(run, NOBODY).doubts()
+
+
+def test_chmod_does_not_make_an_old_copy_new(run):
+    book, copy = closed_on(run, 0, 2), run.keeper_directory(0) / "head.json"
+    replace_by_a_copy(copy.parent)
+    if subprocess.check_output(["stat", "--format=%W", copy]).strip() == b"0":
+        pytest.skip("this file system does not say when a file was made")
+    while (run.keeper_directory(2) / "head.json").stat().st_mtime <= copy.stat().st_ctime:
+        book.turn(Phase.RUNNING).update().store(run.keeper_directory(2))
+    os.chmod(copy, 0o600)
+    assert "made before the run went on" in Source(run, NOBODY).doubts()[0]
+
+
+def test_a_reader_of_one_close_is_never_given_a_later_checkpoint(run):
+    book = closed_on(run, 0, 1, 2)
+    reader = Source.with_records(run, close=1)
+    book.turn(Phase.RUNNING).update().commit(weights=b"later")
+    for index in range(3):
+        book.store(run.keeper_directory(index))
+        (run.keeper_directory(index) / "checkpoint" / reader.pointer.commit.file.name).unlink()
+    with pytest.raises(source.MissingFile):
+        reader.checkpoint(reader.pointer.commit)
+
+
+def test_the_marks_of_an_earlier_run_at_the_same_path_bind_nobody(run):
+    note_high_water(run, 0, closed_on(run).pointer())
+    note_begun(run)
+    assert was_founded(run) and high_water(run)
+    (run.directory / "run.toml").write_text(f"run.id = {run.config.run.id ^ 1}")
+    later = Run.open(run.directory)
+    assert not was_founded(later) and not high_water(later)
+
+
+class FirstSettings(msgspec.Struct):
+    """settled.json as the first two releases read it. They go on if it is as in run.toml, or is damaged."""
+
+    seed: int
+    held_out_share: float
+
+
+def test_an_upgraded_run_keeps_the_first_releases_out_and_its_draw_through_damage(run):
+    closed_on(run, 0)
+    (note := run.keeper_directory(0) / "settled.json").write_text('{"seed":0,"held_out_share":0.1}')
+    for _ in "upgraded", "damaged":
+        opened = Run.open(run.directory)
+        assert opened.config.training.held_out_draw == "rank"
+        record_identity(opened, 0)
+        settle(opened, 0)
+        assert msgspec.json.decode(note.read_bytes(), type=FirstSettings) == FirstSettings(-1, -1.0)
+        note.write_bytes(b"rot")
