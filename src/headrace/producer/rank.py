@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from headrace.core.columns import Ragged, checksum
 from headrace.core.config import MB, Config
 from headrace.core.extents import aligned
+from headrace.core.handlers import raise_if_a_handlers
 from headrace.core.host import new_id
 from headrace.core.records import Reason
 from headrace.core.samples import MAX_COUNT, Permutation, PutId
@@ -124,7 +125,7 @@ class Rank:
         self._step_bytes = self._looks_left = 0
         self._passing_bytes = 0  # what this step has copied that waits for no target
         self._room = Room(self.writer, random)
-        self._kinds, self._crowds = Kinds(config, rank, self.writer), Crowds(random)
+        self.kinds, self._crowds = Kinds(config, rank, self.writer), Crowds(random)
         self._copier = Copier(self.writer, self._now, self._reclaim)
         self._new_chains = partial(Chains, len(self.writer.data), self.writer.slots_for_puts // 2, random)
         self._chains = self._new_chains()
@@ -134,7 +135,7 @@ class Rank:
         self._outlines = Outlines()
 
     def declare(self, kind: str, declaration: Declaration) -> None:
-        self._kinds.declare(kind, declaration)
+        self.kinds.declare(kind, declaration)
 
     def put(
         self,
@@ -166,25 +167,27 @@ class Rank:
         earlier = (self._earlier.get(kind) if step == self.step else None) or Earlier()
         series = f"{(number := earlier.looked_at)} {kind}"
         stop_at = began + budget.allowance_s(series)
-        cutting, origin, _ = self._kinds.declared.get(kind, UNDECLARED)
-        if is_unnamed and kind not in self._kinds.known and kind not in self._kinds.declared and values:
-            self._kinds.check_unnamed(values)
+        declared = self.kinds.declared.get(kind) or self.kinds.undeclared(kind)
+        cutting, origin, _, _ = declared
+        if is_unnamed and kind not in self.kinds.known and kind not in self.kinds.declared and values:
+            self.kinds.check_unnamed(values)
         fields = Whole(cutting, origin, values) if cutting else Fields(values, lambda: self._now() >= stop_at)
         if fields.count > MAX_COUNT - earlier.samples:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
         box = earlier.puts
         if isinstance(fields, Whole):
+            declared.check_origin(fields.origin)
             box = _box(fields.cut, fields.origin, earlier.puts, layout)
         if step == self.step and f"{box} {kind}" in self._boxes:
             raise ValueError(
                 f"Give each put of the kind {kind!r} in step {step} an `origin` of its own: "
                 "that is how it finds its target."
             )
-        if kind not in self._kinds.known and isinstance(fields, Whole):
+        if kind not in self.kinds.known and isinstance(fields, Whole):
             fields.check_axes()  # only now, since a guess must not stop a simulation that is under way
         if not fields.schema:
-            self._kinds.check_names(kind, values)
-        known = self._kinds.learn(kind, fields.schema)
+            self.kinds.check_names(kind, values)
+        known = self.kinds.learn(kind, fields.schema)
 
         # The arguments are good. Nothing above has changed what a later put may do.
         writer = self.writer
@@ -302,13 +305,13 @@ class Rank:
         series = f"{(number := earlier.looked_at)} {kind}"
         if not budget.is_late(series):
             return None
-        cutting = self._kinds.declared.get(kind, UNDECLARED).cut
-        if (cutting or is_unnamed) and kind not in self._kinds.known:
+        cutting = self.kinds.declared.get(kind, UNDECLARED).cut
+        if kind not in self.kinds.known and (cutting or is_unnamed or kind in self.kinds.misdeclared):
             return None
         if (found := self._outline(kind, earlier, values, layout)) is None:
             return None
         (samples, nbytes, schema), _, box = found
-        known = self._kinds.learn(kind, schema)
+        known = self.kinds.learn(kind, schema)
 
         writer.begin()
         if not earlier.puts:
@@ -353,7 +356,7 @@ class Rank:
         if (found := self._outline(kind, earlier, values, layout)) is None:
             return None
         (samples, _, schema), cutting, box = found
-        if schema != self._kinds.known[kind].schema:
+        if schema != self.kinds.known[kind].schema:
             return None
         # As `_number` and `_count`, written out: each call saved is a part in twenty of this put's time.
         (writer := self.writer).begin()
@@ -376,7 +379,7 @@ class Rank:
         self, kind: str, earlier: Earlier, values: Mapping[str, Any], layout: Sequence[int]
     ) -> tuple[Outline, Cut | None, int] | None:
         """With the kind's cut and the put's box. None unless the put is of plain arrays, and seems right."""
-        cutting, origin, _ = self._kinds.declared.get(kind, UNDECLARED)
+        cutting, origin, _, _ = self.kinds.declared.get(kind, UNDECLARED)
         box = earlier.puts
         if cutting:
             if not has_plain_origin(values):
@@ -525,7 +528,8 @@ def _need(fields: Fields | Whole, wanted: int, is_target: bool) -> Need:
 def checked_step(step: Any) -> int:
     try:
         number = operator.index(step)
-    except TypeError:
+    except TypeError as error:
+        raise_if_a_handlers(error)
         raise TypeError(f"Give the step as an integer, not {type(step).__name__}.") from None
     if not 0 <= number < 1 << 63:
         raise ValueError(f"Give a step from 0 to 2**63 - 1, not {number}.")
