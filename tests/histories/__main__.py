@@ -1,6 +1,7 @@
 """Plays many histories: `python -m tests.histories --seeds 0:5000 --jobs 4`, or with `--real`."""
 
 import argparse
+import logging
 import sys
 import traceback
 from concurrent.futures import ProcessPoolExecutor
@@ -13,6 +14,7 @@ from tests.histories.model import play
 
 
 def fails(seed, is_real):
+    logging.disable(logging.WARNING)  # of the disks that are full on purpose
     player = import_module("tests.histories." + ("real" if is_real else "in_process")).Job
     with TemporaryDirectory() as top:
         try:

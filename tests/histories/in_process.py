@@ -71,9 +71,10 @@ class Node:
             work, done = self.calls.pop()
             done(work())
 
-    def add(self, step, schema=SCHEMA):
+    def add(self, step, schema, chance):
         columns = Columns(schema, ROWS, np.zeros(64 * ROWS, np.uint8))
-        self.buffer.add(Span(PutId(0, 1, step, "k", ROWS), 0, ROWS), columns, 1, 0.0)
+        self.buffer.add(Span(PutId(0, 1, step, "k", ROWS), 0, ROWS), columns, 1, 0.0, chance)
+        self.buffer.reweigh(None)
         self.carry_over.note_fresh(self.buffer.schemas)
 
 
@@ -156,9 +157,9 @@ class Job:
         self.kept.append(KeptCheckpoint(commit))
         self.enter(commit)
 
-    def train(self, steps, schema=SCHEMA):
+    def train(self, steps, schema=SCHEMA, chance=1.0):
         for step in steps:
-            self.random.choice(self.nodes).add(step, schema)
+            self.random.choice(self.nodes).add(step, schema, chance)
         while any(node.buffer.ready for node in self.nodes):
             self.round()
             if self.random.random() < 0.3:

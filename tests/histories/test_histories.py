@@ -49,6 +49,18 @@ def test_a_file_that_was_out_of_sight_is_kept_until_a_save_has_drawn_from_it(lau
     assert not hidden.exists() and saved_steps(tmp_path / "run") == set(range(10))
 
 
+def test_a_job_that_kept_a_quarter_is_replayed_by_what_it_was_offered(launch):
+    with launch() as job:
+        job.train(range(20), chance=0.25)
+        job.drain()
+    (job := launch()).train(range(20, 40))
+    draws = [draw for _ in range(300) for draw in job.nodes[0].buffer.draw(8, fill=True)]
+    assert sum(len(draw.span) for draw in draws if draw.span.put.step < 20) / 2400 == pytest.approx(
+        0.8, abs=0.03
+    )
+    assert {round(draw.chance * draw.replay_weight, 6) for draw in draws} == {1}
+
+
 def test_a_run_that_has_moved_still_deletes_its_own_files(launch, tmp_path):
     train(launch(), [0])
     shutil.move(tmp_path / "run", tmp_path / "moved")

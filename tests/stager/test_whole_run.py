@@ -80,7 +80,7 @@ class Grid:
                 heir.take(label, Columns(schema, len(label.span), np.concatenate(parts)))
             heir.credit(stands_for)
 
-    def stream(self, steps, largest):
+    def stream(self, steps, largest, takers=None):
         """Rank 0 puts far larger blocks than the other three."""
         for self.step in range(self.step + 1, self.step + 1 + steps):  # noqa: B020
             for rank in range(4):
@@ -90,7 +90,7 @@ class Grid:
                     np.zeros(count * WIDTH, "u1"),
                 )
                 block = StoredBlock(span, Columns(SCHEMA, count, data), 0, 0, 0, self.random.random(), [])
-                reservoir = self.random.choice(self.nodes).reservoirs[Use.REPLAY]
+                reservoir = self.random.choice(self.nodes[:takers]).reservoirs[Use.REPLAY]
                 reservoir.note_seen(block, 0, count, reservoir.era_of(self.step))
                 reservoir.shrink()
                 self.truth[self.step, rank] += count
@@ -165,6 +165,19 @@ def test_replays_are_uniform_over_five_jobs_with_changing_nodes(carry_over_mb, i
 
 def test_replays_are_uniform_though_stagers_are_lost_and_replaced_again_and_again():
     assert_uniform([over_churn(seed).replays_over_truth() for seed in range(10)])
+
+
+def test_a_node_that_took_nothing_for_a_while_skews_no_later_job():
+    def ratios(seed):
+        grid = Grid(seed, 0.25)
+        grid.requeue(2)
+        for steps, takers in (100, 2), (300, 1), (100, 2):
+            grid.stream(steps, 20, takers)
+        grid.requeue(2)
+        grid.requeue(1)
+        return grid.replays_over_truth()
+
+    assert_uniform([ratios(seed) for seed in range(20)])
 
 
 def test_room_is_shared_among_jobs_as_their_samples_are():

@@ -2,7 +2,7 @@
 
 import os
 from bisect import bisect_right
-from collections import Counter
+from collections import defaultdict
 from functools import lru_cache
 from itertools import accumulate
 from pathlib import Path
@@ -15,6 +15,7 @@ import torch
 from headrace.core.columns import LENGTH, Columns, parse_schema
 from headrace.core.eras import Era, SampleSave, Use, place_of, stretches
 from headrace.core.errors import HeadraceError
+from headrace.core.meanings import Meanings
 from headrace.core.messages.past import Label
 from headrace.core.run import Run
 from headrace.core.samples import Permutation, SampleId, SampleSet
@@ -34,6 +35,7 @@ class SavedSpan(NamedTuple):
     path: Path
     offset: int
     nbytes: int
+    job: int
 
 
 class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
@@ -69,13 +71,15 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
             eras, saved = _survey(folder, _files(run, folder), use)
         except OSError as error:
             raise HeadraceError(f"Cannot read the samples in {folder.path} ({error.strerror}).") from None
-        found: Counter[int] = Counter()
+        found: defaultdict[int, float] = defaultdict(float)
         for each in saved:
-            found[place_of(eras, each.label.era)] += each.hi - each.lo
-        # Within an era, every sample had the same chance to be saved.
+            found[place_of(eras, each.label.era)] += (each.hi - each.lo) * each.label.worth
+        # What was saved of an era stands for all of it, each sample by its worth.
         self._eras = eras
-        self._shares = {at: count / max(count, eras[at].samples[use]) for at, count in found.items()}
-        self.steps = stretches((at in found, era.steps) for at, era in enumerate(eras) if era.samples[use])
+        self._shares = {at: worth / max(1, eras[at].samples[use]) for at, worth in found.items()}
+        saved = _with_the_latest_meaning(saved)
+        left = {place_of(eras, each.label.era) for each in saved}
+        self.steps = stretches((at in left, era.steps) for at, era in enumerate(eras) if era.samples[use])
         self._saved = [each for each in saved if kind in (None, each.label.span.put.kind)]
         self._ends = list(accumulate(each.hi - each.lo for each in self._saved))
         if saved and not self._saved:
@@ -98,8 +102,16 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
             item[field.name] = Placement().tensor(array)
         number = put.first + Permutation(self._seed, put).index(priority)
         item["@id"] = SampleId(put.rank, put.incarnation, put.step, put.kind, number)
-        item["@chance"] = saved.label.chance * self._shares[place_of(self._eras, saved.label.era)]
+        share = self._shares[place_of(self._eras, saved.label.era)] / saved.label.worth
+        item["@chance"] = saved.label.chance * min(1.0, share)
         return item
+
+
+def _with_the_latest_meaning(saved: list[SavedSpan]) -> list[SavedSpan]:
+    meanings, shapes = Meanings(), [(each.label.span.put.kind, each.schema) for each in saved]
+    for each, shape in zip(saved, shapes, strict=True):
+        meanings.note_saved(shape, each.job)
+    return [each for each, shape in zip(saved, shapes, strict=True) if not meanings.is_outdated(shape)]
 
 
 def _files(run: Run, folder: Folder) -> dict[FileName, Path]:
@@ -128,7 +140,9 @@ def _survey(folder: Folder, files: dict[FileName, Path], use: Use) -> tuple[tupl
         with folder.open(path) as file:
             for label, columns, offset in (reader := SampleReader(file)):
                 for lo, hi in known.add(label.span) if label.use is use else ():
-                    saved.append(SavedSpan(label, lo, hi, columns.schema, path, offset, len(columns.data)))
+                    saved.append(
+                        SavedSpan(label, lo, hi, columns.schema, path, offset, len(columns.data), name.job)
+                    )
         eras = eras or (reader.head.eras if reader.head else ())
         if reader.is_damaged and name.is_finished:
             warn(f"{path} is damaged: only its sound samples are read.", stacklevel=3)

@@ -175,8 +175,8 @@ def _bad_endings(run: Situation) -> Iterator[Finding]:
         evidence = "no sample is in a version" if never else "no gradient was applied since the run resumed"
         yield Finding("no_trainers", "Nothing was trained on", evidence, "see the logs")
     if run.attendance and run.attendance.is_training_on_cut:
-        evidence = "the run went back to a checkpoint, and no reservoir then had a sample to replay"
-        advice = "resume it with more samples, and lower training.checkpoint_every_s to lose less"
+        evidence = "no reservoir had a sample left to replay, or no trainer made a version of them"
+        advice = "see the trainers' logs, and resume it, with more samples if none were saved"
         yield Finding("training_on_cut", "Training on was cut short", evidence, advice)
 
 

@@ -21,6 +21,10 @@ class Label(Struct, frozen=True, array_like=True):
     chance: Chance  # that each had of being kept until then
     # In a file: each use's version, and its start and end within the span. Format 6 has only `used_in`.
     uses: tuple[tuple[Int31, Int31, Int31], ...] = ()
+    # Format 6 has neither of the rest. How many of the era's samples each stands for, beside others of that
+    # era: stagers may have had unequal parts of it, and each gives the same bytes.
+    worth: Amount = 1.0
+    load: Amount = 0.0  # how many were offered for each that was kept at that time: see replay_weights.py
 
 
 class WantPast(Message):

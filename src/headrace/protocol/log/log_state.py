@@ -186,11 +186,9 @@ class LogState(Struct):
     resumes: int = 0  # how often the run has closed and been opened again
     term: int = 0
     outages: list[Outage] = field(default_factory=list)  # since the run was last opened, the oldest first
-    is_set_back: bool = False  # a restore undid samples or came in the drain, and none has been used since
-    is_training_on_cut: bool = False  # it ended early, as no reservoir had a sample left after that restore
+    is_training_on_cut: bool = False  # it ended as no reservoir had a sample left, or it made no version
     starts: StartsOnRecord = field(default_factory=StartsOnRecord)
     stop_drains: bool = True  # no stop has asked to do without
-    used_when_cut: int | None = None  # samples in surviving versions, when training on was last cut
     doubted_period_s: float = 0.0  # that of `doubted_load`, which a new leader cannot measure in a drain
     named_scores: dict[str, MeanScore] = field(default_factory=dict)  # each name's, for its latest version
     undone: Undone = Undone()
@@ -398,14 +396,7 @@ class LogState(Struct):
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
                     self.stop_train_on = self.training_on_from = self.stop_undo_at = None
                     self.outages, self.doubted_load, self.stop_drains = [], 0.0, True
-                    self._carry_over_a_cut()
-
-    def _carry_over_a_cut(self) -> None:
-        """Training on that was cut is still owed at every resume, until the model has had a new sample."""
-        used = self.counts.get("used", 0)
-        if self.is_training_on_cut:
-            self.used_when_cut = used
-        self.is_set_back, self.is_training_on_cut = used == self.used_when_cut, False
+                    self.is_training_on_cut = False
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
@@ -472,7 +463,6 @@ class LogState(Struct):
         if version.decision.restores is not None:
             undone = sum(samples for _, samples in self.uncommitted) + version.decision.undone_samples
             self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
-            self.is_set_back |= undone > 0 or self.phase is Phase.DRAINING
             if self.training_on_from:  # version numbers go on through a restore, but undone ones do not count
                 since, start = self.training_on_from
                 # A checkpoint from before the last restore is the state that that one went back to.
@@ -509,7 +499,6 @@ class LogState(Struct):
             _, self.forgotten_through = self.last_applied.pop(oldest)
             self.applied_at.pop(oldest, None)
         self._add(counts)
-        self.is_set_back &= not counts["used"]
         self.uncommitted.append((number, counts["used"]))
         if len(self.uncommitted) > 256:  # the commit of an older version says what it leaves
             (_, first), (later, second), *rest = self.uncommitted

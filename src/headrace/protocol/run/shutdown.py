@@ -271,22 +271,30 @@ class Shutdown:
     def _has_trained_enough(self, now: Instant) -> bool:
         assert self._log_state.training_on_from is not None
         (since, version), length = self._log_state.training_on_from, self.train_on
-        timed_out = 0 < length.seconds <= now.wall - since
+        timed_out = 0 < length.seconds <= now.wall - since and self._has_trained_on()
         return not length or timed_out or 0 < length.versions <= self._commit_log.version - version
 
+    def _has_trained_on(self) -> bool:
+        start = self._log_state.training_on_from
+        return start is not None and self._commit_log.version > start[1]
+
     def _cannot_train_on(self, now: Instant) -> bool:
-        return self._has_nothing_left() or self._has_stalled(now)
+        """A first stager may yet come, and load a save."""
+        return (bool(self._membership.seen) and self._has_nothing_left()) or self._has_stalled(now)
 
     def _has_nothing_left(self) -> bool:
         statuses = [seen.status for seen in self._membership.seen.values()]
         return self._empty_heartbeats >= EMPTY_HEARTBEATS and not any(s and s.samples.seen for s in statuses)
 
     def _give_up_training_on(self) -> list[ShutdownEffect]:
-        """Samples that a restore has undone may not be replayed (I13), so all it can do is to say so."""
+        """It fails the run, unless it has made some versions and it is the trainers that have stopped."""
         self.phase, self._given_up_after = ShutdownPhase.SAVING, self._log_state.restore
-        if not (self._log_state.is_set_back and self._has_nothing_left()):
+        if self._has_trained_on() and not self._has_nothing_left():
             return []
-        return [Notice(logging.ERROR, "A restore has left nothing to train on from"), CutTrainingOn()]
+        return [
+            Notice(logging.ERROR, "Training on was cut short, for lack of samples or of trainers"),
+            CutTrainingOn(),
+        ]
 
     def _still_s(self, now: Instant) -> float:
         """How long there has been no new version, since the stop was asked for and with trainers at hand."""

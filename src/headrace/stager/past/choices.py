@@ -2,6 +2,7 @@
 
 from collections.abc import Container, Iterator, Sequence
 from random import Random
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,7 +24,16 @@ FILLED = 0.95  # of a file's bound, since a draw's bytes vary
 SPARE_FILES = 8  # that a stager tries beyond its own share, if those lacked some era
 
 Reservoirs = tuple[Reservoir, Reservoir]  # by use
-Choice = tuple[StoredBlock, Use, Sieve]  # of a block, and of the share of it that goes
+
+
+class Excerpt(NamedTuple):
+    """A block that has been chosen."""
+
+    block: StoredBlock
+    use: Use
+    sieve: Sieve  # for the share of it that goes
+    worth: float  # these two are as in Label
+    load: float
 
 
 def divide_file(reservoirs: Reservoirs, most_bytes: float) -> tuple[float, float]:
@@ -48,7 +58,7 @@ def fair_draw(
     with_uses: bool = False,
 ) -> tuple[Iterator[Piece], StandsFor]:
     """About so many bytes from these eras, for each use. Any first part of the pieces is a fair draw too."""
-    choices: list[Choice] = []
+    choices: list[Excerpt] = []
     stands_for: StandsFor = {}, {}
     for use, reservoir in zip(Use, reservoirs, strict=True):
         places = [at for at, era in enumerate(reservoir.eras) if era.number in eras[use]]
@@ -60,7 +70,7 @@ def fair_draw(
     return _pieces(choices, with_uses), stands_for
 
 
-def _choose(reservoir: Reservoir, places: list[int], nbytes: float, random: Random) -> Iterator[Choice]:
+def _choose(reservoir: Reservoir, places: list[int], nbytes: float, random: Random) -> Iterator[Excerpt]:
     """Thins most the eras of which most is left, so that all come as near as they can to one share."""
     if not places:
         return
@@ -69,18 +79,31 @@ def _choose(reservoir: Reservoir, places: list[int], nbytes: float, random: Rand
     left = np.array([reservoir.strata[at].samples / reservoir.weight(at) for at in places])
     shares = np.minimum(1, threshold_for(nbytes, sizes, left) / left).tolist()
     slice_bytes = max(LEAST_SLICE_BYTES, nbytes / SLICES)
-    for stratum, size, share in zip(strata, sizes.tolist(), shares, strict=True):
+    for at, stratum, size, share in zip(places, strata, sizes.tolist(), shares, strict=True):
         due = min(len(stratum.blocks), share * max(len(stratum.blocks), size / slice_bytes))
         mean_bytes = max(1.0, size / len(stratum.blocks) - LABEL_BYTES)
         if count := int(due + random.random()):
             sieve = Sieve(min(1.0, (share * size / due - LABEL_BYTES + 1) / mean_bytes), random)
-            yield from ((block, reservoir.use, sieve) for block in random.sample(stratum.blocks, count))
+            drawn = stratum.samples * sieve.share * due / len(stratum.blocks)
+            scale = max(1.0, reservoir.part(at) / drawn) / stratum.mean_worth
+            for block in _spread_over_the_steps(stratum.blocks, count, random):
+                load = block.load if block.worth else reservoir.loads.at(block.born)
+                yield Excerpt(block, reservoir.use, sieve, scale * (block.worth or 1.0), load)
 
 
-def _pieces(choices: list[Choice], with_uses: bool) -> Iterator[Piece]:
+def _spread_over_the_steps(blocks: list[StoredBlock], count: int, random: Random) -> list[StoredBlock]:
+    """Each has the same chance. A blind draw's gaps would add up from one save to the next."""
+    blocks, turn = (
+        sorted(blocks, key=lambda block: (block.span.put.step, random.random())),
+        random.randrange(len(blocks)),
+    )
+    return [blocks[(number * len(blocks) + turn) // count] for number in range(count)]
+
+
+def _pieces(choices: list[Excerpt], with_uses: bool) -> Iterator[Piece]:
     """Samples that may have killed trainers stay behind, since the record of that does not travel."""
     while choices:
-        block, use, sieve = choices.pop()
+        block, use, sieve, worth, load = choices.pop()
         ranges = [
             through
             for seen in block.seen
@@ -92,7 +115,7 @@ def _pieces(choices: list[Choice], with_uses: bool) -> Iterator[Piece]:
             if count < deaths.SERVED_APART:
                 draw = Draw(block, lo, hi, False)
                 chance = min(1.0, max(LEAST_CHANCE, draw.chance))
-                label = Label(draw.span, use, era, used_in, chance, _uses_of(uses, lo, hi))
+                label = Label(draw.span, use, era, used_in, chance, _uses_of(uses, lo, hi), worth, load)
                 yield Piece(label, block.columns.schema, block.columns.cut(lo, hi))
 
 

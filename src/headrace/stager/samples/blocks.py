@@ -38,6 +38,9 @@ class StoredBlock:
     # For the chance of a replayed sample: how many were used, and the sum of the inverses of their chances.
     used: int = 0
     stands_for: float = 0.0
+    # For one from a file or another stager, as in Label. A stager's own have 0 for both.
+    worth: float = 0.0
+    load: float = 0.0
     deaths: tuple[Death, ...] = ()
 
     def bytes_of(self, samples: int) -> float:

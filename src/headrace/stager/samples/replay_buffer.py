@@ -160,7 +160,7 @@ class ReplayBuffer:
     def reweigh(self, backlog_before: float | None) -> None:
         """Under overload, give the time of the latest put that has joined the backlog, or minus infinity."""
         before = None if backlog_before is None else max(backlog_before, self._stalled_until)
-        self.reservoir.reweigh(self._weights.weigh(before), self._weights.has_lost)
+        self.reservoir.reweigh(self._weights.weigh(before), self._weights.has_lost, self._weights.loads)
 
     def thin_backlog_to(self, nbytes: float, place: int = 0, stagers: int = 1) -> None:
         """Leave a few samples of each step, to stand for the rest. This is one of so many stagers."""
@@ -255,7 +255,9 @@ class ReplayBuffer:
             block, count = draw.block, draw.hi - draw.lo
             if self._config.training.replay_share:
                 block.uses.extend((version, draw.lo, draw.hi))
-                self.reservoir.note_seen(block, draw.lo, draw.hi, block.era if draw.is_redone else era)
+                self.reservoir.note_seen(
+                    block, draw.lo, draw.hi, era if draw.fresh else block.era, draw.fresh
+                )
             block.used_in, self.used = version, self.used + count
             if draw.fresh:
                 block.used += count

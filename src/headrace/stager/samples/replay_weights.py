@@ -11,8 +11,9 @@ A sample that is dropped for a cause of its own, such as a `skip`, counts as kep
 See journal/replay-weights.md.
 """
 
+import math
 from bisect import bisect_right
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -38,18 +39,37 @@ class Stretch:
     waiting: int = 0  # of those kept
 
 
+@dataclass(frozen=True)
+class Loads:
+    """How many samples were offered for each that was kept. A saved or copied sample carries that."""
+
+    usual: float = 1.0
+    starts: Sequence[float] = (-math.inf,)
+    fair: Sequence[float] = (1.0,)  # each stretch's, over the usual
+
+    def at(self, born: float) -> float:
+        return self.usual * self.fair[max(0, bisect_right(self.starts, born) - 1)]
+
+    def weights(self, loads: Floats) -> Floats:
+        """For samples that came with these loads."""
+        return np.clip(loads / self.usual, 1 / MOST_WEIGHT, MOST_WEIGHT)
+
+
 class ReplayWeights:
     def __init__(self, replay_share: float) -> None:
         self._fresh_per_replay = (1 - replay_share) / replay_share if replay_share else 0.0
         self._stretches: list[Stretch] = []
         self._starts: list[float] = []
+        self._offered = 0.0  # in all stretches, without the weights of the drop policy
         self.has_lost = False
+        self.loads = Loads()  # as of the last `weigh`
 
     def note_held(self, born: float, more: int, chance: float, weight: float) -> None:
         """Samples have come or, if negative, have been handed on."""
         stretch = self._stretch(born)
         stretch.offered += more * weight / chance
         stretch.kept += more
+        self._offered += more / chance
         self.has_lost |= chance < 1
 
     def note_dropped(self, born: float, samples: int) -> None:
@@ -70,6 +90,8 @@ class ReplayWeights:
         if kept.sum() <= 0 or not (offered := np.maximum(offered, 0)).any():
             return None
         fair = _fair_weights(offered, kept)
+        if self.has_lost:
+            self.loads = Loads(max(1.0, self._offered / float(kept.sum())), starts.tolist(), fair.tolist())
         # A sample's replays add up as the logarithm of the run's length, so what makes up for it must fade.
         made_up = MAKE_UP * self._fresh_per_replay * (fair - 1) * kept.cumsum() / kept.sum()
         weights = np.clip(np.maximum(fair + made_up, LEAST_PART * fair), 1 / MOST_WEIGHT, MOST_WEIGHT)

@@ -4,148 +4,29 @@ It has a *stratum* for each era (core/eras.py). A draw takes from the strata in 
 that their eras had, however many of them are here. So it is uniform also when some eras come from a small
 save, or from another stager. Room is shared in the same proportion, as far as there are samples to fill it.
 
-The open era's stratum keeps the blocks with the lowest random keys, as they still arrive.
+The open era's stratum keeps the blocks with the lowest random keys, as they still arrive. In a closed
+era, a block from elsewhere counts by its `worth`.
 
 If some stretches of time have been thinned more than others, draws are weighted: see replay_weights.py.
 """
 
-from array import array
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Collection, Container, Iterator, Sequence
+from collections.abc import Container, Sequence
 from dataclasses import replace
 from itertools import accumulate
 from random import Random
-from typing import Any
-
-import numpy as np
-from numpy.typing import NDArray
 
 from headrace.core.eras import Era, Steps, Use, place_of, spanning, stretches
-from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
-from headrace.stager.samples.replay_weights import Floats, Weigh
+from headrace.stager.samples.blocks import Draw, StoredBlock, fits
+from headrace.stager.samples.replay_weights import Loads, Weigh
 from headrace.stager.samples.shapes import ShapeIndex
-from headrace.stager.samples.sizes import FEW, SizeMix, size_class
+from headrace.stager.samples.stratum import Stratum, merged
 
 MOST_WEIGHED = 8192  # blocks that compete for one batch, which bounds the work
-MORE_SPARES = 64  # places that are tried if most have samples of another shape than the batch's
 MOST_TRIES = 32  # draws, to fill a batch with one shape
 FAIR_SHARE = 0.25  # of an even share of an era. A stager that has had less of it asks others for theirs.
 SMALL_ERA = 0.05  # of the run. That no sample of a smaller one is left may be chance, and is no loss.
-
-
-class Stratum(BlockPool):
-    """The blocks of one era. Their `seen` samples, laid end to end, make a circle to draw from."""
-
-    def __init__(self) -> None:
-        super().__init__(0, lambda block: block.luck)
-        self._counts = array("q")  # of seen samples, in the order of `blocks`
-        self._ranks = array("H")  # likewise. Sixteen bits are sorted in linear time.
-        self._births, self._weights = array("d"), array("d")  # likewise
-        self.is_weighted, self.mean_weight = False, 1.0
-        self._tells_weights = False  # in the chances
-        self.samples = 0  # the counts' sum
-        # About how many of the era's samples this is a draw from, if each stager had as many as this one.
-        self.stands_for = 0.0
-        self.steps: Steps | None = None  # of the blocks that have come
-        self.rounding: float | None = None  # uniform, once it is closed: it may be due a fraction of a block
-        self.sizes = SizeMix()
-
-    @property
-    def is_few(self) -> bool:
-        """It holds a few single samples, and has had some of unlike sizes."""
-        return self.samples == len(self.blocks) <= FEW and len(self.sizes.had) > 1 and all(self._counts)
-
-    def add(self, block: StoredBlock) -> None:
-        super().add(block)
-        self._counts.append(sum(hi - lo for lo, hi in block.seen))
-        self._ranks.append(block.span.put.rank % (1 << 16))
-        self._births.append(block.born)
-        self._weights.append(1.0)
-        self.samples += self._counts[-1]
-        self.sizes.had[size_class(block)] += self._counts[-1]
-        self.steps = spanning(self.steps, (block.span.put.step, block.span.put.step))
-
-    def note_seen(self, block: StoredBlock, lo: int, hi: int) -> None:
-        if block not in self:  # what was seen of it before has been let go
-            block.seen = []
-            self.add(block)
-        self._counts[self._place[block.luck]] += hi - lo
-        self.samples += hi - lo
-        self.sizes.had[size_class(block)] += hi - lo
-        if block.seen and block.seen[-1][1] == lo:
-            lo = block.seen.pop()[0]
-        block.seen.append((lo, hi))
-
-    def remove(self, block: StoredBlock) -> None:
-        self.samples -= self._counts[self._place[block.luck]]
-        columns: list[array[Any]] = [self._counts, self._ranks, self._births, self._weights]
-        for column in columns:
-            column[self._place[block.luck]] = column[-1]
-            column.pop()
-        super().remove(block)
-
-    def reweigh(self, weigh: Weigh | None, has_lost: bool) -> None:
-        self._tells_weights = has_lost
-        self.is_weighted, self.mean_weight = weigh is not None, 1.0
-        if weigh and self.samples:
-            weights = weigh(np.array(self._births))
-            self._weights = array("d", weights.tobytes())
-            self.mean_weight = float((weights * np.array(self._counts)).sum()) / self.samples
-
-    def draw(
-        self, wanted: int, each: int, most_weighed: int, schemas: dict[str, bytes] | None, random: Random
-    ) -> list[Draw]:
-        """Cut the circle into arcs of `each` samples and take some, so that each sample has the same chance.
-
-        The circle is in order of rank, and the arcs are evenly spaced, so that each batch has the whole mix.
-        With weights, each block lends the circle only a part of its samples, from a random one on.
-        """
-        if self.is_few:
-            return self._draw_few(wanted, schemas, random)
-        stride = -(-len(self.blocks) // max(most_weighed, 2 * wanted))
-        first = random.randrange(stride)
-        order = np.frombuffer(self._ranks, np.uint16)[first::stride].argsort(kind="stable")
-        counts = np.frombuffer(self._counts, np.int64)[first::stride][order]
-        sums, shift = counts.cumsum(), 0
-        if self.is_weighted:
-            weights = np.frombuffer(self._weights, np.float64)[first::stride][order]
-            lent = (_parts(counts, weights, wanted).cumsum() + random.random()).astype(np.int64)
-            if lent[-1] >= wanted:
-                sums, shift = lent, random.getrandbits(62)
-        ends = sums.data
-        total = ends[-1]
-        turn, arcs = random.randrange(total), range(0, total, each)
-        needed = -(-wanted // each)
-        spaced = [arcs[number * len(arcs) // needed] for number in range(needed)]
-        spares = random.sample(arcs, min(len(arcs), 3 * max(needed, 4)))  # in case of misfits
-        draws = []
-        for at in _then_more(dict.fromkeys(spaced + spares), arcs, random):
-            stop = min(at + each, total)
-            while wanted and at < stop:
-                point = (at + turn) % total
-                place = bisect_right(ends, point)
-                block = self.blocks[index := first + int(order[place]) * stride]
-                lo, hi = _run_from(block.seen, (ends[place] - point - 1 + shift) % int(counts[place]) + 1)
-                count = min(hi - lo, ends[place] - point, stop - at, wanted)
-                at += count
-                if fits(block, schemas):
-                    weight = self._weights[index] if shift and self._tells_weights else 1.0
-                    draws.append(Draw(block, lo, lo + count, False, replay_weight=weight))
-                    wanted -= count
-            if not wanted:
-                break
-        return draws
-
-    def _draw_few(self, wanted: int, schemas: dict[str, bytes] | None, random: Random) -> list[Draw]:
-        weights, draws = self._weights if self.is_weighted else [1.0] * len(self.blocks), []
-        for at in self.sizes.picks(self.blocks, weights, random):
-            if fits(block := self.blocks[at], schemas):
-                weight = weights[at] if self._tells_weights else 1.0
-                draws.append(Draw(block, *_run_from(block.seen, 1), False, replay_weight=weight))
-            if len(draws) >= wanted:
-                break
-        return draws[:wanted]
 
 
 class Reservoir:
@@ -153,7 +34,7 @@ class Reservoir:
         self.use, self.capacity, self._random = use, capacity, random
         self.eras: Sequence[Era] = (Era(),)
         self.strata = [Stratum()]  # one for each era
-        self._consumers = 1
+        self.consumers, self.loads = 1, Loads()
         self.nbytes = self.samples = 0  # the strata's sums
         self.shapes = ShapeIndex()
         self.is_refilling = False  # with the samples that a retrain took out: see undone.py
@@ -177,10 +58,11 @@ class Reservoir:
     def nblocks(self) -> int:
         return sum(len(stratum.blocks) for stratum in self.strata)
 
-    def reweigh(self, weigh: Weigh | None, has_lost: bool) -> None:
+    def reweigh(self, weigh: Weigh | None, has_lost: bool, loads: Loads) -> None:
         """Until something is lost, the weights only make up for a backlog, and every chance stays 1."""
+        self.loads = loads
         for stratum in self.strata:
-            stratum.reweigh(weigh, has_lost)
+            stratum.reweigh(weigh, has_lost, loads)
 
     def stratum(self, era: int) -> Stratum:
         return self.strata[place_of(self.eras, era)]
@@ -190,7 +72,7 @@ class Reservoir:
 
     def follow(self, eras: Sequence[Era], consumers: int) -> None:
         """Takes the leader's latest counts. It may have begun eras, and merged others."""
-        before, self.eras, self._consumers = self.eras, eras, max(1, consumers)
+        before, self.eras, self.consumers = self.eras, eras, max(1, consumers)
         if [era.number for era in before] == [era.number for era in eras]:
             return
         parts: list[list[Stratum]] = [[] for _ in eras]
@@ -199,9 +81,9 @@ class Reservoir:
             # A number that a fallen leader gave may be given again, so no block keeps one that has gone.
             for block in stratum.blocks if eras[at].number != era.number else ():
                 block.era = eras[at].number
-        self.strata = [_merged(each) for each in parts]
+        self.strata = [merged(each) for each in parts]
 
-    def note_seen(self, block: StoredBlock, lo: int, hi: int, era: int) -> None:
+    def note_seen(self, block: StoredBlock, lo: int, hi: int, era: int, is_first: bool = True) -> None:
         """These samples have just been used or held out. Call `shrink` afterwards."""
         stratum = self.stratum(era)
         if block not in stratum:
@@ -212,7 +94,8 @@ class Reservoir:
             self.latest_schemas[block.span.put.kind] = block.columns.schema
         block.era = self._known(era)
         stratum.note_seen(block, lo, hi)
-        stratum.stands_for += (hi - lo) * self._consumers
+        stratum.first_uses += (hi - lo) * is_first
+        stratum.stands_for += (hi - lo) * self.consumers
         self.samples += hi - lo
         self.shapes.note(block, hi - lo)
 
@@ -259,7 +142,12 @@ class Reservoir:
         if stratum.rounding is None:
             stratum.rounding = self._random.random()
         samples = stratum.samples * (1 - stratum.rounding / len(stratum.blocks))
-        return samples * self._consumers / self.weight(at)
+        return samples * self.consumers / self.weight(at)
+
+    def part(self, at: int) -> float:
+        """How many of that era's samples this stager answers for, beside the other stagers."""
+        stratum = self.strata[at]
+        return max(stratum.first_uses, stratum.is_inherited * self.weight(at) / self.consumers)
 
     def weight(self, at: int) -> int:
         """The samples of the era at this index. The leader's count of held-out ones is a moment behind."""
@@ -334,37 +222,3 @@ class Reservoir:
             for era, stratum in zip(self.eras, self.strata, strict=True)
             if era.samples[self.use] or stratum.samples or not any(era.forgotten)
         )
-
-
-def _parts(counts: NDArray[np.int64], weights: Floats, wanted: int) -> Floats:
-    """In proportion to the weights, as far as that leaves enough samples to choose from."""
-    parts = counts * weights
-    scale = max(1 / weights.max(), 2 * wanted / parts.sum())
-    lent: Floats = np.minimum(scale * parts, counts * (1 - 1e-6))  # no rounding may lend more than there is
-    return lent
-
-
-def _then_more(first: Collection[int], arcs: range, random: Random) -> Iterator[int]:
-    yield from first
-    yield from (at for at in random.sample(arcs, min(len(arcs), MORE_SPARES)) if at not in first)
-
-
-def _merged(strata: list[Stratum]) -> Stratum:
-    largest = max(strata, key=lambda stratum: len(stratum.blocks), default=None) or Stratum()
-    for other in strata:
-        if other is not largest:
-            largest.stands_for += other.stands_for
-            had = largest.sizes.had + other.sizes.had
-            for block in other.blocks:
-                largest.add(block)
-            largest.sizes.had = had
-    return largest
-
-
-def _run_from(ranges: list[tuple[int, int]], before_end: int) -> tuple[int, int]:
-    """From the sample that is this far before the end of them all, to the end of its own range."""
-    for lo, hi in reversed(ranges):
-        if before_end <= hi - lo:
-            break
-        before_end -= hi - lo
-    return hi - before_end, hi

@@ -74,7 +74,9 @@ class UndoneSamples:
         for block in [block for block in self._reservoir.blocks if block.used_in > version]:
             uses = uses_in(block)
             block.uses = array("I", chain.from_iterable(use for use in uses if use[0] <= version))
-            undone = _numbers(self._sort(block))
+            stratum = self._reservoir.stratum(block.era)
+            before, undone = stratum.samples, _numbers(self._sort(block))
+            stratum.first_uses *= (stratum.samples + len(undone)) / max(1, before)
             if not (is_sure or block.is_carried):
                 undone -= _numbers([(lo, hi) for at, lo, hi in uses if at > version])
             self.put(block, _runs(undone))
@@ -105,7 +107,7 @@ class UndoneSamples:
         """Takes samples that have been used. Those whose use is in the history go to the reservoir."""
         used, undone = self._split(block, ranges)
         for lo, hi in used:
-            self._reservoir.note_seen(block, lo, hi, block.era)
+            self._reservoir.note_seen(block, lo, hi, block.era, is_first=False)
         if undone:
             (self._aside if is_set_aside else self._ranges).setdefault(block, []).extend(undone)
             self._count(0 if is_set_aside else sum(hi - lo for lo, hi in undone))
@@ -183,12 +185,13 @@ class UndoneSamples:
         if not self._pool.blocks:
             return reservoir
         whole = Reservoir(reservoir.use, math.inf, self._random)
-        whole.follow(reservoir.eras, 1)
+        whole.follow(reservoir.eras, reservoir.consumers)
+        whole.loads = reservoir.loads
         for block in dict.fromkeys([*reservoir.blocks, *self._pool.blocks]):
             ranges = self._ranges.get(block, []) + self._aside.get(block, [])
             whole.add(replace(block, seen=_runs(_numbers(ranges + block.seen * (block in reservoir)))))
         for stratum, own in zip(whole.strata, reservoir.strata, strict=True):
-            stratum.stands_for = own.stands_for
+            stratum.stands_for, stratum.first_uses = own.stands_for, own.first_uses
         return whole
 
 
