@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from headrace.core.messages import Assignment, Attach, Collect, Dismiss, FileChunk, Save, Saved, Snapshot
 from headrace.core.metrics import MetricsHistory
+from headrace.core.records import TrainOn
 from headrace.protocol.replica.first_weights import REPLACED
 from tests.protocol.script import KEEPERS, story
 from tests.protocol.test_remembering import share_from
@@ -245,3 +246,21 @@ def test_status_does_not_miss_the_trainers_that_were_replaced():
         assert gone() == []
         run.kill(new[0])
         assert len(gone()) == 1
+
+
+@pytest.mark.parametrize("sources", [["scratch"], ["latest"], ["early"], ["scratch", "abandoned"]], ids=str)
+def test_training_on_counts_only_the_versions_in_the_history(sources):
+    with trained() as run:
+        run.stop(deadline_s=0.0, train_on=TrainOn(versions=120))
+        log_state = run.site.posts[run.leader].program.leader.commit_log.log_state
+        run.until("it trains on", lambda: log_state.training_on_from)
+        _, began = log_state.training_on_from
+        run.train(40, within_s=60)
+        for source in sources:
+            known = {
+                "early": next(each.version for each in run.pointer.history if each.version > began),
+                "abandoned": max(run.pointer.commit.retraining.abandoned, default=0),
+            }
+            until_training(run, begin(run, known.get(source, source)))
+        versions = run.close_and_audit().ledger.versions()[began + 1 :]
+        assert sum(each.survives and each.loss is not None for each in versions) == 120

@@ -25,5 +25,10 @@ class Undone(Struct, frozen=True, array_like=True):
         is_after = (checkpoint < version < at for at, checkpoint in self.restores)
         return any(is_after) and all(version != at for at, _ in self.restores)
 
+    def count_left(self, first: int, end: int) -> int:
+        """How many of these committed versions no retrain has abandoned."""
+        overlaps = (range(max(first, start), min(end, stop)) for start, stop in self.retraining.undone)
+        return end - first - sum(map(len, overlaps))
+
     def after_restore(self, version: int, checkpoint: int) -> "Undone":
         return replace(self, restores=(*self.restores, (version, checkpoint))[-MOST_RESTORES:])

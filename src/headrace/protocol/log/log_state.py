@@ -192,6 +192,7 @@ class LogState(Struct):
     doubted_period_s: float = 0.0  # that of `doubted_load`, which a new leader cannot measure in a drain
     named_scores: dict[str, MeanScore] = field(default_factory=dict)  # each name's, for its latest version
     undone: Undone = Undone()
+    trained_on: list[tuple[int, int]] = field(default_factory=list)  # updates before `restore`: (first, end)
     metrics_at: int = 0  # the latest version that gave any of `metrics`
 
     @property
@@ -381,6 +382,8 @@ class LogState(Struct):
                 self._enter_version(entry)
             case Commit(file, used_since=used_since):
                 self.undone = replace(self.undone, retraining=entry.retraining)
+                if file.number == self.restore[0]:  # only its commit says what a retrain undoes
+                    self._recount_training_on()
                 self._forget_undone_scores()
                 self.uncommitted = [(version, n) for version, n in self.uncommitted if version > file.number]
                 if self.uncommitted and used_since is not None:  # the first may stand for committed ones too
@@ -396,7 +399,7 @@ class LogState(Struct):
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
                     self.stop_train_on = self.training_on_from = self.stop_undo_at = None
                     self.outages, self.doubted_load, self.stop_drains = [], 0.0, True
-                    self.is_training_on_cut = False
+                    self.is_training_on_cut, self.trained_on = False, []
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
@@ -439,6 +442,12 @@ class LogState(Struct):
             self.opened_ranks = (BitMap.deserialize(self.opened_ranks) | opened | finished).serialize()
             self.finished_ranks = (BitMap.deserialize(self.finished_ranks) - opened | finished).serialize()
 
+    def _recount_training_on(self) -> None:
+        """Version numbers go on through a restore or a retrain, but undone ones do not count."""
+        if self.training_on_from and self.training_on_from[1] <= self.restore[0]:
+            kept = sum(self.undone.count_left(first, end) for first, end in self.trained_on)
+            self.training_on_from = self.training_on_from[0], self.restore[0] - kept
+
     def _forget_undone_scores(self) -> None:
         self.scores = {version: each for version, each in self.scores.items() if version not in self.undone}
         named = self.named_scores.items()
@@ -463,15 +472,15 @@ class LogState(Struct):
         if version.decision.restores is not None:
             undone = sum(samples for _, samples in self.uncommitted) + version.decision.undone_samples
             self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
-            if self.training_on_from:  # version numbers go on through a restore, but undone ones do not count
-                since, start = self.training_on_from
-                # A checkpoint from before the last restore is the state that that one went back to.
-                kept = max(0, max(version.decision.restores, self.restore[0]) - start)
-                self.training_on_from = since, number - kept
+            if self.training_on_from:
+                first = max(self.training_on_from[1], self.restore[0]) + 1
+                if first < (end := min(version.decision.restores + 1, number)):
+                    self.trained_on.append((first, end))
             self.uncommitted, self.restore = [], (number, version.decision.restores)
             self.lost_nodes = {}
             self.undone = self.undone.after_restore(number, version.decision.restores)
             self._forget_undone_scores()
+            self._recount_training_on()
             if self.metrics_at > version.decision.follows:
                 self.metrics = {}
             return
