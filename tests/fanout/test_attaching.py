@@ -2,13 +2,15 @@
 
 import shutil
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
 
 from headrace import HeadraceError, LocalRun
-from headrace.core.attachments import on_one_stream, wanting_samples
+from headrace.core.attachments import note_ended_before, on_one_stream, wanting_samples
 from headrace.core.run import Run
-from headrace.launch.attachment import Attachment, detach, open_first, settings_like
+from headrace.feeder.outlets import Outlets
+from headrace.launch.attachment import Attachment, detach, forget_attachment, open_first, settings_like
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.ring.layout import MOST_ATTACHED
 
@@ -99,3 +101,29 @@ def test_a_run_that_is_given_its_own_simulation_is_no_longer_fed_by_the_first(fi
         with ExitStack() as exits:
             LocalRun(other.directory, simulation=["true"])._prepare(exits)
     assert not wanting_samples(first.directory) and on_one_stream(other.directory) == []
+
+
+def attach_and_copy(first, name):
+    other = new_run(first.directory.parent / "other", settings_like(first, {}))
+    note_ended_before(other.directory, {})  # so that no keeper is asked
+    Attachment(other, first).ask_for_samples(other)
+    top = first.directory.parent
+    return other, Run.open(shutil.copytree(top / name, top / "copy", symlinks=True))
+
+
+def fed_by(run):
+    return [each.directory for each in Outlets._look(SimpleNamespace(_run=run), set())[1].values()]
+
+
+def test_a_copy_of_the_first_run_has_none_attached(first):
+    other, copy = attach_and_copy(first, "first")
+    assert fed_by(first) == [other.directory] and fed_by(copy) == on_one_stream(copy.directory) == []
+
+
+def test_a_copy_of_an_attached_run_leaves_that_attached(first):
+    other, copy = attach_and_copy(first, "other")
+    assert on_one_stream(copy.directory) == []
+    forget_attachment(copy)
+    with pytest.raises(HeadraceError, match=f"headrace detach {other.directory}"):
+        Attachment(copy, first)
+    assert fed_by(first) == [other.directory]

@@ -79,12 +79,32 @@ def first_of(directory: Path) -> Path | None:
     return None
 
 
+def leads_to(link: Path, directory: Path) -> bool:
+    """A copy of a run has the original's id and links, so only this tells the two apart."""
+    try:
+        return link.samefile(directory)
+    except FileNotFoundError:
+        return False
+
+
+def is_attached_to(first: Path, other: Path) -> bool:
+    return leads_to(other / FIRST_LINK, first)
+
+
+def is_anothers(link: Path, directory: Path) -> bool:
+    """Whether it leads to some other directory than this, which is still there."""
+    return link.exists() and not leads_to(link, directory)
+
+
 def on_one_stream(directory: Path) -> list[Path]:
     """All the runs that have shared this one's simulation, the first one first. Empty if it is alone."""
-    first, others = first_of(directory) or directory, []
+    first = first_of(directory) or directory
     with suppress(OSError):
-        others = sorted({p.readlink() for p in (first / ATTACHED_DIRECTORY).iterdir() if "." not in p.name})
-    return [first, *others] if others else []
+        named = {link.readlink() for link in (first / ATTACHED_DIRECTORY).iterdir() if "." not in link.name}
+        runs = [first, *sorted(each for each in named if not is_anothers(each / FIRST_LINK, first))]
+        if runs[1:] and any(leads_to(each, directory) for each in runs):
+            return runs
+    return []
 
 
 def note_ended_before(directory: Path, endings: Endings) -> None:
@@ -111,8 +131,14 @@ def finished_ranks(endings: Endings) -> set[int]:
     return {rank for (rank, _), how in endings.items() if how == "finished"}
 
 
+def links_with_id(first: Path, run: Run) -> list[Path]:
+    """Those that want samples for this run, or for a copy of it."""
+    names = wanting_samples(first)
+    return [first / ATTACHED_DIRECTORY / name for name in names if name.startswith(f"{run.config.run.id}.")]
+
+
 def withdraw(first: Path, run: Run) -> None:
     """The feeders sign off from that run, when they next look."""
-    for name in wanting_samples(first):
-        if name.startswith(f"{run.config.run.id}."):
-            (first / ATTACHED_DIRECTORY / name).unlink(missing_ok=True)
+    for link in links_with_id(first, run):
+        if not is_anothers(link, run.directory):
+            link.unlink(missing_ok=True)

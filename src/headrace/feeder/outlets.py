@@ -21,6 +21,7 @@ from headrace.core.attachments import (
     Endings,
     as_lines,
     check_alike,
+    is_attached_to,
     name_prefix,
     wanting_samples,
 )
@@ -136,6 +137,8 @@ class Outlets:
         for name in sorted(names - known):
             try:
                 run = Run.beside((self._run.directory / ATTACHED_DIRECTORY / name).readlink())
+                if not is_attached_to(self._run.directory, run.directory):  # this run is a copy
+                    continue
                 check_alike(self._run, run)
                 if name.startswith(name_prefix(run)) and phase_on_disk(run) is not Phase.CLOSED:
                     new[name] = run

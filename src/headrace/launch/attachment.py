@@ -37,7 +37,9 @@ def open_first(directory: str | os.PathLike[str], is_requeued: bool = False) -> 
     if os.environ.get("HEADRACE_SECRET"):
         raise HeadraceError("Unset HEADRACE_SECRET: each run on a stream has its own, in its file `secret`.")
     first = Run.open(Path(directory).resolve())
-    if (owner := attachments.first_of(first.directory)) and first.config.run.id in _ids_fed_by(owner):
+    owner = attachments.first_of(first.directory)
+    links = attachments.links_with_id(owner, first) if owner else []
+    if any(attachments.leads_to(link, first.directory) for link in links):
         raise HeadraceError(f"{first.directory} has no simulation of its own: attach to {owner}.")
     if stream_ending(first) and not is_requeued:
         raise HeadraceError(f"The stream of {first.directory} has ended: launch that run again, then attach.")
@@ -73,6 +75,11 @@ class Attachment:
             forget_attachment(run)
             self._links.mkdir(0o700, exist_ok=True)
             _forget_deleted_runs(self._links)
+            if rivals := attachments.links_with_id(first.directory, run):
+                raise HeadraceError(
+                    f"A copy of this run is attached to {first.directory}, which cannot feed both: "
+                    f"`headrace detach {rivals[0].readlink()}` first."
+                )
             # Before the count, since several launchers may be here at once.
             _link(self._links / f"{run.config.run.id}.starting", run.directory)
             if len(_ids_fed_by(first.directory)) > MOST_ATTACHED:
@@ -148,7 +155,11 @@ def _forget_deleted_runs(links: Path) -> None:
     for link in links.iterdir():
         with suppress(HeadraceError, OSError):
             run_id, directory = link.name.partition(".")[0], link.readlink()
-            if not (directory / "run.toml").exists() or str(Run.beside(directory).config.run.id) != run_id:
+            if (
+                not (directory / "run.toml").exists()
+                or str(Run.beside(directory).config.run.id) != run_id
+                or attachments.is_anothers(directory / FIRST_LINK, links.parent)
+            ):
                 link.unlink()
 
 
