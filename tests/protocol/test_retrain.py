@@ -264,3 +264,17 @@ def test_training_on_counts_only_the_versions_in_the_history(sources):
             until_training(run, begin(run, known.get(source, source)))
         versions = run.close_and_audit().ledger.versions()[began + 1 :]
         assert sum(each.survives and each.loss is not None for each in versions) == 120
+
+
+def test_a_retrain_that_fails_takes_no_room_from_the_buffers():
+    def room():
+        return [post.program.view.budget for post in run.site.of("stager")]
+
+    with trained(staging={"memory_mb": 256, "reservoir_mb": 0}) as run:
+        before, new = room(), begin(run, "scratch")
+        go_on = reach(run, "asked to load")
+        assert room() == before
+        run.kill(*new)
+        go_on()
+        until_training(run, OLD)
+        assert room() == before

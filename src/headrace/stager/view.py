@@ -89,6 +89,12 @@ class View:
             self.facts = replace(self.facts, budget=budget)
         return budget.error
 
+    def lacks_room_for(self, models: Models) -> str:
+        """As `make_room_for`, but it changes nothing."""
+        return divide_trainer_node(
+            self.config, self._node_bytes, Models(*map(max, models, self._models))
+        ).error
+
     def make_room_for_followers(self, nbytes: int) -> bool:
         """In place of what they had. If that much does not fit, they have none."""
         fits = fits_followers(self.config, self._node_bytes, self._models._replace(followed_bytes=nbytes))

@@ -30,6 +30,7 @@ from headrace.protocol.effects import Stream, Wake, Withdraw
 from headrace.protocol.recovery.catch_up import UpdateLog
 from headrace.protocol.replica import session_events as ev
 from headrace.protocol.replica import waits
+from headrace.protocol.replica.first_weights import takes_over
 from headrace.protocol.replica.node import lacking_update, wanting_snapshot
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.round.partial_sums import Woken
@@ -175,6 +176,8 @@ class Trainers(Receiver):
             self._last_gradients.append((session.trainer, session.last_gradient))
             self._eval_buffer.note_death(session)
             self.step(session, ev.LinkLost(self._marks.take_back(session.supply.mark)))
+            if self._awaits_a_retrain(session):
+                self.release_room()
 
     def _attach(self, link: Link, attach: Attach) -> None:
         view = self._view
@@ -205,10 +208,14 @@ class Trainers(Receiver):
         if self._view.layout.model not in (None, session.model) and session not in self.candidates():
             return ""
         sessions = [other for other in self.sessions.values() if not other.dismissed]
-        stepping_ahead = sum(other.hears_means for other in sessions)
-        return self._view.make_room_for(
-            Models(session.model.nbytes, session.state_bytes, len(sessions), stepping_ahead)
-        )
+        if self._awaits_a_retrain(session):  # it may yet be refused, and must then have cost no sample
+            return self._view.lacks_room_for(_models(session, sessions))
+        others = [other for other in sessions if not self._awaits_a_retrain(other)]
+        return self._view.make_room_for(_models(session, others))
+
+    def _awaits_a_retrain(self, session: TrainerSession) -> bool:
+        assignment, (_, weights) = self._view.assignment, session.offer
+        return assignment is not None and takes_over(weights, assignment.joining.weights)
 
     # Events from the rest of the stager.
 
@@ -263,7 +270,7 @@ class Trainers(Receiver):
         self.send_updates()
 
     def release_room(self) -> None:
-        """After a retrain, for which the old trainers and the new had to fit side by side."""
+        """After a retrain has been made or given up, when only one of the two models is left."""
         self._view.release_room()
         for session in self.sessions.values():
             if not session.dismissed:
@@ -319,6 +326,8 @@ class Trainers(Receiver):
                 case ev.NoteDeath(draws):
                     self._buffer.note_death(draws, session.trainer)
                 case ev.ShareSaved():
+                    if self._awaits_a_retrain(session):
+                        view.make_room_for(Models(state_bytes=session.state_bytes))
                     self._on_saved(effect)
                 case ev.RetainSlot(slot):
                     self._retained.append((view.clock() + RETAIN_S, slot))
@@ -351,3 +360,9 @@ class Trainers(Receiver):
     def _on_wake(self) -> None:
         self._wake_at = 0.0
         self._step_submissions(Woken())
+
+
+def _models(session: TrainerSession, sessions: list[TrainerSession]) -> Models:
+    """If all of these had that one's model."""
+    stepping_ahead = sum(other.hears_means for other in sessions)
+    return Models(session.model.nbytes, session.state_bytes, len(sessions), stepping_ahead)
