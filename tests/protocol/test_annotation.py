@@ -5,7 +5,7 @@ import pytest
 
 from headrace.core.layout import ModelSpec
 from headrace.core.measures import LARGEST_METRIC, MOST_METRICS, Measures, keep_latest, pool
-from headrace.core.records import Contribution, Decision, EventBatch, PartialSum
+from headrace.core.records import Contribution, Decision, EventBatch, Joined, PartialSum
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.round.annotation import annotate
 from tests.protocol.rig import status
@@ -52,11 +52,12 @@ def test_the_main_trainer_stays_for_as_long_as_it_is_there(was, attached, main):
     assert decision.main == main
 
 
-def test_an_ensembles_step_counts_in_proportion_to_the_ranks_that_have_begun():
-    log_state = LogState(furthest_step=100)
-    log_state.attendance.enter(EventBatch(1, 1, b"", {}, [2], [0, 1], False))
-    steps = [
-        annotate(Decision(5), [partial(3)], Decision(4), MODEL, log_state, [], ranks)[0].step
-        for ranks in (0, 12, 3)
-    ]
-    assert steps == [100, 25, 100]
+def test_an_ensembles_step_is_the_mean_of_all_its_members():
+    def step(in_settings, launched):
+        log_state = LogState()
+        log_state.enter(Joined(1, "feeder", "node"))
+        puts = tuple((rank, step, 1, 1, 0.0) for rank, step in enumerate((100, 100, 40)))
+        log_state.enter(EventBatch(1, 1, b"", {}, [2], [0, 1], False, puts=puts, ensemble=(1, launched)))
+        return annotate(Decision(5), [partial(3)], Decision(4), MODEL, log_state, [], in_settings)[0].step
+
+    assert [step(0, 0), step(12, 0), step(0, 12), step(3, 0)] == [100, 20, 20, 80]

@@ -16,6 +16,7 @@ from headrace.core.config import SimulationSettings
 from headrace.core.run import Run
 
 MEMBER_VARIABLE, MEMBERS_VARIABLE = "HEADRACE_MEMBER", "HEADRACE_MEMBERS"
+RANKS_FILE = "ensemble-ranks"  # of all members, as the last launcher that was given their number left it
 MOST_LISTED = 32  # of the members in one state, in a status
 
 
@@ -32,6 +33,14 @@ class RankStates(NamedTuple):
     @staticmethod
     def unpack(packed: list[bytes]) -> "RankStates":
         return RankStates(*map(BitMap.deserialize, packed))
+
+
+def launched_ranks(run: Run) -> int:
+    """For an ensemble whose run.toml does not give its `ranks`. It is 0 if no launcher has, either."""
+    try:
+        return min(max(0, int((run.directory / RANKS_FILE).read_bytes())), (1 << 31) - 1)
+    except (OSError, ValueError):
+        return 0
 
 
 def members_by_state(

@@ -48,6 +48,7 @@ class EventBuffer:
         self.open_batch = 1  # the number that rows written now will have
         self.durable = 0  # every event batch up to this one is in the ledger
         self.signed_off = False
+        self.ensemble = (0, 0)  # as in EventBatch
         self.recollection: Recollection | None = None  # these three are for the open event batch too
         self.troubles: list[str] = []
         self._kept: dict[int, Kept] = {}
@@ -212,6 +213,7 @@ class EventBuffer:
             superseded=tuple(sorted(superseded)),
             unexcused=self._unexcused if self._puts else None,
             failed_unasked=tuple(sorted(failed & self._unasked)),
+            ensemble=self.ensemble,
             sightings=tuple(self._sightings.values()),
         )
         encoded = bytes(memoryview(msgpack.encode(batch)))  # without the room that the encoder had to spare

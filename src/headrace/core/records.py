@@ -295,6 +295,7 @@ class EventBatch(Record):
     kept: tuple[Kept, ...] = ()
     recollection: Recollection | None = None
     troubles: tuple[Name, ...] = ()  # sentences about a save or a load of samples that went wrong
+    ensemble: tuple[Int31, Int31] = (0, 0)  # if it is of one: the ranks of a member, and of all if known
 
     @property
     def memory_bytes(self) -> int:

@@ -31,7 +31,9 @@ DRIFT = 1e-3  # between two monotonic clocks: NTP may slew each by half of this
 
 
 class Feeder:
-    def __init__(self, host: Host, config: Config, name: str, on_closed: Callable[[], None]) -> None:
+    def __init__(
+        self, host: Host, config: Config, name: str, on_closed: Callable[[], None], ensemble_ranks: int = 0
+    ) -> None:
         """Next, listen with `uplink` as the receiver and set its `address`.
 
         `on_closed` ends the feeder. If it `is_outdated` by then, start another in its place.
@@ -39,6 +41,7 @@ class Feeder:
         self._host, self._config, self._name, self._on_closed = host, config, name, on_closed
         self.id = new_id(host.random)
         self._event_buffer = EventBuffer(self.id)
+        self._event_buffer.ensemble = config.simulation.ranks_per_member, ensemble_ranks
         self.clock = self.id  # names the node's clock. Give its feeders one name, for as long as that runs.
         self._heard_at = 0.0  # the latest assignment
         self._endings: list[tuple[LastWords, bool]] = []  # that wait for news of the run

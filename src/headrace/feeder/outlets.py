@@ -25,6 +25,7 @@ from headrace.core.attachments import (
     name_prefix,
     wanting_samples,
 )
+from headrace.core.ensemble import launched_ranks
 from headrace.core.errors import HeadraceError
 from headrace.core.records import Phase, RankClosed, Started
 from headrace.core.run import Run, node_name
@@ -71,6 +72,7 @@ class SharedRing:
 class Outlets:
     def __init__(self, host: RealHost, run: Run, node: str | None, ip: str, first: Feeder) -> None:
         self._host, self._run, self._node, self._ip, self._first = host, run, node, ip, first
+        self._ensemble_ranks = launched_ranks(run)
         self._outlets: dict[str, RunOutlet] = {}  # by the name of its link
         self._ended: set[str] = set()  # links that are not opened again
         self._rings: dict[RingSource, SharedRing] = {}
@@ -188,7 +190,7 @@ class Outlets:
                 append_line(run.directory / ENDED_LATELY_FILE, as_lines(endings))
 
         endings = self._ended_lately()
-        feeder = Feeder(host, run.config, node, on_closed)
+        feeder = Feeder(host, run.config, node, on_closed, self._ensemble_ranks)
         feeder.clock = self._first.clock
         with suppress(OSError):  # without a port, it only relays for nobody
             feeder.uplink.address = host.listen(f"{self._ip}:0", feeder.uplink, limit=FANOUT + SPARE_LINKS)

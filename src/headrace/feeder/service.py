@@ -15,6 +15,7 @@ from functools import partial
 
 from headrace.client.close_detector import CloseDetector
 from headrace.core.atomics import require_ordering
+from headrace.core.ensemble import launched_ranks
 from headrace.core.records import Started
 from headrace.core.run import Run, check_settled, node_name
 from headrace.feeder.feeder import Feeder
@@ -102,7 +103,7 @@ class FeederService:
         self._collected: dict[int, tuple[RingSource, Line]] = {}  # by inode, until the rank offers it
         self._complain = ThrottledLog()
         self._notes, self._warmer = NoteTaker(run, node), Warmer(host, run.config)
-        self.feeder = Feeder(host, run.config, node_name(node), on_closed)
+        self.feeder = Feeder(host, run.config, node_name(node), on_closed, launched_ranks(run))
         self.feeder.clock = clock_of_node(node_name(node)) or self.feeder.id
         self.feeder.take_last_rings = self._take_last_rings
         self.outlets = Outlets(host, run, node, ip, self.feeder)

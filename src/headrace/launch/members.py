@@ -10,7 +10,7 @@ import contextlib
 import logging
 
 from headrace.client.close_detector import latest_pointer
-from headrace.core.ensemble import MEMBER_VARIABLE, MEMBERS_VARIABLE
+from headrace.core.ensemble import MEMBER_VARIABLE, MEMBERS_VARIABLE, RANKS_FILE
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
 from headrace.ledger.ledger import Ledger
@@ -23,13 +23,20 @@ FINISHED_FILE = "finished-members"  # a line for each: its number, and the last 
 
 
 def check_ensemble(run: Run, members: int, ranks_per_member: int) -> None:
-    """Raises HeadraceError unless run.toml allows for such an ensemble."""
+    """Raises HeadraceError unless run.toml allows for such an ensemble. It notes the size for feeders."""
     settings, ranks = run.config.simulation, members * ranks_per_member
     if settings.ranks_per_member != ranks_per_member or 0 < settings.ranks < ranks:
         raise HeadraceError(
             f"Set simulation.ranks_per_member to {ranks_per_member} and simulation.ranks to {ranks} "
             f"in {run.directory}/run.toml, or start other members."
         )
+    if not settings.ranks:
+        try:
+            (run.directory / RANKS_FILE).write_text(f"{ranks}\n")
+        except OSError as error:
+            raise HeadraceError(
+                f"Cannot write in {run.directory} ({error.strerror}): put that right."
+            ) from None
 
 
 def check_ranks(run: Run, ranks: int) -> None:

@@ -192,6 +192,8 @@ class LogState(Struct):
     doubted_period_s: float = 0.0  # that of `doubted_load`, which a new leader cannot measure in a drain
     named_scores: dict[str, MeanScore] = field(default_factory=dict)  # each name's, for its latest version
     undone: Undone = Undone()
+    ensemble_ranks: int = 0  # as the feeders say
+    member_steps: dict[int, int] = field(default_factory=dict)  # the latest of each member that is running
     trained_on: list[tuple[int, int]] = field(default_factory=list)  # updates before `restore`: (first, end)
     metrics_at: int = 0  # the latest version that gave any of `metrics`
 
@@ -427,6 +429,11 @@ class LogState(Struct):
         self.attendance.enter(batch)
         for put in batch.puts:
             self.furthest_step = max(self.furthest_step, put[1])
+        if size := batch.ensemble[0]:
+            self.ensemble_ranks = batch.ensemble[1] or self.ensemble_ranks
+            self.member_steps.update((rank // size, step) for rank, step, *_ in batch.puts)
+            for rank in (*batch.finished_ranks, *batch.failed_ranks):
+                self.member_steps.pop(rank // size, None)
         for score in batch.scores:
             self._enter_score(score)
         for rank, stream, number, is_step in batch.relayed:

@@ -26,12 +26,14 @@ def annotate(
     """The decision, and its partial sums without their measures, which the ledger keeps only pooled.
 
     `statuses` has the latest of every member but the sidelined, suspected or not. `ensemble_ranks` are those
-    of all simulations together, if the run is an ensemble and their number is known.
+    of all simulations together, if the run is an ensemble and run.toml has their number.
     """
     step = log_state.furthest_step
-    if ensemble_ranks:  # the first simulation's last step is not the ensemble's
+    if ranks := ensemble_ranks or log_state.ensemble_ranks:  # the mean step of all, begun or not
         running, ended, _ = log_state.attendance.ranks
-        step = step * min(ensemble_ranks, len(running) + len(ended)) // ensemble_ranks
+        steps = log_state.member_steps.values()
+        reached = step * len(ended) + sum(steps) * len(running) // max(1, len(steps))
+        step = reached // max(ranks, len(running) + len(ended))
     measures = pool(partial.measures for partial in partials) or Measures()
     decision = replace(
         decision,

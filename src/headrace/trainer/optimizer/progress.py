@@ -35,7 +35,8 @@ class ProgressLR(LRScheduler):
     """Each group's first rate times `factor(progress)`, where `progress` goes from 0 to 1 and never back.
 
     It is 1 once a rank has put step `steps`, or else once all ranks together have offered `samples`.
-    In an ensemble, `steps` are one member's, and count in proportion to the members that have begun.
+    In an ensemble, `steps` are one member's, and the mean over all members counts. If their number is
+    known neither from `ranks` nor from `--members`, give `samples`.
     """
 
     def __init__(

@@ -1,0 +1,15 @@
+# Bug 5020: an ensemble's schedule ended with its first member
+
+**How it showed.** With `--members 6` and no `ranks` in run.toml, `ProgressLR` was at its end after one member, and the other five were trained on at a rate of 0.
+
+**Who found it.** Independent testing.
+
+**Cause.** The leader knew the ensemble's size only from run.toml. With it, every member that had begun counted as whole, so the schedule still ended as the last wave began.
+
+**Fix.** The launcher notes the size in the run's directory, and feeders send it with their records. The step in a decision is the mean over all members: the furthest for those that have ended, and the latest for those that run.
+
+**Options and wrong guesses.** Keepers could have read the note, but in a job of their own they may start before it is written.
+
+**Cost.** Two numbers in each event batch, and one in the log state for each running member. An ensemble of unknown size, started by hand, still goes by its furthest step.
+
+**Test.** `test_an_ensembles_step_is_the_mean_of_all_its_members`, in `tests/protocol/test_annotation.py`.
