@@ -75,3 +75,10 @@ def test_a_score_under_a_restores_number_stands_when_the_restore_is_repeated():
     for entry in book.entries:
         log_state.enter(entry)
     assert log_state.named_scores["error"].version == 3
+
+
+def test_shrinking_keeps_a_use_within_its_job(tmp_path):
+    book = Book().update(span(0, 6)).commit().turn(Phase.CLOSED).turn(Phase.RUNNING)
+    retrain(aged(aged(book.update().commit())).update(), -1).update(span(0, 6)).update(span(0, 6))
+    for ledger in compacted(book, tmp_path, LedgerSettings(shrink_after_s=1), every=16):
+        assert not [each for each in ledger.audit() if "a second time" in each.sentence]

@@ -56,3 +56,12 @@ def test_undone_samples_of_a_former_shape_are_served_while_fresh_ones_keep_comin
         add(buffer, [("tile", 2), ("probe", 3)])
         buffer.mark_used(buffer.draw(32), 3)
     assert not buffer.undone.samples
+
+
+def test_an_undone_sample_that_did_not_fit_is_taken_again():
+    buffer = trained()
+    buffer.undone.follow(Undone(retraining=Retraining(undone=((0, 2),))))
+    waiting, draws = buffer.undone.samples, buffer.draw(32, fill=True)
+    buffer.give_back(draws)
+    assert all(map(buffer.take_again, draws)) and not any(map(buffer.take_again, draws))
+    assert buffer.undone.samples == waiting - 32

@@ -149,7 +149,8 @@ def _forks(facts: Facts, pointer: CommitPointer) -> list[int]:
     kept = (each.version for each in pointer.history)
     # The archive may not have come to the latest retrains yet.
     left = (first - 1 for each in pointer.history for first, _ in each.commit.retraining.undone if first)
-    return sorted({*filter(None, named), *kept, *left, facts.summary.committed})
+    closes = (each for each in facts.summary.closed_at if each > 0)  # the audit must tell the jobs apart
+    return sorted({*filter(None, named), *kept, *left, *closes, facts.summary.committed})
 
 
 def _shrunk(

@@ -236,9 +236,7 @@ class Shutdown:
         if self._given_up_after not in (None, self._log_state.restore):  # and what it had made is undone too
             effects += self._give_up_training_on()
         if self._must_save(now):
-            if self.phase is ShutdownPhase.TRAINING_ON and (
-                self._has_stalled(now) or self._has_nothing_left()
-            ):
+            if self.phase is ShutdownPhase.TRAINING_ON and self._has_stalled(now):
                 effects += self._give_up_training_on()
             self.phase = ShutdownPhase.SAVING
         elif self.phase is ShutdownPhase.TRAINING_ON:

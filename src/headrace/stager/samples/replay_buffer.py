@@ -305,7 +305,7 @@ class ReplayBuffer:
         """Draw exactly what was given back a moment ago. False if those samples are no longer to be had."""
         block = draw.block
         if draw.is_redone:
-            return False
+            return self.undone.take_again(draw)
         if not draw.fresh:
             return block in self.reservoir and any(lo <= draw.lo and draw.hi <= hi for lo, hi in block.seen)
         if (draw.lo, draw.hi) not in block.unseen:

@@ -139,18 +139,29 @@ class UndoneSamples:
         while wanted and (blocks := [each for each in self._open() if fits(each, schemas)]):
             share = -(-wanted // len(blocks))
             for block in self._random.sample(blocks, -(-wanted // share)):
-                lo, hi = (ranges := self._ranges[block]).pop()
+                lo, hi = self._ranges[block].pop()
                 count = min(hi - lo, share, wanted)
                 draws.append(Draw(block, lo, lo + count, False, is_redone=True))
                 wanted -= count
-                self._count(-count)
                 if lo + count < hi:
-                    ranges.append((lo + count, hi))
-                elif not ranges:
-                    del self._ranges[block]
-                    if block not in self._aside:
-                        self._pool.remove(block)
+                    self._ranges[block].append((lo + count, hi))
+                self._note_drawn(draws[-1])
         return draws
+
+    def take_again(self, draw: Draw) -> bool:
+        """As `ReplayBuffer.take_again`."""
+        if (draw.lo, draw.hi) not in self._ranges.get(draw.block, ()):
+            return False
+        self._ranges[draw.block].remove((draw.lo, draw.hi))
+        self._note_drawn(draw)
+        return True
+
+    def _note_drawn(self, draw: Draw) -> None:
+        self._count(draw.lo - draw.hi)
+        if not self._ranges[draw.block]:
+            del self._ranges[draw.block]
+            if draw.block not in self._aside:
+                self._pool.remove(draw.block)
 
     def set_aside(self, draw: Draw) -> None:
         """Its samples are served no more, whether it has been given back or not."""
