@@ -80,7 +80,7 @@ def random_book(seed, honest):
     return book.write(NEIGHBOUR, Superseded(FEEDER)).add(Lost(NEIGHBOUR))
 
 
-def compacted(book, directory, settings, every=20):
+def compacted(book, directory, settings, every=20, most_kept=1000):
     """The book read from its segments alone, and read with an archive of all but the last few."""
     disk, pointer, segments = Platter(), CommitPointer(), []
     for number, at in enumerate(range(0, len(book.entries), 2), 1):
@@ -89,7 +89,7 @@ def compacted(book, directory, settings, every=20):
         pointer = replace(pointer, segment=book.file("segment", number, data))
         disk.files[pointer.segment] = data
         kept = (KeptCheckpoint(each) for each in segments[-1].entries if isinstance(each, Commit))
-        pointer = replace(pointer, history=(*pointer.history, *kept))
+        pointer = replace(pointer, history=(*pointer.history, *kept)[-most_kept:])
         if number % every == 0:
             archive, files = compact(pointer, *records_of(pointer, [disk]), settings, directory)
             disk.files |= {file: (directory / file.name).read_bytes() for file in files}

@@ -80,5 +80,5 @@ def test_a_score_under_a_restores_number_stands_when_the_restore_is_repeated():
 def test_shrinking_keeps_a_use_within_its_job(tmp_path):
     book = Book().update(span(0, 6)).commit().turn(Phase.CLOSED).turn(Phase.RUNNING)
     retrain(aged(aged(book.update().commit())).update(), -1).update(span(0, 6)).update(span(0, 6))
-    for ledger in compacted(book, tmp_path, LedgerSettings(shrink_after_s=1), every=16):
+    for ledger in compacted(book, tmp_path, LedgerSettings(shrink_after_s=1), every=8, most_kept=1):
         assert not [each for each in ledger.audit() if "a second time" in each.sentence]
