@@ -186,14 +186,15 @@ class LogState(Struct):
     resumes: int = 0  # how often the run has closed and been opened again
     term: int = 0
     outages: list[Outage] = field(default_factory=list)  # since the run was last opened, the oldest first
-    is_set_back: bool = False  # a restore undid samples or came in the drain, and none has been used since
-    is_training_on_cut: bool = False  # it ended early, as no reservoir had a sample left after that restore
+    is_training_on_cut: bool = False  # it ended as no reservoir had a sample left, or it made no version
     starts: StartsOnRecord = field(default_factory=StartsOnRecord)
     stop_drains: bool = True  # no stop has asked to do without
-    used_when_cut: int | None = None  # samples in surviving versions, when training on was last cut
     doubted_period_s: float = 0.0  # that of `doubted_load`, which a new leader cannot measure in a drain
     named_scores: dict[str, MeanScore] = field(default_factory=dict)  # each name's, for its latest version
     undone: Undone = Undone()
+    ensemble_ranks: int = 0  # as the feeders say
+    member_steps: dict[int, int] = field(default_factory=dict)  # the latest of each member that is running
+    trained_on: list[tuple[int, int]] = field(default_factory=list)  # updates before `restore`: (first, end)
     metrics_at: int = 0  # the latest version that gave any of `metrics`
 
     @property
@@ -383,6 +384,8 @@ class LogState(Struct):
                 self._enter_version(entry)
             case Commit(file, used_since=used_since):
                 self.undone = replace(self.undone, retraining=entry.retraining)
+                if file.number == self.restore[0]:  # only its commit says what a retrain undoes
+                    self._recount_training_on()
                 self._forget_undone_scores()
                 self.uncommitted = [(version, n) for version, n in self.uncommitted if version > file.number]
                 if self.uncommitted and used_since is not None:  # the first may stand for committed ones too
@@ -398,14 +401,7 @@ class LogState(Struct):
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
                     self.stop_train_on = self.training_on_from = self.stop_undo_at = None
                     self.outages, self.doubted_load, self.stop_drains = [], 0.0, True
-                    self._carry_over_a_cut()
-
-    def _carry_over_a_cut(self) -> None:
-        """Training on that was cut is still owed at every resume, until the model has had a new sample."""
-        used = self.counts.get("used", 0)
-        if self.is_training_on_cut:
-            self.used_when_cut = used
-        self.is_set_back, self.is_training_on_cut = used == self.used_when_cut, False
+                    self.is_training_on_cut, self.trained_on = False, []
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
@@ -433,6 +429,11 @@ class LogState(Struct):
         self.attendance.enter(batch)
         for put in batch.puts:
             self.furthest_step = max(self.furthest_step, put[1])
+        if size := batch.ensemble[0]:
+            self.ensemble_ranks = batch.ensemble[1] or self.ensemble_ranks
+            self.member_steps.update((rank // size, step) for rank, step, *_ in batch.puts)
+            for rank in (*batch.finished_ranks, *batch.failed_ranks):
+                self.member_steps.pop(rank // size, None)
         for score in batch.scores:
             self._enter_score(score)
         for rank, stream, number, is_step in batch.relayed:
@@ -447,6 +448,12 @@ class LogState(Struct):
             opened, finished = BitMap(batch.opened_ranks), BitMap(batch.finished_ranks)
             self.opened_ranks = (BitMap.deserialize(self.opened_ranks) | opened | finished).serialize()
             self.finished_ranks = (BitMap.deserialize(self.finished_ranks) - opened | finished).serialize()
+
+    def _recount_training_on(self) -> None:
+        """Version numbers go on through a restore or a retrain, but undone ones do not count."""
+        if self.training_on_from and self.training_on_from[1] <= self.restore[0]:
+            kept = sum(self.undone.count_left(first, end) for first, end in self.trained_on)
+            self.training_on_from = self.training_on_from[0], self.restore[0] - kept
 
     def _forget_undone_scores(self) -> None:
         self.scores = {version: each for version, each in self.scores.items() if version not in self.undone}
@@ -472,16 +479,15 @@ class LogState(Struct):
         if version.decision.restores is not None:
             undone = sum(samples for _, samples in self.uncommitted) + version.decision.undone_samples
             self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
-            self.is_set_back |= undone > 0 or self.phase is Phase.DRAINING
-            if self.training_on_from:  # version numbers go on through a restore, but undone ones do not count
-                since, start = self.training_on_from
-                # A checkpoint from before the last restore is the state that that one went back to.
-                kept = max(0, max(version.decision.restores, self.restore[0]) - start)
-                self.training_on_from = since, number - kept
+            if self.training_on_from:
+                first = max(self.training_on_from[1], self.restore[0]) + 1
+                if first < (end := min(version.decision.restores + 1, number)):
+                    self.trained_on.append((first, end))
             self.uncommitted, self.restore = [], (number, version.decision.restores)
             self.lost_nodes = {}
             self.undone = self.undone.after_restore(number, version.decision.restores)
             self._forget_undone_scores()
+            self._recount_training_on()
             if self.metrics_at > version.decision.follows:
                 self.metrics = {}
             return
@@ -509,7 +515,6 @@ class LogState(Struct):
             _, self.forgotten_through = self.last_applied.pop(oldest)
             self.applied_at.pop(oldest, None)
         self._add(counts)
-        self.is_set_back &= not counts["used"]
         self.uncommitted.append((number, counts["used"]))
         if len(self.uncommitted) > 256:  # the commit of an older version says what it leaves
             (_, first), (later, second), *rest = self.uncommitted
