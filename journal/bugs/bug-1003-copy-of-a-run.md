@@ -6,9 +6,9 @@
 
 **Cause.** Files were named by the run's id, its first stager and the job's number, all of which a copy has too. A run read and deleted whatever had such a name.
 
-**Fix.** Each close has a mark of its own, from the random ids of its stagers, and the log state lists the run's saves by mark, place and owner. A run reads only those. Outside its own directory it deletes only what it wrote: the secret must be the same, and so must the directory, unless that no longer holds a run, as after a move.
+**Fix.** Each close has a mark of its own, from the random ids of its stagers, and the log state lists the run's saves by mark, place and owner. A run reads only those. Outside its own directory it deletes only what it wrote: the secret must be the same, and so must the directory's inode, which a rename keeps and a copy does not.
 
-**Options and wrong guesses.** A folder for each secret would have hidden the past from the copy, and not helped with a backup. Listing every file would put 512 ids in each segment's swap; a mark and a count say as much.
+**Options and wrong guesses.** The first fix went by the directory's path, and took a path with no run any more for a move. Independent testing renamed the original, and its copy then deleted its save. A folder for each secret would have hidden the past from the copy, and not helped with a backup. Listing every file would put 512 ids in each segment's swap; a mark and a count say as much.
 
 **Cost.** A new field in the log state, and in the assignments while a stager loads or the run closes. A save of format 6 has no owner, so under `carry_over_dir` it is left for the user to delete. The original knows nothing of a copy, and deletes its own save in due course.
 

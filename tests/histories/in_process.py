@@ -76,6 +76,8 @@ class Node:
         self.buffer.add(Span(PutId(0, 1, step, "k", ROWS), 0, ROWS), columns, 1, 0.0, chance)
         self.buffer.reweigh(None)
         self.carry_over.note_fresh(self.buffer.schemas)
+        self.carry_over.tick(has_trainers=False)
+        self.wait_for_disk()
 
 
 def read_record(directory):

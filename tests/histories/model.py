@@ -15,7 +15,7 @@ from itertools import count, islice
 from pathlib import Path
 from random import Random
 
-from headrace.launch.rundir import create_run
+from headrace.launch.rundir import create_run, free_keepers
 
 ROWS = 12  # of a step, which takes several batches
 
@@ -51,7 +51,8 @@ class History:
         self.random, self.top, self.player, self.steps = Random(seed), top, player, count()
         for name in "run", "scratch":
             (top / name).mkdir(0o700)
-        create_run(top / "run", {"training": {"checkpoint_every_s": 0.5}})
+        with free_keepers(1) as keepers:
+            create_run(top / "run", {"run": {"keepers": keepers}, "training": {"checkpoint_every_s": 0.5}})
         self.runs, self.backup, self.story = [Run(top / "run")], None, []
 
     def play(self, jobs):

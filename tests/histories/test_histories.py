@@ -61,6 +61,61 @@ def test_a_job_that_kept_a_quarter_is_replayed_by_what_it_was_offered(launch):
     assert {round(draw.chance * draw.replay_weight, 6) for draw in draws} == {1}
 
 
+ONE, FIVE = (with_meaning(SCHEMA, target_after=after) for after in (1, 5))
+
+
+def test_a_horizon_that_comes_back_has_its_saved_samples_again(launch, tmp_path):
+    train(launch(), range(4), ONE)
+    train(launch(), range(4, 8), FIVE)
+    assert train(launch(), range(8, 28), ONE).isdisjoint(range(4, 8))
+    assert saved_steps(tmp_path / "run") == set(range(28))
+
+
+def test_members_with_horizons_of_their_own_keep_their_pasts(launch, tmp_path):
+    for first in 0, 2:
+        with launch() as job:
+            job.train([first], ONE)
+            job.train([first + 1], FIVE)
+            assert job.nodes[0].buffer.seen == (first + 2) * ROWS
+            job.drain()
+    assert len(list(tmp_path.rglob("*.samples"))) == 1 and saved_steps(tmp_path / "run") == set(range(4))
+
+
+@pytest.mark.parametrize(("schema", "first"), [(ONE, 0), (FIVE, 4)])
+def test_a_new_model_gets_no_saved_pair_before_a_fresh_one_has_shown_its_horizon(launch, schema, first):
+    train(launch(), range(4), ONE)
+    (job := launch()).retrain(None)
+    job.round()
+    assert min(train(job, range(4, 8), schema)) == first
+
+
+def test_an_era_loses_the_weight_of_what_is_left_out(launch):
+    with launch() as job:
+        job.train(range(9), ONE)
+        job.train([9], FIVE)
+        job.drain()
+    for step in 10, 11:
+        train(job := launch(), [step], FIVE)
+        assert job.nodes[0].buffer.reservoir.weight(0) == ROWS
+
+
+def test_saved_samples_of_format_6_take_the_fresh_ones_meaning(launch, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("headrace.stager.samples.replay_weights.Loads.at", lambda *_: 0.0)
+        train(launch(), range(4))
+    job = launch()
+    assert min(train(job, range(4, 24), FIVE)) == 0
+    reservoir = job.nodes[0].buffer.reservoir
+    assert {block.shape for block in reservoir.blocks} == {("k", FIVE)} and not reservoir.reshaped_kinds
+
+
+def test_a_copy_in_the_originals_place_leaves_its_files(launch, tmp_path):
+    train(launch(), [0])
+    shutil.copytree(shutil.move(tmp_path / "run", tmp_path / "moved"), tmp_path / "run")
+    train(launch(), [1])
+    assert saved_steps(tmp_path / "moved") == {0}
+
+
 def test_a_run_that_has_moved_still_deletes_its_own_files(launch, tmp_path):
     train(launch(), [0])
     shutil.move(tmp_path / "run", tmp_path / "moved")

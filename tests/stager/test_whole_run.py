@@ -71,7 +71,7 @@ class Grid:
         run_script(node.files.load(self.tell()))
         for reservoir in node.reservoirs:
             reservoir.is_loading = False
-        heir, givers = Heir(node.view, node.reservoirs, node.files.meanings), self.nodes[:-1][:4]
+        heir, givers = Heir(node.view, node.reservoirs, node.files.outdated), self.nodes[:-1][:4]
         for giver in givers:
             pieces, stands_for = fair_draw(
                 giver.reservoirs, heir.eras, [ROOM_BYTES / len(givers)] * 2, self.random

@@ -38,8 +38,7 @@ class SavePlace(Struct, frozen=True, array_like=True, gc=False):
     """Where a close's files were written, and whose they are: see storage/sample_files.py."""
 
     folder: bytes  # from the run's directory, if it is in that
-    owner: Natural  # follows from the run's secret and id
-    home: bytes  # the run's directory
+    owner: Natural  # follows from the run's secret and id, and its directory's inode
 
 
 class SampleSave(Struct, frozen=True, array_like=True):

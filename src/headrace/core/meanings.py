@@ -9,37 +9,44 @@ from collections.abc import Iterable
 from headrace.core.columns import checksum, without_meaning
 
 Shape = tuple[str, bytes]  # a kind and a schema
-MOST_LOOKS = 4096  # of fresh samples, since attributes may change with every step
+MOST_LOOKS = 256  # of fresh samples, unless some were saved too. Attributes may change with every step.
 
 
 class Meanings:
     def __init__(self) -> None:
-        # Both are by what a script can see of a sample. They have the checksums of whole schemas.
-        self._fresh: dict[int, set[int]] = {}
-        self._saved: dict[int, tuple[int, set[int]]] = {}  # with the latest job that saved any
+        # Both have schemas, by what a script can see of a sample.
+        self._fresh: dict[int, list[bytes]] = {}
+        self._saved: dict[int, tuple[int, list[bytes]]] = {}  # with the latest job that saved any
 
     def note_fresh(self, shapes: Iterable[Shape]) -> bool:
-        """Returns whether that may have outdated some saved samples."""
+        """Returns whether that says anything new of saved samples."""
         has_news = False
         for shape in shapes:
-            look, whole = _look(shape), checksum(shape[1])
-            has_news |= look in self._saved and whole not in self._fresh.get(look, ())
-            if look in self._saved or len(self._fresh) < MOST_LOOKS:
-                self._fresh.setdefault(look, set()).add(whole)
+            look = _look(shape)
+            is_noted = look in self._saved or look in self._fresh or len(self._fresh) < MOST_LOOKS
+            if is_noted and shape[1] not in self._fresh.setdefault(look, []):
+                self._fresh[look].append(shape[1])
+                has_news |= look in self._saved
         return has_news
 
     def note_saved(self, shape: Shape, job: int) -> None:
         """Give the latest job's first."""
-        latest, known = self._saved.setdefault(_look(shape), (job, set()))
-        if job == latest:
-            known.add(checksum(shape[1]))
+        latest, known = self._saved.setdefault(_look(shape), (job, []))
+        if job == latest and shape[1] not in known:
+            known.append(shape[1])
+
+    def present(self, shape: Shape) -> list[bytes]:
+        """The schemas that samples like these have now."""
+        look = _look(shape)
+        return self._fresh.get(look, self._saved[look][1]) if look in self._saved else [shape[1]]
 
     def is_outdated(self, shape: Shape) -> bool:
-        """Never one that states no meaning, as none of format 6 does."""
-        look, schema = _look(shape), shape[1]
-        if look not in self._saved or without_meaning(schema) == schema:
-            return False
-        return checksum(schema) not in self._fresh.get(look, self._saved[look][1])
+        return shape[1] not in self.present(shape)
+
+
+def is_unstated(schema: bytes, load: float) -> bool:
+    """Whether a saved sample's meaning is unknown. Format 6 saved neither that nor a load."""
+    return not load and without_meaning(schema) == schema
 
 
 def _look(shape: Shape) -> int:

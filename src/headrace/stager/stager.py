@@ -133,7 +133,7 @@ class Stager(Receiver):
         self._trace(before.trace if before else 0, assignment)
         view.adopt(assignment, layout)
         view.event_buffer.confirm(assignment.durable.get(view.me, 0), view.clock())
-        self._carry_over.follow(assignment.samples.past)
+        self._carry_over.follow(assignment.samples.past, assignment.samples.last_samples)
         self.trainers.judge_gradients()
         if before and assignment.recovery.restore != before.recovery.restore:
             self._updates.clear()

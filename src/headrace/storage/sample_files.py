@@ -6,7 +6,8 @@ are in random order, so what comes before a cut or a damaged frame is still a fa
 that its writer could not finish is read too.
 
 A copy of a run has the original's record, which names the original's files. It may read those, but a run
-deletes only what lies in its own directory, or what it wrote itself.
+deletes only what lies in its own directory, or what it wrote itself. No path tells a copy from the original,
+since either may be renamed, so the writer is known by the inode of its directory.
 """
 
 import os
@@ -89,8 +90,7 @@ class Folder:
         is_inside = self.path.is_relative_to(self._home) and ".." not in Path(elsewhere).parts
         self.place = SavePlace(
             os.fsencode(self.path.relative_to(self._home) if is_inside else self.path),
-            int.from_bytes(run.key("saved samples")[:7]),
-            os.fsencode(self._home),
+            int.from_bytes(run.key(f"saved samples/{self._home.stat().st_ino}")[:7]),
         )
 
     def folders(self, save: SampleSave) -> list[Path]:
@@ -113,16 +113,9 @@ class Folder:
 
     def own_files(self, save: SampleSave) -> list[tuple[FileName, Path]]:
         """Those that no other run can be in need of."""
-        home, is_ours = self._home.resolve(), self._has_written(save.place)
+        home, is_ours = self._home.resolve(), save.place and save.place.owner == self.place.owner
         folders = [each for each in self.folders(save) if is_ours or each.resolve().is_relative_to(home)]
         return [(name, each / str(name)) for each in folders for name in names_in(each) if name.is_of(save)]
-
-    def _has_written(self, place: SavePlace | None) -> bool:
-        """A run that has moved is still the writer. A copy is not, while the original is there."""
-        if place is None or place.owner != self.place.owner:
-            return False
-        home = Path(os.fsdecode(place.home))
-        return not (home / "run.toml").exists() or home.samefile(self._home)
 
     def open(self, path: Path) -> IO[bytes]:
         return path.open("rb")

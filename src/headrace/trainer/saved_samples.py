@@ -15,7 +15,7 @@ import torch
 from headrace.core.columns import LENGTH, Columns, parse_schema
 from headrace.core.eras import Era, SampleSave, Use, place_of, stretches
 from headrace.core.errors import HeadraceError
-from headrace.core.meanings import Meanings
+from headrace.core.meanings import Meanings, is_unstated
 from headrace.core.messages.past import Label
 from headrace.core.run import Run
 from headrace.core.samples import Permutation, SampleId, SampleSet
@@ -111,7 +111,11 @@ def _with_the_latest_meaning(saved: list[SavedSpan]) -> list[SavedSpan]:
     meanings, shapes = Meanings(), [(each.label.span.put.kind, each.schema) for each in saved]
     for each, shape in zip(saved, shapes, strict=True):
         meanings.note_saved(shape, each.job)
-    return [each for each, shape in zip(saved, shapes, strict=True) if not meanings.is_outdated(shape)]
+    return [
+        each
+        for each, shape in zip(saved, shapes, strict=True)
+        if is_unstated(each.schema, each.label.load) or not meanings.is_outdated(shape)
+    ]
 
 
 def _files(run: Run, folder: Folder) -> dict[FileName, Path]:

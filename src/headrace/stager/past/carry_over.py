@@ -38,7 +38,7 @@ class CarryOver:
     ) -> None:
         self._view, self._reservoirs, self._undone, self._in_thread = view, reservoirs, undone, in_thread
         self._files, self._folder = SampleFiles(view, reservoirs, undone, folder, self._complain), folder
-        self._asker, self.giver = Asker(view, reservoirs, self._files.meanings), Giver(view, reservoirs)
+        self._asker, self.giver = Asker(view, reservoirs, self._files.outdated), Giver(view, reservoirs)
         self._past: Past | None = None
         self._load: DiskTask | None = None
         self._save: DiskTask | None = None
@@ -59,11 +59,13 @@ class CarryOver:
     def is_tidying(self) -> bool:
         return self._tidy is not None and not self._tidy.is_over and self._view.host.now() < self._tidy_until
 
-    def follow(self, past: Past) -> None:
+    def follow(self, past: Past, last_samples: bool = False) -> None:
         """Call it with each assignment, before any sample is marked as used."""
         before, self._past = self._past, past
         for reservoir in self._reservoirs:
             reservoir.follow(past.eras, past.consumers or len(self._view.members))
+        if last_samples:
+            self._files.outdated.expect_no_fresh()
         if self._load is None and self.is_loading and past.saves is not None:
             self._note_loading()
             self._load = self._start(self._files.load(past))
@@ -73,7 +75,7 @@ class CarryOver:
     def note_fresh(self, schemas: dict[str, bytes]) -> None:
         """Call it when samples have come, before any is served. Give the latest for training, by kind."""
         if self._past and self._past.job:
-            self._files.note_fresh(
+            self._files.outdated.note_fresh(
                 [*schemas.items(), *self._reservoirs[Use.EVALUATION].latest_schemas.items()]
             )
 
@@ -83,6 +85,8 @@ class CarryOver:
         self.giver.tick()
         if self._load and view.clock() > self._load.moved_at + view.config.staging.carry_over_s:
             self._give_up(self._load, "load")
+        if self._files.outdated.to_read_again and not (self.is_loading or view.closing):
+            self._load = self._start(self._files.load_again())
         self._note_loading()
         if self._past and not self.is_loading:
             self._asker.tick(has_trainers)

@@ -6,15 +6,16 @@ only samples: the load is given up, or the save is cut short, and the stager say
 
 import math
 from bisect import bisect_left
-from collections.abc import Callable, Container, Generator, Iterable, Iterator
+from collections.abc import Callable, Container, Generator, Iterator
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
+from headrace.core.columns import without_meaning
 from headrace.core.config import MB
 from headrace.core.eras import Past, SaveLoad, Use
-from headrace.core.meanings import Meanings, Shape
+from headrace.core.meanings import Shape
 from headrace.stager.past.choices import (
     Reservoirs,
     divide_file,
@@ -23,6 +24,7 @@ from headrace.stager.past.choices import (
     too_large,
 )
 from headrace.stager.past.heir import Heir, is_in_need, uses_of
+from headrace.stager.past.outdated import OutdatedSamples
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.view import View
 from headrace.storage.sample_files import FileHead, FileName, Folder, Piece, SampleReader, SampleWriter
@@ -81,49 +83,29 @@ class SampleFiles:
         self.has_file = False
         self.is_whole = False  # the save has all that was drawn for it
         self._seen: dict[int, int] = {}  # by job, as in SaveLoad
-        self._loaded: dict[FileName, set[Shape]] = {}  # read to the end, and with no use that this job lacks
+        self._loaded: dict[FileName, Path] = {}  # read to the end
+        self._needless: set[FileName] = set()  # they have used samples, and this job replays nothing
         self._too_large: set[Shape] = set()
-        self.meanings = Meanings()
-        self._outdated_kinds: set[str] = set()
+        self.outdated = OutdatedSamples(reservoirs, undone, complain)
 
     @property
     def loads(self) -> tuple[SaveLoad, ...]:
-        """A save has not drawn from a file with samples of a shape that it leaves out."""
+        """A save has not drawn from a file of which it leaves out some sort of sample."""
+        too_large = {(kind, without_meaning(schema)) for kind, schema in self._too_large} | self._too_large
         drawn = [
             name
-            for name, shapes in self._loaded.items()
-            if self.is_whole and not (shapes & self._too_large or any(map(self.meanings.is_outdated, shapes)))
+            for name in self._loaded
+            if self.is_whole and name not in self._needless
+            if not (self.outdated.files[name].left_out or self.outdated.files[name].shapes & too_large)
         ]
         return tuple(
             SaveLoad(job, seen, tuple(name.stager for name in drawn if name.job == job))
             for job, seen in self._seen.items()
         )
 
-    def note_fresh(self, shapes: Iterable[Shape]) -> None:
-        """Lets go of the loaded samples that these outdate. Their files stay."""
-        if not self.meanings.note_fresh(shapes):
-            return
-        for block in self._undone.blocks:
-            if self._is_outdated(block.shape):
-                self._undone.let_go(block)
-        for reservoir in self._reservoirs:
-            for block in reservoir.blocks:
-                if self._is_outdated(block.shape):
-                    reservoir.remove(block)
-
-    def _is_outdated(self, shape: Shape) -> bool:
-        """If so, it says that once for each kind."""
-        if (is_outdated := self.meanings.is_outdated(shape)) and shape[0] not in self._outdated_kinds:
-            self._outdated_kinds.add(shape[0])
-            self._complain(
-                f"Saved samples of {shape[0]!r} have another `target_after` or `halo` than the latest, "
-                "and are left out. To train on both, declare the new ones with other `attributes`."
-            )
-        return is_outdated
-
     def load(self, past: Past) -> Script:
         """The latest save comes first, since it knows most of its samples' uses."""
-        heir = Heir(self._view, self._reservoirs, self.meanings, self._undone)
+        heir = Heir(self._view, self._reservoirs, self.outdated, self._undone)
         for save in reversed(past.saves or ()):
             try:
                 paths: dict[FileName, Path] = yield partial(self._folder.find, save)
@@ -136,11 +118,18 @@ class SampleFiles:
             names = [name for name in sorted(paths) if name.stager not in save.drawn]
             self._seen[save.job] = len(names)
             while name := self._next_file(names, paths):
-                path = paths.pop(name)
-                try:
-                    yield from self._load_file(name, path, heir)
-                except OSError as error:
-                    self._complain(f"Cannot read {path}: {_why(error)}.")
+                yield from self._load_file(name, paths.pop(name), heir)
+        self.outdated.weigh()
+
+    def load_again(self) -> Script:
+        """Takes the samples that had been left out, and whose like has come since."""
+        outdated, heir = self.outdated, Heir(self._view, self._reservoirs, self.outdated, self._undone)
+        wanted, outdated.to_read_again = outdated.to_read_again, {}
+        for name, shapes in wanted.items():
+            if path := self._loaded.pop(name, None):
+                outdated.files[name].left_out -= shapes
+                yield from self._load_file(name, path, heir, shapes)
+        outdated.weigh()
 
     def _next_file(self, names: list[FileName], unread: Container[FileName]) -> FileName | None:
         """Its share shrinks as other stagers come."""
@@ -149,20 +138,25 @@ class SampleFiles:
         wanted = own + spares if is_in_need(view, self._reservoirs, True) else own
         return next((name for name in wanted if name in unread), None)
 
-    def _load_file(self, name: FileName, path: Path, heir: Heir) -> Script:
-        file = yield partial(self._folder.open, path)
-        blocks, uses, shapes = iter(reader := SampleReader(file)), set(), set()
-        while turn := (yield partial(_one_turn, blocks, lambda block: len(block[1].data))):
-            for label, columns, _ in turn:
-                uses.add(label.use)
-                shapes.add(shape := (label.span.put.kind, columns.schema))
-                self.meanings.note_saved(shape, name.job)
-                if not self._is_outdated(shape):
-                    heir.take(label, columns)
-        yield file.close
-        if uses.issubset(uses_of(self._view)):  # a job that replays nothing has not taken the used samples
-            self._loaded[name] = shapes
-        if reader.is_whole and reader.head:
+    def _load_file(self, name: FileName, path: Path, heir: Heir, only: set[Shape] | None = None) -> Script:
+        try:
+            file = yield partial(self._folder.open, path)
+            blocks = iter(reader := SampleReader(file))
+            while (
+                turn := (yield partial(_one_turn, blocks, lambda block: len(block[1].data)))
+            ) and reader.head:
+                for label, columns, _ in turn:
+                    if only is None:
+                        self.outdated.note_saved(name, reader.head.eras, label, columns.schema)
+                    if label.use not in uses_of(self._view):
+                        self._needless.add(name)
+                    elif only is None or (label.span.put.kind, columns.schema) in only:
+                        heir.take(label, columns)
+            yield file.close
+        except OSError as error:
+            return self._complain(f"Cannot read {path}: {_why(error)}.")
+        self._loaded[name] = path
+        if reader.is_whole and reader.head and only is None:
             heir.credit(reader.head.stands_for)
         if reader.is_damaged and name.is_finished:
             self._complain(f"{path} is damaged: only its sound samples were loaded.")

@@ -4,11 +4,11 @@ from itertools import chain
 
 from headrace.core.columns import Columns
 from headrace.core.eras import Use, place_of
-from headrace.core.meanings import Meanings
 from headrace.core.messages.past import Label, StandsFor
 from headrace.core.samples import SampleSet, Span
 from headrace.core.undoing import Undone
 from headrace.stager.past.choices import Reservoirs
+from headrace.stager.past.outdated import OutdatedSamples
 from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.view import View
@@ -37,24 +37,28 @@ class Heir:
     """
 
     def __init__(
-        self, view: View, reservoirs: Reservoirs, meanings: Meanings, undone: UndoneSamples | None = None
+        self,
+        view: View,
+        reservoirs: Reservoirs,
+        outdated: OutdatedSamples,
+        undone: UndoneSamples | None = None,
     ) -> None:
-        self._view, self._reservoirs, self._meanings, self._undone = view, reservoirs, meanings, undone
+        self._view, self._reservoirs, self._outdated, self._undone = view, reservoirs, outdated, undone
         self.eras: tuple[list[int], list[int]] = [], []
         self._known = SampleSet()
         for use in uses_of(view):
-            for era in reservoirs[use].thin_eras():
+            held = undone.with_the_used() if undone and use is Use.REPLAY else reservoirs[use]
+            for era in held.eras if undone else held.thin_eras():
                 self.eras[use].append(era.number)
-                for block in reservoirs[use].stratum(era.number).blocks:
+                for block in held.stratum(era.number).blocks:
                     for lo, hi in block.seen:
                         self._known.add(Span(block.span.put, block.span.lo + lo, block.span.lo + hi))
 
     def take(self, label: Label, columns: Columns) -> None:
         view, span, reservoir = self._view, label.span, self._reservoirs[label.use]
         is_carried, is_used = self._undone is not None, label.use == Use.REPLAY
-        if not self._wants(label.use, label.era) or self._meanings.is_outdated(
-            (span.put.kind, columns.schema)
-        ):
+        admitted = self._outdated.admit(span.put.kind, columns, label.load)
+        if not (admitted and self._wants(label.use, label.era)):
             return
         if is_used and not is_carried and label.used_in in _undone_versions(view):
             return
@@ -63,7 +67,7 @@ class Heir:
         data = view.memory.take(len(columns.data))
         data[:] = columns.data
         block = StoredBlock(
-            span, Columns(columns.schema, len(span), data), 0, 0.0, 0.0, view.host.random.random(), []
+            span, Columns(admitted.schema, len(span), data), 0, 0.0, 0.0, view.host.random.random(), []
         )
         block.seen, block.era, block.used_in = new, label.era, label.used_in
         block.used, block.stands_for = 1, 1 / label.chance
@@ -81,7 +85,7 @@ class Heir:
             for era, samples in stands_for[use].items():
                 if self._wants(use, era):
                     stratum, most = reservoir.stratum(era), reservoir.weight(place_of(reservoir.eras, era))
-                    stratum.stands_for = min(most, stratum.stands_for + samples)
+                    stratum.stands_for = min(most + stratum.left_out, stratum.stands_for + samples)
 
     def _wants(self, use: Use, era: int) -> bool:
         if self._undone:

@@ -11,11 +11,11 @@ from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.config import MB
 from headrace.core.files import SILENCE_S, Standstill
 from headrace.core.host import Link, Receiver
-from headrace.core.meanings import Meanings
 from headrace.core.messages import Message, PastBlock, PastSent, WantPast
 from headrace.core.messages.past import StandsFor
 from headrace.stager.past.choices import Reservoirs, fair_draw
 from headrace.stager.past.heir import Heir, is_in_need
+from headrace.stager.past.outdated import OutdatedSamples
 from headrace.stager.view import View
 from headrace.storage.sample_files import Piece
 
@@ -31,8 +31,8 @@ def _restore(view: View) -> tuple[int, int]:
 
 
 class Asker(Receiver):
-    def __init__(self, view: View, reservoirs: Reservoirs, meanings: Meanings) -> None:
-        self._view, self._reservoirs, self._meanings = view, reservoirs, meanings
+    def __init__(self, view: View, reservoirs: Reservoirs, outdated: OutdatedSamples) -> None:
+        self._view, self._reservoirs, self._outdated = view, reservoirs, outdated
         self._heir: Heir | None = None  # while it goes round the others
         self._unasked: list[int] = []
         self._givers = 0  # that are still to be heard in this round
@@ -49,7 +49,7 @@ class Asker(Receiver):
         if self._heir is None and has_trainers and view.clock() >= self._ask_at:
             if not is_in_need(view, self._reservoirs, of_forgotten=False):
                 return
-            self._heir = Heir(view, self._reservoirs, self._meanings)
+            self._heir = Heir(view, self._reservoirs, self._outdated)
             self._unasked, self._givers = sorted(view.members.keys() - {view.me}), GIVERS
             view.host.random.shuffle(self._unasked)
         if self._heir:

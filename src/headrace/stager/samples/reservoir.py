@@ -116,6 +116,12 @@ class Reservoir:
         if not fits(block, self._first_schemas):
             self.reshaped_kinds.add(block.span.put.kind)
 
+    def review_shapes(self, undone: list[StoredBlock]) -> None:
+        """Forgets those that no block has any more, here or among these."""
+        self._first_schemas = {}
+        misfits = (block for block in self.blocks + undone if not fits(block, self._first_schemas))
+        self.reshaped_kinds = {block.span.put.kind for block in misfits}
+
     def remove(self, block: StoredBlock) -> None:
         self.stratum(block.era).remove(block)
         self.nbytes -= block.nbytes
@@ -151,7 +157,7 @@ class Reservoir:
 
     def weight(self, at: int) -> int:
         """The samples of the era at this index. The leader's count of held-out ones is a moment behind."""
-        return max(self.eras[at].samples[self.use], self.strata[at].samples)
+        return max(self.eras[at].samples[self.use] - self.strata[at].left_out, self.strata[at].samples)
 
     def draw(self, wanted: int, parts: int, schemas: dict[str, bytes] | None) -> list[Draw]:
         """Up to `wanted` different samples, from about `parts` places, each of the run's as likely as any.

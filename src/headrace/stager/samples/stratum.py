@@ -28,6 +28,7 @@ class Stratum(BlockPool):
         self._worths, self._loads = array("d"), array("d")  # likewise
         self.is_inherited = False  # some block has come from elsewhere
         self._is_uneven = False  # in worth
+        self.left_out = 0  # of the era's samples, for which none here stands: see past/outdated.py
         self.first_uses = 0.0  # of samples on this stager, whether they are still here or not
         self.is_weighted, self.mean_weight = False, 1.0
         self._tells_weights = False  # in the chances
@@ -178,6 +179,7 @@ def merged(strata: list[Stratum]) -> Stratum:
     for other in strata:
         if other is not largest:
             largest.stands_for += other.stands_for
+            largest.left_out += other.left_out
             largest.first_uses += other.first_uses
             had = largest.sizes.had + other.sizes.had
             for block in other.blocks:

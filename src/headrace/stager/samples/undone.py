@@ -36,6 +36,7 @@ class UndoneSamples:
         self._undone = Undone()
         self._ranges: OrderedDict[StoredBlock, Ranges] = OrderedDict()  # the last few are being drawn from
         self._aside: dict[StoredBlock, Ranges] = {}
+        self.held_back_kinds: set[str] = set()  # their samples are set aside until `release`
         # The blocks of both. Its capacity is the room that they share with the reservoir.
         self._pool = BlockPool(reservoir.capacity, lambda block: block.luck)
         self.samples = 0  # that wait to be served
@@ -109,6 +110,7 @@ class UndoneSamples:
         for lo, hi in used:
             self._reservoir.note_seen(block, lo, hi, block.era, is_first=False)
         if undone:
+            is_set_aside |= block.span.put.kind in self.held_back_kinds
             (self._aside if is_set_aside else self._ranges).setdefault(block, []).extend(undone)
             self._count(0 if is_set_aside else sum(hi - lo for lo, hi in undone))
             if block not in self._pool:
@@ -116,7 +118,7 @@ class UndoneSamples:
 
     def _count(self, more: int) -> None:
         self.samples += more
-        self._reservoir.is_refilling = self.samples > 0
+        self._reservoir.is_refilling = self.samples > 0 or bool(self.held_back_kinds and self._aside)
 
     def _split(self, block: StoredBlock, ranges: Ranges) -> tuple[Ranges, Ranges]:
         """Those with a use in the history, and those with only others. It sets `used_in` to the last such."""
@@ -171,6 +173,12 @@ class UndoneSamples:
         self.put(block, refused + self.let_go(block), is_set_aside=True)
         self.put(block, _runs(waiting - _numbers(refused)))
 
+    def release(self, kinds: set[str]) -> None:
+        if released := self.held_back_kinds & kinds:
+            self.held_back_kinds -= released
+            for block in [block for block in self._aside if block.span.put.kind in released]:
+                self.put(block, self.let_go(block))
+
     def let_go(self, block: StoredBlock) -> Ranges:
         """Returns the samples that it had here."""
         waiting = self._ranges.pop(block, [])
@@ -186,12 +194,14 @@ class UndoneSamples:
     def shrink(self, nbytes: float) -> None:
         """What is set aside may stay for good, so it gives the reservoir up to half of the room."""
         self._pool.capacity = nbytes
-        room = nbytes if self._ranges else max(nbytes / 2, 0.9 * nbytes - self._reservoir.nbytes)
+        room = (
+            nbytes if self._reservoir.is_refilling else max(nbytes / 2, 0.9 * nbytes - self._reservoir.nbytes)
+        )
         while self.nbytes > room and len(self._pool.blocks) > 1:
             self.let_go(self._random.choice(self._pool.blocks))
 
     def with_the_used(self) -> Reservoir:
-        """What the reservoir would be if nothing were undone. It is only for drawing a save from."""
+        """What the reservoir would be if nothing were undone. It is only to be read."""
         reservoir = self._reservoir
         if not self._pool.blocks:
             return reservoir

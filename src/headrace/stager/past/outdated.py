@@ -1,0 +1,117 @@
+"""Keeps out of training the saved samples that mean something else than the fresh ones (core/meanings.py).
+
+A load mostly comes before the first fresh sample, so what it took may have to go, and what it passed over may
+have to be read again. Until then, no new model is given a pair of an earlier job. A sample that does not
+state its meaning is taken to have the present one.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from headrace.core.columns import Columns, without_meaning
+from headrace.core.eras import Era, Use, place_of
+from headrace.core.meanings import Meanings, Shape, is_unstated
+from headrace.core.messages.past import Label
+from headrace.stager.past.choices import Reservoirs
+from headrace.stager.samples.undone import UndoneSamples
+from headrace.storage.sample_files import FileName
+
+
+@dataclass
+class FileContents:
+    shapes: set[Shape] = field(default_factory=set)
+    left_out: set[Shape] = field(default_factory=set)  # of those: some of its samples are therefore not here
+    # The worth of its samples by use and era, and then by shape. None is for those that state no meaning.
+    worths: defaultdict[tuple[Use, Era], defaultdict[Shape | None, float]] = field(
+        default_factory=lambda: defaultdict(lambda: defaultdict(float))
+    )
+
+
+class OutdatedSamples:
+    def __init__(
+        self, reservoirs: Reservoirs, undone: UndoneSamples, complain: Callable[[str], None]
+    ) -> None:
+        self._reservoirs, self._undone, self._complain = reservoirs, undone, complain
+        self._meanings = Meanings()
+        self._fresh_kinds: set[str] = set()
+        self._named_kinds: set[str] = set()  # in a complaint
+        self._expects_fresh = True
+        self.files: defaultdict[FileName, FileContents] = defaultdict(FileContents)
+        self.to_read_again: dict[FileName, set[Shape]] = {}
+
+    def note_saved(self, name: FileName, eras: Sequence[Era], label: Label, schema: bytes) -> None:
+        """Call it for each block of a file, at its first reading and before `admit`."""
+        contents, shape = self.files[name], (label.span.put.kind, schema)
+        stated = None if is_unstated(schema, label.load) else shape
+        contents.shapes.add(shape)
+        contents.worths[label.use, eras[place_of(eras, label.era)]][stated] += label.worth * len(label.span)
+        self._meanings.note_saved(shape, name.job)
+        if stated and self._meanings.is_outdated(shape):
+            contents.left_out.add(shape)
+        if self._expects_fresh and shape[0] not in self._fresh_kinds and without_meaning(schema) != schema:
+            self._undone.held_back_kinds.add(shape[0])
+
+    def admit(self, kind: str, columns: Columns, load: float) -> Columns | None:
+        """These samples as they are to be kept, if they are."""
+        present = self._meanings.present((kind, columns.schema))
+        if columns.schema in present:
+            return columns
+        if is_unstated(columns.schema, load):
+            return Columns(present[0], columns.count, columns.data)
+        if kind not in self._named_kinds:
+            self._named_kinds.add(kind)
+            self._complain(
+                f"Saved samples of {kind!r} are left out while no fresh one has their `target_after` and "
+                "`halo`. To train on both, declare the new ones with other `attributes`."
+            )
+        return None
+
+    def note_fresh(self, shapes: list[Shape]) -> None:
+        if self._meanings.note_fresh(shapes):
+            self._sort_blocks()
+            for name, contents in self.files.items():
+                stated = {shape for worths in contents.worths.values() for shape in worths if shape}
+                outdated = set(filter(self._meanings.is_outdated, stated))
+                contents.left_out |= outdated
+                if wanted := contents.left_out - outdated:
+                    self.to_read_again[name] = wanted
+            self.weigh()
+        self._fresh_kinds.update(kind for kind, _ in shapes)
+        self._undone.release(self._fresh_kinds)
+
+    def expect_no_fresh(self) -> None:
+        self._expects_fresh = False
+        self._undone.release(set(self._undone.held_back_kinds))
+
+    def _sort_blocks(self) -> None:
+        for reservoir in self._reservoirs:
+            undone = self._undone.blocks if reservoir.use is Use.REPLAY else []
+            for block in [block for block in dict.fromkeys(reservoir.blocks + undone) if block.worth]:
+                if (columns := self.admit(block.span.put.kind, block.columns, block.load)) is block.columns:
+                    continue
+                if was_held := block in reservoir:
+                    reservoir.remove(block)
+                if columns is None:
+                    self._undone.let_go(block)
+                    continue
+                block.columns = columns
+                if was_held:
+                    reservoir.add(block)
+            reservoir.review_shapes(self._undone.blocks if undone else [])
+
+    def weigh(self) -> None:
+        """An era loses the weight of what is left out, or its other samples would be replayed for that."""
+        sums: defaultdict[tuple[int, Use, Era], list[float]] = defaultdict(lambda: [0.0, 0.0])
+        for name, contents in self.files.items():
+            for (use, era), worths in contents.worths.items():
+                sums[name.job, use, era][0] += sum(worths.get(shape, 0.0) for shape in contents.left_out)
+                sums[name.job, use, era][1] += sum(worths.values())
+        most: dict[tuple[Use, int], float] = {}  # a later save may lack them already
+        for (_, use, era), (left_out, total) in sums.items():
+            samples = era.samples[use] * left_out / total if left_out else 0.0
+            most[use, era.number] = max(samples, most.get((use, era.number), 0.0))
+        for stratum in (stratum for reservoir in self._reservoirs for stratum in reservoir.strata):
+            stratum.left_out = 0
+        for (use, number), samples in most.items():
+            self._reservoirs[use].stratum(number).left_out += round(samples)
