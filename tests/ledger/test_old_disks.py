@@ -122,3 +122,15 @@ def test_an_upgraded_run_keeps_the_first_releases_out_and_its_draw_through_damag
         settle(opened, 0)
         assert msgspec.json.decode(note.read_bytes(), type=FirstSettings) == FirstSettings(-1, -1.0)
         note.write_bytes(b"rot")
+
+
+def test_directories_that_were_written_for_other_hosts_were_left_behind_by_a_move(run):
+    closed_on(run, 0, 1, 2)
+    for index in range(3):
+        record_identity(run, index)
+    settings = run.directory / "run.toml"
+    settings.write_text(settings.read_text().replace("127.0.0.1", "127.0.0.2"))
+    assert headrace.status(run.directory)["may_be_behind"]
+    with pytest.raises(headrace.HeadraceError, match="since `headrace move`"):
+        headrace.Ledger.open(run.directory)
+    assert headrace.Ledger.open(run.directory, close=1).caveats == []

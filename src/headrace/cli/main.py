@@ -156,7 +156,7 @@ def run(
     trainers: Annotated[int, Option(min=1)] = 1,
     team: Annotated[int, Option(min=1, help="Make each trainer a team of this many processes.")] = 1,
     stagers: Annotated[int, Option(min=1)] = 1,
-    keepers: Annotated[int, Option(help="1, 3 or 5, unless run.toml exists and names them.")] = 1,
+    keepers: Annotated[int, Option(help="1, 3 or 5, unless run.toml names more.")] = 1,
     # Off by default: see `restart_ranks` in launch/local.py for why.
     restart_ranks: Annotated[bool, Option("--restart-ranks", help="Start a failed rank again.")] = False,
     mpi: Annotated[bool, Option("--mpi", help="The simulation's command starts all the ranks.")] = False,

@@ -22,6 +22,7 @@ from headrace.launch.children import command_of, hold_stream
 from headrace.launch.lifecycle import LEFT_TO_FINISH
 from headrace.launch.local_launcher import LocalLauncher, LocalSpec
 from headrace.launch.members import check_ensemble, check_ranks
+from headrace.launch.move import give_keepers
 from headrace.launch.record import Launch
 from headrace.launch.rundir import (
     Settings,
@@ -74,7 +75,7 @@ class LocalRun:
         trainers: How many to start. They are spread over the stagers in blocks.
         team: Make each of those trainers a team of this many processes, which start and end as one.
         stagers: How many training nodes to play.
-        keepers: 1, 3 or 5. They take free ports, if `run.toml` is new.
+        keepers: 1, 3 or 5. They take free ports, unless `run.toml` names at least as many.
         settings: What a new `run.toml` says, such as `{"staging": {"group_size": 4}}`.
         env: Variables to add for every process.
         restart_ranks: Whether ranks that die are started again too.
@@ -292,6 +293,7 @@ class LocalRun:
                 simulation = {"ranks": spec.members * spec.ranks, "ranks_per_member": spec.ranks}
             simulation |= self._settings.get("simulation", {})
             create_run(self.directory, {**self._settings, "run": run, "simulation": simulation})
+        give_keepers(Run.open(self.directory), self._keepers, exits)
         check_settled(opened := Run.open(self.directory))
         check_formats(opened)
         exits.enter_context(claim_secret(opened))

@@ -76,9 +76,7 @@ def check_not_left_behind(run: Run, keepers: Sequence[str]) -> None:
 
 def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> None:
     """Waits up to `patience_s` for keepers that are still running to exit."""
-    document = tomlkit.parse((run.directory / "run.toml").read_text("utf-8-sig"))
-    document.setdefault("run", {})["keepers"] = list(keepers)
-    text = tomlkit.dumps(document).encode()
+    text = _settings_with(run, keepers)
     moved = replace(run, config=parse_config(text, "the keepers"))
     check_keeper_hosts(moved.config)
     count = len(run.config.run.keepers)
@@ -113,6 +111,28 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
             if begun:
                 _write(unused_mark(run, index), b"")
             mark.unlink()
+
+
+def give_keepers(run: Run, count: int, exits: ExitStack) -> None:
+    """Sees that a run on this machine has at least so many. Their ports stay claimed until `exits` ends."""
+    if count <= (present := len(run.config.run.keepers)):
+        return
+    if (is_fixed := was_founded(run) or has_begun(run)) or "keepers" in _settings(run).get("run", {}):
+        remedy = "start a new run" if is_fixed else f"take `keepers` out of {run.directory / 'run.toml'}"
+        raise HeadraceError(
+            f"This run has {present} keeper(s), and not {count}: ask for no more, or {remedy}."
+        )
+    _write(run.directory / "run.toml", _settings_with(run, exits.enter_context(free_keepers(count))))
+
+
+def _settings(run: Run) -> tomlkit.TOMLDocument:
+    return tomlkit.parse((run.directory / "run.toml").read_text("utf-8-sig"))
+
+
+def _settings_with(run: Run, keepers: Sequence[str]) -> bytes:
+    document = _settings(run)
+    document.setdefault("run", {})["keepers"] = list(keepers)
+    return tomlkit.dumps(document).encode()
 
 
 def _check_in_sight(run: Run) -> None:

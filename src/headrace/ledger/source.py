@@ -41,6 +41,7 @@ from headrace.storage.copies import is_in_doubt, outdated_copies
 from headrace.storage.identity import (
     check_directories,
     check_formats,
+    has_other_hosts,
     is_superseded,
     marks_in_sight,
     unused_mark,
@@ -117,7 +118,9 @@ class Source:
         )
         self.pointer = max(pointers, key=lambda pointer: pointer.serial, default=None)
         self.is_superseded = any(self.pointer and is_superseded(self.pointer, mark) for mark in marks)
-        unused = {index for index in on_disk if unused_mark(run, index).exists()}
+        unused = {
+            index for index in on_disk if unused_mark(run, index).exists() or has_other_hosts(run, index)
+        }
         self._is_unused = 0 < len(pointers) <= len(unused)  # the run may not have been resumed at all
         outdated = outdated_copies(run, self.pointer) if self.pointer and not self.is_leaders else set()
         # A copy that its keeper could not confirm is as good as it gets only if no directory is missing.
@@ -133,6 +136,7 @@ class Source:
         self._directories = len(pointers) - (0 if self._is_unused else len(unused | outdated | doubted))
         # A pointer is sure to be on two disks only (C3), so any two that are out of sight may have a later.
         self.may_be_behind = not self.is_leaders and bool(pointers) and self._directories < len(everyone) - 1
+        self.may_be_behind |= self._is_unused
         self._keepers = [] if self.down else list(dict.fromkeys([*replies.alive, *everyone]))
         self._disks = list(everyone)
         self._chosen_close: int | None = None
@@ -181,14 +185,14 @@ class Source:
         """Why there may be later records than these."""
         if self.is_superseded:
             return [f"{SUPERSEDED}, so later commits are missing."]
-        if self.may_be_behind and self.pointer and self.pointer.phase is Phase.CLOSED:
-            return [f"{self._in_sight()}. If the run was resumed without it, the others have more."]
-        if self.may_be_behind:
-            return [f"{self._in_sight()}, so this may be behind the others."]
         if self._is_unused:
             return [
                 "No keeper has run here since `headrace move`. If the run went on elsewhere, there is more."
             ]
+        if self.may_be_behind and self.pointer and self.pointer.phase is Phase.CLOSED:
+            return [f"{self._in_sight()}. If the run was resumed without it, the others have more."]
+        if self.may_be_behind:
+            return [f"{self._in_sight()}, so this may be behind the others."]
         return []
 
     def caveats(self) -> list[str]:

@@ -132,6 +132,16 @@ def has_other_keepers(run: Run, index: int) -> bool:
     return known is not None and known.keepers != run.config.run.keepers
 
 
+def has_other_hosts(run: Run, index: int) -> bool:
+    """The same for their machines. A move that changes only ports leaves no directory behind."""
+    known = _identity_in(run, index)
+    return known is not None and _hosts(known.keepers) != _hosts(run.config.run.keepers)
+
+
+def _hosts(keepers: Iterable[str]) -> list[str]:
+    return [address.rpartition(":")[0] for address in keepers]
+
+
 def unused_mark(run: Run, index: int) -> Path:
     """`headrace move` leaves it, and a keeper removes it. So it stays in the copy that was only gathered."""
     return run.keeper_directory(index) / "unused"

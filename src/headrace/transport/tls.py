@@ -22,10 +22,10 @@ _made: dict[bytes, Contexts] = {}
 
 
 def contexts(run: Run) -> Contexts:
-    """The run's TLS contexts. They depend only on its secret and its id, so a process makes them once."""
-    if run.fingerprint not in _made:
-        _made[run.fingerprint] = _make_contexts(run)
-    return _made[run.fingerprint]
+    """The run's TLS contexts. They depend only on its link key, so a process makes them once for each."""
+    if (key := run.link_key) not in _made:
+        _made[key] = _make_contexts(run)
+    return _made[key]
 
 
 def _make_contexts(run: Run) -> Contexts:

@@ -144,7 +144,7 @@ def _check_succeeded(run: Run, exits: Exits | None = None) -> None:
 def _count_keepers(run: Run, allocation: Allocation) -> int:
     if has_begun(run):
         return len(run.config.run.keepers)
-    return 3 if len(allocation.nodes) >= 3 else 1
+    return max(len(run.config.run.keepers), 3 if len(allocation.nodes) >= 3 else 1)
 
 
 def _place(allocation: Allocation, options: Options) -> NodeRoles:

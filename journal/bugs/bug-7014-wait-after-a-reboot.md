@@ -1,0 +1,27 @@
+# Bug 7014: two sound keepers wait for a third after a reboot
+
+**How it showed.** Keeper 2's machine was destroyed, and the run went on. Then keeper 1's machine rebooted, with its disk intact. Keeper 0 never stopped, and had every commit. The two waited for keeper 2 until somebody ran `go-on`.
+
+**Who found it.** Independent review and testing. The project had admitted it.
+
+**Cause.** After a boot, nothing shows that a disk is not an old image of itself. So only one of the two logs is known to be current.
+
+**It is still open.** Take a second story, with the same beginning:
+
+1. As keeper 1 stops, an image of its disk is taken, and keeper 0 is cut off, with the stagers.
+2. Keepers 1 and 2 are started again. They are a majority, so with a new stager they must commit.
+3. Both die. Keeper 1 boots from the image, keeper 2 is late, and the cut heals.
+
+Keepers 0 and 1, and every live process, now hold the same bytes and have heard the same messages as in the first story. To go on here erases commits, with only one bad disk, which is [bug 1007](bug-1007-rolled-back-file-system.md) again.
+So any rule that goes on in the first story must either lose commits in the second, or wait at its step 2. None of these was built:
+
+| Considered | Why not |
+|---|---|
+| Believe a keeper that never stopped, if the other's log ends where its own does | That holds in the second story too. |
+| Believe it if all of its stagers know of nothing later | So does that. |
+| Believe it if keeper 2's port has refused calls without a break | A destroyed machine refuses nothing, so this helps only where it is still up. And a firewall that rejects would pass for it. |
+| Take keeper 2's vote away while it is absent, so that every quorum has keeper 0 | Step 2 then waits. If keeper 0 is the one that is destroyed, the two sound keepers never have a quorum again. |
+
+**What did change.** The same wait came after any outage of over ten minutes, since a note of custody was believed no longer. That limit stood in for noticing a rollback. Where the note's counterfoil is on another file system, it is now a week.
+
+**Cost.** One command after such a reboot, which `status` names. Nothing is lost by the wait but time.
