@@ -7,7 +7,7 @@ end before its last gradients' verdicts.
 """
 
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any
 
@@ -65,7 +65,9 @@ class Loader:
 
     def with_batches(self, trainer: Trainer) -> Iterator[tuple[Batch, Any]]:
         """Each transformed batch, after the batch that it was made from."""
-        trainer._supply.enter_loop()
+        return trainer._supply.loop(self._transformed(trainer))
+
+    def _transformed(self, trainer: Trainer) -> Generator[tuple[Batch, Any], None, None]:
         if self._transform and self._prefetch:
             yield from self._prefetching(trainer, self._transform)
             return

@@ -18,7 +18,6 @@ from headrace.core.errors import HeadraceError
 from headrace.core.host import new_id
 from headrace.core.measures import Means, Measures
 from headrace.core.memory_budget import Models, divide_trainer_node
-from headrace.core.messages import WantBatch
 from headrace.core.records import Decision
 from headrace.core.run import Run, check_settled, node_name
 from headrace.protocol.replica import Outcome
@@ -232,7 +231,7 @@ class Trainer:
         """
         limits = batch_limits(size, max_bytes, exact)
         self._access.check_open()
-        return self._batches(limits)
+        return self._supply.loop(self._supply.batches(limits))
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def backward(self, loss: Any, batch: Batch | None = None, **options: Any) -> None:
@@ -327,13 +326,8 @@ class Trainer:
         Any thread or signal handler may call it. A batch that the loop is computing is then `"missed"`, and
         the loop ends.
         """
+        self._team.note_close()
         self._leaving.close()
-
-    def _batches(self, limits: WantBatch) -> Iterator[Batch]:
-        self._supply.enter_loop()
-        while (batch := self._supply.take(limits)) is not None:
-            with self._team.computing():
-                yield batch
 
     def _await_outcome(self) -> Outcome:
         """If the gradient was applied, this also waits until the model holds that version."""
