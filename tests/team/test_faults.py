@@ -59,7 +59,7 @@ def test_one_trainer_that_leaves_has_its_whole_team_commit_and_leave(tmp_path):
         for way, number, codes in (
             ("break", 1, [0, 0]),
             ("TERM-in-backward", 0, [0, 0]),
-            ("INT-in-backward", 1, [0, 7]),
+            ("INT-in-backward", 1, [1, 7]),
         ):
             (team := rig.start("fsdp2", habits.ends_by_itself)).trains(3)
             team.suffers(way, number)
@@ -74,13 +74,16 @@ def test_no_trainer_waits_for_ever_for_a_teammate_that_has_gone_another_way(tmp_
     rig = Rig(tmp_path, Mix())
     with rig.running():
         for way, sentence in (
-            ("raise", "left out a forward"),
+            ("raise", "ZeroDivisionError"),
             ("skip", "left out a forward"),
             ("flip", "memory is faulty"),
         ):
             (team := rig.start("fsdp2", habits.ends_by_itself)).trains(2)
             team.suffers(way, 1)
             assert team.ends() == [1, 1] and sentence in team.logs()[1]
+            assert way == "flip" or headrace.Ledger.open(rig.directory).committed >= max(
+                rig.applied(team.name)
+            )
         (team := rig.start("fsdp2", habits.ends_by_itself)).suffers("hang", 0)
         team.processes[1].kill()
         assert team.ends() == [1, -9] and "A teammate has ended" in team.logs()[0]

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 
@@ -49,3 +50,28 @@ def test_nothing_is_held_in_a_child_that_was_forked_meanwhile(calls):
             signal.raise_signal(signal.SIGUSR1)
             os._exit(0 if calls else 1)
     assert os.waitpid(child, 0)[1] == 0
+
+
+def test_a_signal_is_not_lost_with_a_generator_that_held_it():
+    def loop():
+        with signals.held():
+            yield
+
+    before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            for _ in loop():
+                signal.raise_signal(signal.SIGUSR1)
+                break
+            for _ in range(6000):  # until the handler raises
+                time.sleep(0.01)
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+def test_a_hold_that_is_ended_early_holds_nothing_more(calls):
+    with signals.held() as hold:
+        with signals.let_through():
+            hold.end()
+        signal.raise_signal(signal.SIGUSR1)
+        assert calls == ["handler"]

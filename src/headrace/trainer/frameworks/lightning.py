@@ -245,6 +245,8 @@ class LightningStrategy(SingleDeviceStrategy):
         if isinstance(exception, SIGTERMException):  # it would exit with 0, as a trainer that has finished
             exception.code = 128 + signal.SIGTERM
         self._has_failed = True
+        if self.trainer:
+            self.trainer._team.note_failure()
         super().on_exception(exception)
 
     def teardown(self) -> None:

@@ -24,6 +24,7 @@ ENDING = [
 ]
 # `signal` tries to make an enum of each handler, which took a sixth of the time of a backward pass's hooks.
 _plain = import_module("_signal")
+AGAIN_S = 0.05
 
 
 @dataclass(eq=False)
@@ -70,12 +71,13 @@ class Calls:
         self._stack = []
 
 
-class _Hold:
+class SignalHold:
     def __init__(self) -> None:
         self.handlers: dict[int, Callable[..., Any]] = {
             number: handler for number in ENDING if callable(handler := _plain.getsignal(number))
         }
         self.is_on, self._pid = False, os.getpid()
+        self.is_over = False  # it has been ended before its block has
         self._pending: dict[int, FrameType | None] = {}
 
     def intercept(self, number: int, frame: FrameType | None) -> None:
@@ -95,9 +97,21 @@ class _Hold:
             finally:
                 self.lift()
 
+    def end(self) -> None:
+        if threading.current_thread() is threading.main_thread():
+            self.is_over = True
+            self.lift()
+
+    def send_again(self) -> None:
+        """For a generator that is being collected, where Python would ignore what a handler raises."""
+        while self._pending:
+            timer = threading.Timer(AGAIN_S, os.kill, (self._pid, self._pending.popitem()[0]))
+            timer.daemon = True
+            timer.start()
+
 
 class _Holds(threading.local):
-    innermost: _Hold | None = None  # only ever set on the main thread
+    innermost: SignalHold | None = None  # only ever set on the main thread
 
 
 _holds = _Holds()
@@ -105,17 +119,21 @@ hidden_errors: set[str] = set()  # the texts of those whose place a held handler
 
 
 @contextmanager
-def held() -> Iterator[None]:
+def held() -> Iterator[SignalHold | None]:
+    """Gives the hold, unless there is no need of a new one."""
     outer = _holds.innermost
     if (outer and outer.is_on) or threading.current_thread() is not threading.main_thread():
-        yield
+        yield None
         return
-    hold, failure = _Hold(), ""
+    hold, failure = SignalHold(), ""
     try:
         _holds.innermost, hold.is_on = hold, True
         for number in hold.handlers:
             _plain.signal(number, hold.intercept)
-        yield
+        yield hold
+    except GeneratorExit:
+        hold.send_again()
+        raise
     except HeadraceError as error:
         hidden_errors.add(failure := str(error))
         raise
@@ -141,4 +159,9 @@ def let_through() -> Iterator[None]:
         hold.lift()
         yield
     finally:
-        hold.is_on = True
+        hold.is_on = not hold.is_over
+
+
+def waiting() -> list[int]:
+    """The signals whose handlers are being held."""
+    return [*hold._pending] if (hold := _holds.innermost) else []

@@ -4,9 +4,10 @@ The model moves to later versions while the loop waits in here, so this is also 
 has made between two batches is refused, before an update could undo it.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Generator, Iterator
 from contextlib import nullcontext
 from numbers import Integral, Real
+from typing import TypeVar
 
 from headrace.core.errors import HeadraceError
 from headrace.core.messages.trainers import MOST_OUTSTANDING, WantBatch
@@ -16,6 +17,8 @@ from headrace.trainer.loop.leaving import Closer
 from headrace.trainer.loop.link import LOOK_UP_S, StagerLink
 from headrace.trainer.loop.modes import outside_modes
 from headrace.trainer.loop.parts import Parts
+
+T = TypeVar("T")
 
 LOOK_UP_EAGERLY_S = 0.001  # how often a wait for a batch looks at its `until`
 LARGEST_BATCH, MOST_BYTES = 1 << 31, 1 << 60  # well within what a stager accepts
@@ -27,7 +30,24 @@ class BatchSupply:
         self._access, self._driver, self._replica = parts.access, parts.driver, parts.replica
         self._outstanding = parts.outstanding
 
-    def enter_loop(self) -> None:
+    def loop(self, items: Generator[T, None, None]) -> Iterator[T]:
+        """Every kind of loop goes through here. `items` takes the batches."""
+        self._enter_loop()
+        while True:
+            with self._parts.team.computing():
+                if (item := next(items, None)) is None:
+                    return
+                try:
+                    yield item
+                except GeneratorExit:
+                    items.close()  # which may take long, so while signals are still held
+                    raise
+
+    def batches(self, limits: WantBatch) -> Generator[Batch, None, None]:
+        while (batch := self.take(limits)) is not None:
+            yield batch
+
+    def _enter_loop(self) -> None:
         self._access.check_open()
         self._leaving.loop_begins()
         with self._leaving.loop_call():
@@ -38,7 +58,7 @@ class BatchSupply:
     @outside_modes
     def await_version(self) -> None:
         """For a framework whose hooks must know the version before the first batch."""
-        self.enter_loop()
+        self._enter_loop()
         with self._leaving.loop_call():
             for _ in self._link.whenever_read_up():
                 if self._parts.version >= 0:

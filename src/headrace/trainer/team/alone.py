@@ -54,8 +54,14 @@ class Team:
         return nullcontext()
 
     def computing(self) -> AbstractContextManager[None]:
-        """Surrounds the loop's work on a batch."""
+        """Surrounds the taking of a batch, and the loop's work on it."""
         return nullcontext()
+
+    def note_close(self) -> None:
+        """The script has called `close`, perhaps after the team has left."""
+
+    def note_failure(self) -> None:
+        """A framework is about to call `close`, but not because the script has asked for that."""
 
     def leave(self) -> None:
         """The trainer has left the run, and its process may end."""

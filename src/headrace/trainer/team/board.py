@@ -11,7 +11,9 @@ only while they have been equal at every call, from the first step on.
 import logging
 import os
 import select
+import sys
 import threading
+from enum import IntEnum
 from typing import Any
 
 import numpy as np
@@ -24,7 +26,30 @@ log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 0.1
 GRACE_LOOKS = 50  # a trainer that is not stuck has this long to find the break itself, and to raise
-CALLS, HAS_LEFT, COLLECTIVES = 0, 1, 2  # the columns, with one of the last kind for each process group
+CALLS, WISH, HAS_LEFT, COLLECTIVES = range(4)  # the columns, with one of the last kind for each group
+
+
+class Wish(IntEnum):
+    """Why a trainer wants its team to close."""
+
+    NONE = 0
+    CLOSED = 1  # its script has called `close`
+    INTERRUPTED = 2  # a signal handler has raised, which its script may yet catch, and call `close`
+    FAILED = 3  # or it is exiting, with a status that Python does not tell
+
+
+class Stillness:
+    """Counts the looks for which a thread has been at one instruction."""
+
+    def __init__(self) -> None:
+        self._place: tuple[int, int] | None = None
+        self._looks = 0
+
+    def look(self, thread: threading.Thread | None) -> int:
+        frame = sys._current_frames().get(thread.ident or 0) if thread else None
+        before, self._place = self._place, (id(frame), frame.f_lasti) if frame else None
+        self._looks = self._looks + 1 if frame and before == self._place else 0
+        return self._looks
 
 
 class Board:
@@ -51,11 +76,20 @@ class Board:
         self._have_differed |= len(dict(pairs)) < len(pairs)
         self._has_stepped |= is_step
 
-    def withdraw(self) -> None:
-        self._own[CALLS] -= 1
+    @property
+    def wish(self) -> Wish:
+        return Wish(self._own[WISH])
 
-    def have_all_arrived(self) -> bool:
-        return bool((self._rows[:, CALLS] >= self._own[CALLS]).all()) and not any(self._leads())
+    @wish.setter
+    def wish(self, wish: Wish) -> None:
+        self._own[WISH] = wish
+
+    def wishes(self) -> list[Wish]:
+        return [*map(Wish, self._rows[:, WISH])]
+
+    def is_ahead(self) -> bool:
+        """Whether this trainer has begun a collective that a teammate has not, while one waits in a call."""
+        return bool((self._rows[:, CALLS] > self._own[CALLS]).any()) and min(self._leads(), default=0) < 0
 
     def is_awaited(self) -> bool:
         """Whether a teammate has begun a collective that this trainer has not."""

@@ -1,14 +1,23 @@
 """Keeps teammates at the same point of the same call, and has them close together.
 
-A `close`, or a signal handler's exception, comes to each trainer at another moment, or to only one. So it is
-first a *wish*, which travels with the next exchange, and closes every teammate at that same point.
+Teammates *meet* wherever the script's own code hands over to the trainer: as a call begins, and after
+`on_version`, `evaluate` or signal handlers. A `close` is a meeting too, which the others come to at their
+next, and all leave from there. So it returns with its commit, whoever calls it.
+
+A teammate that is stuck in a collective can come to no meeting, so a thread of its own *stands in* for it.
+
+Within a call, a signal or another thread's `close` comes to each trainer at another moment, or to only one.
+So word of it travels with the next exchange, and all act on it at the same point.
 """
 
-import itertools
+import logging
+import os
+import signal
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, TypeVar, cast
 
 from torch.distributed.device_mesh import DeviceMesh
@@ -17,16 +26,25 @@ from headrace.core.errors import HeadraceError
 from headrace.trainer.loop import signals
 from headrace.trainer.loop.access import Access
 from headrace.trainer.loop.ending import is_crashing
-from headrace.trainer.team.board import GRACE_LOOKS, LOOK_EVERY_S, Board
+from headrace.trainer.team.board import GRACE_LOOKS, LOOK_EVERY_S, Board, Stillness, Wish
 from headrace.trainer.team.channel import ENDED, Channel, TeamBroken
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-CRASHING_LOOKS = 300  # so long, a trainer that has failed waits for the others to fail alike and commit
+STUCK_LOOKS = 10  # a loop stands this long in a collective that a closing teammate has not begun
+LAST_LOOKS = 200  # so long, a trainer that has failed or is awaited waits for the others, or their stand-ins
+CLOSE, STUCK, RETURNED, RAISED = "close", "stuck", "returned", "raised"  # what a trainer meets for
 LEFT_OUT = (
-    "This trainer has left out a forward or backward pass that its teammates are waiting in: have every "
+    "A trainer has left out a forward or backward pass that its teammates are waiting in: have every "
     "trainer of a team take the same way through the loop, with the same `skip`, `break` and errors."
 )
+CUT_SHORT = (
+    "Trainer {} of this team has failed, been interrupted or exited, so the training is cut short: see its "
+    "output, and start the whole team again. To end all their loops with no error, call trainer.close()."
+)
+RAISED_ELSEWHERE = "`on_version` or `evaluate` has raised in a teammate: see its error."
 
 
 class Lockstep(Access):
@@ -35,18 +53,24 @@ class Lockstep(Access):
         self.channel = Channel()
         self._board = Board(self.channel, mesh)
         self.now = 0.0  # when the last teammate came to the last exchange
-        self._wishes_to_close = False
-        self._interruption: BaseException | None = None  # a signal handler's, until the team has closed
-        self._awaited_looks = 0
+        self._why_stuck = ""  # if the team has closed for that alone
+        self._is_signalled = False  # a teammate had a handler waiting, at the last exchange
+        self._has_had_ctrl_c = False
+        self._leave: Callable[[], None] = lambda: None
+        self._meeting = threading.RLock()  # held by the thread that meets, until it has left if it must
+        self._turns = 0  # how many blocks of the script's code are under way inside a call
+        self._waited_looks = 0
         self._has_parted = threading.Event()
+        threading.Thread(target=self._watch, name="headrace-stand-in", daemon=True).start()
 
     def exchange(self, what: str, value: T, on_silence: Callable[[], None] | None = None) -> list[T]:
         if self._has_parted.is_set():
             return [value]
-        answers = self.channel.exchange(what, (value, self._wishes_to_close, time.monotonic()), on_silence)
-        self.now = max(now for _, _, now in answers)
-        self.is_closed |= any(wishes for _, wishes, _ in answers)
-        return [each for each, _, _ in answers]
+        own = value, bool(self._board.wish), bool(signals.waiting()), time.monotonic()
+        values, wishes, signalled, times = zip(*self.channel.exchange(what, own, on_silence), strict=True)
+        self.now, self._is_signalled = max(times), any(signalled)
+        self.is_closed |= any(wishes)
+        return [*values]
 
     def agree(self, what: str, find: Callable[[], T]) -> T:
         found: Any = None
@@ -60,72 +84,157 @@ class Lockstep(Access):
 
     @contextmanager
     def call(self, name: str, leave: Callable[[], None]) -> Iterator[None]:
-        if self.is_closed:
-            leave()
-        elif not self._has_parted.is_set():
-            self._awaited_looks = 0
-            calls = self.exchange("a call", (name, self._board.arrive()), self._refuse_deadlock)
-            names = {each for each, _ in calls}
-            self._board.note_meeting([counts for _, counts in calls], "step" in names)
-            if self.is_closed:  # before anything else, as those in `close` do
-                leave()
-            elif len(names) > 1:
-                raise HeadraceError(
-                    f"The trainers of a team made different calls ({', '.join(sorted(names))}): have all "
-                    "decide alike, as by a value from torch.distributed.all_reduce."
-                )
+        self._leave = leave
+        self.begin(name)
         yield
-        self._raise_interruption()
+        self._raise_if_cut_short()
+
+    def begin(self, name: str) -> None:
+        """Returns once the whole team has come to this call, or has left."""
+        if self.is_closed:
+            with self._meeting:
+                self._leave()
+        elif len(names := self._meet(name)) > 1 and not self.is_closed:
+            raise HeadraceError(
+                f"The trainers of a team made different calls ({', '.join(sorted(names))}): have all "
+                "decide alike, as by a value from torch.distributed.all_reduce."
+            )
+        elif self.is_closed:
+            self._leave()
 
     def ask_to_close(self, is_exiting: bool) -> bool:
-        """If the others are in a pass that needs this trainer, the team closes in its next call instead."""
-        self._wishes_to_close = True
+        """Only a step hook's `close` is left to the call that is under way, as a lone trainer's is."""
+        if not self._has_parted.is_set():
+            self._wish_to_close(Wish.FAILED if is_exiting or _is_failing() else Wish.CLOSED)
         while self.is_model_in_use() and not is_exiting and not self._has_parted.wait(LOOK_EVERY_S):
             pass
-        if not (self.is_closed or self.calls.at_work or self._has_parted.is_set()):
+        if not self.calls.at_work and (self._turns or not self.is_closed):
             with suppress(TeamBroken), signals.held():
-                self._meet_to_close(is_exiting)
+                self._meet(CLOSE)
         self.is_closed |= bool(self.channel.why_broken) or self._has_parted.is_set()
         return self.is_closed
+
+    def _wish_to_close(self, why: Wish) -> None:
+        self._board.wish = self._board.wish or why
+
+    def note_close(self) -> None:
+        if self._board.wish is Wish.INTERRUPTED:
+            self._board.wish = Wish.FAILED if _is_failing() else Wish.CLOSED
+
+    def note_failure(self) -> None:
+        if self._board.wish is not Wish.CLOSED:
+            self._board.wish = Wish.FAILED
 
     def part(self) -> None:
         self._board.leave()
         self.channel.close()
         self._has_parted.set()
 
+    def give_way(self) -> None:
+        """Once the team is closing, handlers wait until it has left."""
+        if self._is_signalled and not self.is_closed:
+            with self._scripts_turn(on_error=CLOSE):
+                try:
+                    with signals.let_through():
+                        pass
+                except BaseException as error:
+                    self._has_had_ctrl_c = isinstance(error, KeyboardInterrupt)
+                    is_done = isinstance(error, SystemExit) and not error.code
+                    self._wish_to_close(Wish.CLOSED if is_done else Wish.INTERRUPTED)
+                    raise
+        elif self._has_had_ctrl_c and signal.SIGINT in signals.waiting():  # for a team that cannot close
+            raise KeyboardInterrupt
+
     @contextmanager
     def giving_way(self) -> Iterator[None]:
-        """Handlers run only before the block, since the user's code in it may hold collectives."""
-        try:
-            with signals.let_through():
-                pass
-        except BaseException as error:
-            if self._interruption:  # a second one is for a team that cannot close
-                raise
-            self._interruption, self._wishes_to_close = error, True
-        yield
+        """Handlers run only after the block, since the script's code in it may hold collectives."""
+        with self._scripts_turn(on_error=RAISED):
+            yield
+        self.give_way()
 
-    def _raise_interruption(self) -> None:
-        if self._interruption:
-            error, self._interruption = self._interruption, None
-            raise error
+    @contextmanager
+    def _scripts_turn(self, on_error: str) -> Iterator[None]:
+        """If the block closes or raises in any teammate, it does so in all."""
+        self._turns += 1
+        try:
+            with self.calls.giving_way():
+                yield
+        except BaseException:
+            with suppress(TeamBroken):
+                self._meet(on_error)
+            raise
+        else:
+            names = self._meet(RETURNED)
+        finally:
+            self._turns -= 1
+        if RAISED in names:
+            raise HeadraceError(RAISED_ELSEWHERE)
+        if self.has_left:
+            self._raise_if_cut_short()
+
+    def _raise_if_cut_short(self) -> None:
+        board = self._board
+        if not self.is_closed or board.wish is Wish.CLOSED:
+            return
+        for _ in range(GRACE_LOOKS):
+            if not board.wish and Wish.INTERRUPTED in board.wishes():
+                time.sleep(LOOK_EVERY_S)
+        if why := self._why_cut_short():
+            raise HeadraceError(why)
+
+    def _why_cut_short(self) -> str:
+        failed = [number for number, wish in enumerate(self._board.wishes()) if wish > Wish.CLOSED]
+        return self._why_stuck or (CUT_SHORT.format(failed[0]) if failed else "")
+
+    def _meet(self, name: str) -> set[str]:
+        """What each teammate has come for. If one cannot go on, all have left by the time this returns."""
+        with self._meeting, self.calls.working():
+            if self._has_parted.is_set():
+                return {name}
+            self._waited_looks = 0
+            calls = self.exchange("a call", (name, self._board.arrive()), self._refuse_deadlock)
+            names = {each for each, _ in calls}
+            self._board.note_meeting([counts for _, counts in calls], "step" in names)
+            if STUCK in names and not any(self._board.wishes()):
+                self.is_closed, self._why_stuck = True, RAISED_ELSEWHERE if RAISED in names else LEFT_OUT
+            if names & {CLOSE, STUCK}:
+                self._leave()
+            return names
 
     def _refuse_deadlock(self) -> None:
-        self._awaited_looks += self._board.is_awaited()
-        if self._awaited_looks > GRACE_LOOKS:  # the script may have just begun to send and receive
-            self.channel.give_up(LEFT_OUT)
+        is_awaited = self._board.is_awaited()
+        self._waited_looks += is_awaited or (bool(self._wish) and is_crashing())
+        if self._waited_looks > LAST_LOOKS:
+            self.channel.give_up(LEFT_OUT if is_awaited else ENDED)
         if self._board.has_lost_a_teammate():
             self.channel.give_up(ENDED)
 
-    def _meet_to_close(self, is_exiting: bool) -> None:
-        counts, self._awaited_looks = self._board.arrive(), 0
-        for looks in itertools.count():
-            if self._board.have_all_arrived():
-                break
-            if self._board.is_awaited() and not is_exiting:
-                return self._board.withdraw()
-            if looks > CRASHING_LOOKS and is_crashing():
-                self.channel.give_up(ENDED)
-            self._refuse_deadlock()
-            time.sleep(LOOK_EVERY_S)
-        self.exchange("a call", ("close", counts))
+    def _watch(self) -> None:
+        """Not every collective is counted, so any long standstill will do if a teammate is closing."""
+        loop, board = Stillness(), self._board
+        while not self._has_parted.wait(LOOK_EVERY_S):
+            is_closing, is_ahead, thread = any(board.wishes()), board.is_ahead(), self.loop_thread
+            looks = loop.look(thread if (is_closing or is_ahead) and not self.calls.at_work else None)
+            if looks > (STUCK_LOOKS if is_closing and is_ahead else GRACE_LOOKS) and self._stand_in():
+                time.sleep(GRACE_LOOKS * LOOK_EVERY_S)
+                if is_ahead and self._why_cut_short() and loop.look(thread):  # NCCL cannot be interrupted
+                    log.error(self._why_cut_short())
+                    os._exit(1)
+
+    def _stand_in(self) -> bool:
+        """Meets and leaves in place of the loop's thread. False if that has moved after all."""
+        with ExitStack() as locks:
+            for lock in [self._meeting] if self._turns else [self.lock, self._meeting]:
+                if not lock.acquire(blocking=False):
+                    return False
+                locks.callback(lock.release)
+            self.is_closed, self.loop_thread = True, None
+            with suppress(TeamBroken):
+                self._meet(STUCK)
+            return True
+
+
+def _is_failing() -> bool:
+    """Whether `close` is called on the way out of an error, or of an exit with a status."""
+    passing = sys.exception()
+    return bool(passing.code) if isinstance(passing, SystemExit) else isinstance(passing, Exception)

@@ -42,6 +42,7 @@ class TeamDevice(Device):
 
     def __init__(self, lockstep: Lockstep, own: Device) -> None:
         self._lockstep, self._own = lockstep, own
+        self._digest = 0
 
     def gradients(self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str) -> Gradients:
         self.team_gradients = TeamGradients(self._lockstep, parameters, wire_dtype)
@@ -51,7 +52,10 @@ class TeamDevice(Device):
         return TeamWriter(self.team_gradients)
 
     def digest(self, state: Any) -> int:
-        return team_digest(state, self._lockstep.exchange)
+        """A call in which the team has left may still ask, and one trainer alone has no newer answer."""
+        if not self._lockstep.has_left:
+            self._digest = team_digest(state, self._lockstep.exchange)
+        return self._digest
 
     def placement(self) -> Placement:
         return self._own.placement()

@@ -49,6 +49,7 @@ class Teammate(Team):
         self._shares: WeakKeyDictionary[Batch, float] = WeakKeyDictionary()  # of the team's rows
         self._weighted: WeakSet[Batch] = WeakSet()
         self._is_in_backward = False
+        self._hold: signals.SignalHold | None = None
         self._hooks: list[RemovableHandle] = []
         self._under_ddp: set[Tensor] = set()
         self._unaveraged: list[Tensor] = []  # the trained weights that neither DDP nor FSDP sees to
@@ -65,17 +66,33 @@ class Teammate(Team):
         return any(self.access.exchange("a question", is_so))
 
     def call(self, name: str, leave: Callable[[], None]) -> AbstractContextManager[None]:
-        return self.access.call(name, leave)
+        def leave_in_any_pass() -> None:
+            with self._replica.sharding.sparing_the_pass():
+                leave()
 
-    def computing(self) -> AbstractContextManager[None]:
+        return self.access.call(name, leave_in_any_pass)
+
+    @contextmanager
+    def computing(self) -> Iterator[None]:
         """A handler that raised between two collectives would leave the others waiting in the second."""
-        return signals.held()
+        with signals.held() as hold:
+            self._hold = hold or self._hold
+            yield
+
+    def note_close(self) -> None:
+        if self.access.is_own_process:
+            self.access.note_close()
+
+    def note_failure(self) -> None:
+        self.access.note_failure()
 
     def leave(self) -> None:
         while self._hooks:
             self._hooks.pop().remove()
         self.access.part()
         self._saves.close()
+        if self._hold:  # the script may keep its loop's iterator for good
+            self._hold.end()
 
     def connect(self, run: Run, address: str, timeout_s: float) -> Line:
         self._relay = Relay(self.access, self._replica.spec.elements, run, address, timeout_s)
@@ -126,6 +143,10 @@ class Teammate(Team):
         if batch not in self._weighted or self._replica.has_unweighted:
             raise HeadraceError(UNWEIGHTED)
         self._replica.sharding.refuse_unreduced()
+        with self.access.lock:
+            self.access.begin("step")  # a teammate that has closed would leave these collectives out
+        if self.access.is_closed:
+            return
         complete(self._replica.device.team_gradients.parameters)
         average(self._unaveraged, self._mesh)
 
