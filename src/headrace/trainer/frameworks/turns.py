@@ -1,13 +1,21 @@
-"""Has trainers take turns at a folder to which all of them save, so that its files are of one version."""
+"""How a framework's trainers wait for each other outside training: by locks in the run's directory.
+
+They take turns at files that all of them write, and at the end they wait for what only the main one writes.
+No other user can open that directory, and so none can hold a lock.
+"""
 
 import fcntl
 import logging
 import os
 import time
-from collections.abc import Iterator
+import weakref
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
+
+from headrace.core.errors import HeadraceError
+from headrace.core.run import Run
 
 log = logging.getLogger(__name__)
 
@@ -15,16 +23,57 @@ PATIENCE_S, RETRY_S = 300.0, 0.05  # the other may be frozen for good
 
 
 @contextmanager
-def taking_turns(folder: str | os.PathLike[str], writes: bool) -> Iterator[None]:
+def taking_turns(run: str | os.PathLike[str] | None, at: str, writes: bool = True) -> Iterator[None]:
     with ExitStack() as stack:
-        with suppress(OSError):  # nobody has saved there, or it is a file system with no locks
-            lock = stack.enter_context(Path(folder, ".lock").open("ab" if writes else "rb"))
+        with suppress(OSError, HeadraceError):  # a file system with no locks, or a script with no run
+            lock = stack.enter_context(_lock_file(Run.open(run), at).open("a+b"))
             if not _takes(lock, writes):
-                log.info("Waiting up to %g s for another trainer to finish with %s.", PATIENCE_S, folder)
-                give_up_at = time.monotonic() + PATIENCE_S
-                while not _takes(lock, writes) and time.monotonic() < give_up_at:
-                    time.sleep(RETRY_S)
+                log.info("Waiting up to %g s for another trainer to finish %s.", PATIENCE_S, at)
+                _wait(lambda: _takes(lock, writes), PATIENCE_S)
         yield
+
+
+class Progress:
+    """Shows that this trainer is at work, by its lock, and how many barriers it has passed, by the size."""
+
+    def __init__(self, run: Run, trainer_id: int) -> None:
+        self._run, self._id, self._passed = run, trainer_id, 0
+        self._lock = os.open(_lock_file(run, str(trainer_id)), os.O_RDWR | os.O_CREAT, 0o600)
+        with suppress(OSError):
+            fcntl.flock(self._lock, fcntl.LOCK_EX)
+        self.close = weakref.finalize(self, _release, self._lock, _lock_file(run, str(trainer_id)))
+
+    def barrier(self, main_id: int, gives_up: Callable[[], bool] = bool) -> None:
+        """Returns once the main trainer has come as far, or has ended."""
+        self._passed += 1
+        os.ftruncate(self._lock, self._passed)
+        path, patience_s = _lock_file(self._run, str(main_id)), self._run.config.training.leave_timeout_s
+        if main_id != self._id and self._is_behind(path):
+            log.info("Waiting up to %g s for the main trainer.", patience_s)
+            if not _wait(lambda: not self._is_behind(path) or gives_up(), patience_s):
+                log.warning("Going on without the main trainer, whose files may not be whole.")
+
+    def _is_behind(self, path: Path) -> bool:
+        with suppress(OSError), path.open("rb") as lock:
+            return not _takes(lock, writes=False) and os.fstat(lock.fileno()).st_size < self._passed
+        return False
+
+
+def _lock_file(run: Run, name: str) -> Path:
+    (folder := run.directory / "turns").mkdir(0o700, exist_ok=True)
+    return folder / f"{name}.lock"
+
+
+def _release(lock: int, path: Path) -> None:
+    path.unlink(missing_ok=True)
+    os.close(lock)
+
+
+def _wait(is_done: Callable[[], bool], patience_s: float) -> bool:
+    give_up_at = time.monotonic() + patience_s
+    while not (done := is_done()) and time.monotonic() < give_up_at:
+        time.sleep(RETRY_S)
+    return done
 
 
 def _takes(lock: BinaryIO, writes: bool) -> bool:

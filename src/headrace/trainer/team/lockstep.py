@@ -203,7 +203,7 @@ class Lockstep(Access):
 
     def _refuse_deadlock(self) -> None:
         is_awaited = self._board.is_awaited()
-        self._waited_looks += is_awaited or (bool(self._wish) and is_crashing())
+        self._waited_looks += is_awaited or (bool(self._board.wish) and is_crashing())
         if self._waited_looks > LAST_LOOKS:
             self.channel.give_up(LEFT_OUT if is_awaited else ENDED)
         if self._board.has_lost_a_teammate():
