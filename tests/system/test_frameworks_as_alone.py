@@ -16,6 +16,7 @@ from torch.utils.data import DataLoader
 import headrace
 from headrace import HeadraceError
 from headrace.core.run import Run
+from headrace.trainer.frameworks.turns import Progress
 from tests.system.rig import until
 from tests.system.test_lightning_options import QUIET, Module
 from tests.system.test_script_takes_effect import BATCHES, after_each_batch, site  # noqa: F401
@@ -171,8 +172,8 @@ def test_a_version_has_only_the_metrics_that_were_logged_for_it(run):
     assert all(seen[version]["level"] == 1 for version in range(1, BATCHES + 1))
 
 
-@pytest.mark.parametrize("monitor", ["error", "wobble"])
-def test_a_plateau_is_given_what_lightning_alone_gives_it(run, monitor):
+@pytest.mark.parametrize(("monitor", "step_ahead"), [("error", False), ("wobble", False), ("error", True)])
+def test_a_plateau_is_given_what_lightning_alone_gives_it(run, monitor, step_ahead):
     class Watched(Validated):
         def training_step(self, batch):
             self.log("wobble", float(self.global_step % 3), on_step=True, on_epoch=True, batch_size=4)
@@ -185,6 +186,7 @@ def test_a_plateau_is_given_what_lightning_alone_gives_it(run, monitor):
     def plateau(_, optimizer):
         return [{"scheduler": schedules.ReduceLROnPlateau(optimizer, patience=0), "monitor": monitor}]
 
+    run.options["step_ahead"] = step_ahead
     run.fitter(limit_train_batches=2).fit(module := seeded(Watched, plateau), headrace.Loader(4), VALIDATION)
     expected = alone(seeded(Watched, plateau), VALIDATION, limit_train_batches=2)
     # A trainer that is alone computes each update twice. No step follows the last validation.
@@ -225,10 +227,11 @@ def test_the_lists_of_checkpoints_wait_for_the_main_trainer_and_ignore_a_former_
     former, main, other = (
         CheckpointLists(Run.open(run.options["run"]), [each], number) for number, each in enumerate(callbacks)
     )
+    progress = [Progress(Run.open(run.options["run"]), number) for number in range(3)]
     is_waiting = threading.Event()
 
     def end_fit():
-        other.await_end_of(1, is_waiting.set)
+        progress[2].barrier(1, is_waiting.set)
         other.adopt()
 
     (thread := threading.Thread(target=end_fit)).start()
@@ -236,11 +239,9 @@ def test_the_lists_of_checkpoints_wait_for_the_main_trainer_and_ignore_a_former_
     for lists, callback, version in [(main, callbacks[1], 9), (former, callbacks[0], 5)]:
         callback.best_model_path = f"step={version}"
         lists.publish(version)
-    main.close()
+    progress[1].barrier(1)
     thread.join(60)  # though the former one, which is frozen, keeps its lock
     assert [callback.best_model_path for callback in callbacks] == ["step=9"] * 3
-    former.close()
-    other.close()
 
 
 def test_lightning_resumes_a_run_that_began_from_the_checkpoint_of_another(run, tmp_path):
@@ -403,12 +404,10 @@ def test_a_copy_of_a_run_does_not_take_the_originals_checkpoints_for_its_own(run
 
     original = Run.open(run.options["run"])
     (callback := ModelCheckpoint(tmp_path)).best_model_path = "best"
-    (lists := CheckpointLists(original, [callback], 0)).publish(9)
-    lists.close()
+    CheckpointLists(original, [callback], 0).publish(9)
     for secret, expected in [(original.secret, "best"), (b"another secret" * 2, "")]:
         lists = CheckpointLists(
             Run(original.directory, original.config, secret), [ModelCheckpoint(tmp_path)], 1
         )
         lists.adopt()
-        lists.close()
         assert lists.best_files == [expected]

@@ -43,3 +43,8 @@ def fit(script):
     last = folder / "end.ckpt"
     lightning.fit(Module(script), headrace.Loader(3), held_out, ckpt_path=last if last.exists() else None)
     lightning.save_checkpoint(last)
+    assert torch.load(last)["global_step"] == lightning.global_step
+    decisions = [
+        lightning.strategy.reduce_boolean_decision(script.is_last, all=each) for each in (True, False)
+    ]
+    assert decisions == [False, True]

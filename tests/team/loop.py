@@ -76,7 +76,7 @@ class Script:
         if self.is_due("flip"):
             getattr(self.weight, "_local_tensor", self.weight).detach().view(torch.int32)[0, 0] ^= 1
         for number in range(self.mix.passes):
-            # DDP begins each forward pass with the first trainer's buffers.
+            # The plain twin makes one pass.
             loss = self.loss(batch, counts=number == self.mix.passes - 1)
             self.trainer.backward(loss / self.mix.passes)
         self.note_outcome(self.trainer.step(loss, metrics={"mean": batch["x"].mean()}))

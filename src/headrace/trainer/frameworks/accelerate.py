@@ -6,19 +6,22 @@ scheduler that `prepare` returns never step the real ones: the trainer does that
 
 import math
 import os
+import random
+import zlib
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any
 
+import numpy as np
 import torch
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from headrace.core.errors import HeadraceError
 from headrace.trainer.frameworks import origin
-from headrace.trainer.frameworks.turns import taking_turns
+from headrace.trainer.frameworks.turns import Progress
 from headrace.trainer.loop.loader import Loader
 from headrace.trainer.loop.trainer import Trainer
 from headrace.trainer.optimizer.optimizing import NEEDS_CLOSURE, keeping_groups, load_optimizer, parameters_of
@@ -26,48 +29,24 @@ from headrace.trainer.optimizer.schedulers import parts_of
 from headrace.transport.machine import MEETING_VARIABLE
 
 try:
-    import accelerate
     from accelerate.optimizer import AcceleratedOptimizer
     from accelerate.scheduler import AcceleratedScheduler
+    from accelerate.utils import set_seed
+
+    from headrace.trainer.frameworks.accelerate_processes import AmongTrainers
 except ImportError:
     raise HeadraceError("This needs Accelerate: run `pip install 'headrace[accelerate]'`.") from None
 
-# By these, Accelerate would take the trainers for a process group, which no member may leave or join.
-GROUP_VARIABLES = ("LOCAL_RANK", "WORLD_SIZE", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE", "MV2_COMM_WORLD_SIZE")
-_USE_METRICS = (
-    'call optimizer.step(metrics={"name": value}), and read the mean from accelerator.trainer.metrics. In a '
-    "validation, leave the call out, as each trainer runs the whole of that"
-)
 
-
-def _refused(name: str, instead: str) -> Callable[..., NoReturn]:
-    """In place of a method by which Accelerate's processes act together."""
-
-    def refuse(*_: Any, **__: Any) -> NoReturn:
-        raise HeadraceError(f"accelerator.{name} would act on this trainer alone: {instead}.")
-
-    return refuse
-
-
-class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
+class Accelerator(AmongTrainers):
     """Takes the place of `accelerate.Accelerator`, and takes its arguments.
 
     `trainer_options` are those of `headrace.Trainer`, which is `self.trainer` once the loop has begun.
     """
 
-    clip_grad_norm_ = _refused("clip_grad_norm_", 'clip the mean, by trainer_options={"clip_norm": 1.0}')
-    clip_grad_value_ = _refused("clip_grad_value_", 'clip the mean, in trainer_options={"before_step": clip}')
-    gather = _refused("gather", _USE_METRICS)
-    gather_for_metrics = _refused("gather_for_metrics", _USE_METRICS)
-    pad_across_processes = _refused("pad_across_processes", _USE_METRICS)
-    reduce = _refused("reduce", _USE_METRICS)
-    set_trigger = _refused("set_trigger", "to end the training of all, call headrace.stop")
-    check_trigger = _refused("check_trigger", "to end the training of all, call headrace.stop")
-
     def __init__(
         self, *arguments: Any, trainer_options: Mapping[str, Any] | None = None, **options: Any
     ) -> None:
-        self.trainer: Trainer | None = None
         self._trainer_options = dict(trainer_options or {})
         if "mesh" in self._trainer_options or MEETING_VARIABLE in os.environ:
             raise HeadraceError(
@@ -75,13 +54,13 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             )
         self._loss: Any = 0.0  # of the present batch
         self._has_left_gradient = False  # of the last `backward`
-        self._is_plateau_owed = False  # a step was applied, and the script has not stepped its plateau since
+        self._is_schedule_owed = False  # a step was applied, and the script must step its scheduler next
         self._after_loading: ExitStack | None = None  # see `load_state`
-        self._trackers_wanted: tuple[tuple[Any, ...], dict[str, Any]] | None = None
+        self._saved_draws: set[int] = set()  # the random states that this process has saved
+        self._models_at_first: list[Any] = []  # those that were prepared as the loop began
         if torch.cuda.is_available():
             torch.cuda.set_device(int(os.environ.get("LOCAL_RANK", 0)) % torch.cuda.device_count())
-        with _hidden(GROUP_VARIABLES):
-            super().__init__(*arguments, **options)
+        super().__init__(self._trainer_options.get("run"), *arguments, **options)
         self._check_not_accumulating()
 
     def _check_not_accumulating(self) -> None:
@@ -90,11 +69,6 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
                 "gradient_accumulation_steps cannot work, since a gradient is credited to one batch: ask "
                 "for a larger batch, and call backward on parts of it."
             )
-
-    @property
-    def is_main_process(self) -> bool:
-        """True before the loop: any trainer may become the main one, so each must do that one's set-up."""
-        return self.trainer is None or self.trainer.is_main
 
     def prepare(self, *objects: Any, device_placement: Any = None) -> Any:
         wrapped = [_PreparedLoader(self, each) if isinstance(each, Loader) else each for each in objects]
@@ -122,49 +96,43 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
     def _has_gradient(self) -> bool:
         return any(p.grad is not None for each in self._optimizers for p in parameters_of(each.optimizer))
 
-    def init_trackers(self, *arguments: Any, **options: Any) -> None:
-        """Put off until this trainer has something to log, or every trainer would open a run of its own."""
-        self._trackers_wanted = arguments, options
-
-    def log(self, values: Any, step: int | None = None, **options: Any) -> None:
-        """From the main trainer only. The step is the version, unless it is given."""
-        if self.trainer and self.is_main_process:
-            if wanted := self._trackers_wanted:
-                self._trackers_wanted = None
-                super().init_trackers(*wanted[0], **wanted[1])
-            super().log(values, self.trainer.version if step is None else step, **options)
-
-    def print(self, *arguments: Any, **options: Any) -> None:
-        if self.is_main_process:
-            super().print(*arguments, **options)
+    def skip_first_batches(self, dataloader: Any, num_batches: int = 0) -> Any:
+        """A stream goes on where it was, so it has nothing to skip."""
+        is_stream = isinstance(dataloader, _PreparedLoader)
+        return dataloader if is_stream else super().skip_first_batches(dataloader, num_batches)
 
     def save_state(self, output_dir: Any = None, *arguments: Any, **options: Any) -> Any:
         """Accelerate takes each trainer for the only process, so all of them would write at once."""
         naming = self.project_configuration
-        if not naming.automatic_checkpoint_naming:
-            os.makedirs(output_dir, exist_ok=True)
-            with taking_turns(output_dir, writes=True):
-                return super().save_state(output_dir, *arguments, **options)
-        folder = Path(self.project_dir, "checkpoints")
-        if not self.is_main_process:
+        folder = Path(self.project_dir or "", "checkpoints")
+        if naming.automatic_checkpoint_naming and not self.is_main_process:
             naming.iteration += 1
             return folder / f"checkpoint_{naming.iteration - 1}"
-        numbers = [path.name.removeprefix("checkpoint_") for path in folder.glob("checkpoint_*")]
-        naming.iteration = max([naming.iteration, *(int(each) + 1 for each in numbers if each.isdecimal())])
-        return super().save_state(output_dir, *arguments, **options)
+        with self._taking_turns("saving"):
+            if naming.automatic_checkpoint_naming:
+                numbers = [path.name.removeprefix("checkpoint_") for path in folder.glob("checkpoint_*")]
+                naming.iteration = max([naming.iteration, *(int(n) + 1 for n in numbers if n.isdecimal())])
+            place = super().save_state(output_dir, *arguments, **options)
+        self._saved_draws.add(_random_state())
+        return place
 
-    def load_state(self, input_dir: Any = None, *arguments: Any, **options: Any) -> Any:
+    def load_state(self, input_dir: Any = None, *arguments: Any, **options: Any) -> None:
         """Registered objects are loaded last. What they do to the real optimizer or scheduler is undone if
         the state is this run's own (see origin.py).
+
+        A state has one trainer's random states. Any other is seeded by both those and its own, so trainers
+        that were seeded apart stay apart, and none repeats the draws of an earlier job.
         """
+        own = _random_state()
         with ExitStack() as stack:
-            if input_dir:
-                stack.enter_context(taking_turns(os.path.expanduser(input_dir), writes=False))
+            stack.enter_context(self._taking_turns("saving", writes=False))
             self._after_loading = stack if self._custom_objects else None
             try:
-                return super().load_state(input_dir, *arguments, **options)
+                super().load_state(input_dir, *arguments, **options)
             finally:
                 self._after_loading = None
+        if (loaded := _random_state()) not in self._saved_draws:
+            set_seed(zlib.crc32(f"{own} {loaded}".encode()))
 
     def _check_not_begun(self, what: str) -> None:
         if self.trainer is not None:
@@ -178,12 +146,28 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             raise HeadraceError("Prepare one optimizer, and at most one scheduler, before the loop.")
         optimizer = self._optimizers[0].optimizer
         optimized = set(parameters_of(optimizer))
-        models = [model for model in self._models if not optimized.isdisjoint(model.parameters())]
-        if not models:
+        self._models_at_first = [*self._models]
+        if all(optimized.isdisjoint(model.parameters()) for model in self._models):
             raise HeadraceError("Prepare the optimizer's model before the loop.")
+        models = [model for model in self._models if not optimized.isdisjoint(model.parameters())]
+        # A registered module with weights is the script's own copy, such as an average.
+        registered = [each for each in self._custom_objects if isinstance(each, torch.nn.Module)]
+        for other in (*self._models, *(each for each in registered if not [*each.parameters()])):
+            if _adds_state(other, models):
+                models.append(other)
         model = models[0] if len(models) == 1 else torch.nn.ModuleList(models)
         scheduler = self._schedulers[0].scheduler if self._schedulers else None
-        return Trainer(model, optimizer, scheduler, scaler=self.scaler, **self._trainer_options)
+        trainer = Trainer(model, optimizer, scheduler, scaler=self.scaler, **self._trainer_options)
+        self._progress = Progress(trainer._run, trainer.id)
+        return trainer
+
+    def _check_no_new_model(self) -> None:
+        known = self._models_at_first
+        if any(_adds_state(model, known) for model in self._models[len(known) :]):
+            raise HeadraceError(
+                "A module that is prepared once the loop has begun would be in no checkpoint: prepare it "
+                "before the loop or, if it need not be saved, call module.to(accelerator.device) instead."
+            )
 
 
 class _PreparedLoader:
@@ -193,9 +177,13 @@ class _PreparedLoader:
     def __iter__(self) -> Iterator[Any]:
         accelerator = self._accelerator
         accelerator.trainer = accelerator.trainer or accelerator._make_trainer()
-        for _, item in self._loader.with_batches(accelerator.trainer):
-            accelerator._loss = 0.0
-            yield item
+        accelerator._loops += 1
+        try:
+            for _, item in self._loader.with_batches(accelerator.trainer):
+                accelerator._loss = 0.0
+                yield item
+        finally:
+            accelerator._loops -= 1
 
 
 class _KnowingOrigin:
@@ -251,15 +239,22 @@ class _PreparedOptimizer(_KnowingOrigin, AcceleratedOptimizer):  # type: ignore[
             )
         if accelerator.trainer is None:
             raise HeadraceError("This step has no batch from Headrace: loop over a prepared headrace.Loader.")
-        if accelerator._is_plateau_owed:  # one step only sets its best loss, so nothing has been cut yet
+        accelerator._check_no_new_model()
+        has_plateau = any(isinstance(each.scheduler, ReduceLROnPlateau) for each in accelerator._schedulers)
+        if accelerator._is_schedule_owed and not has_plateau:
+            raise HeadraceError(
+                "A scheduler is stepped with each version, even with step_scheduler_with_optimizer=False: "
+                "give its lengths in versions, and call scheduler.step() after every optimizer.step()."
+            )
+        if accelerator._is_schedule_owed:  # one step only sets its best loss, so nothing has been cut yet
             raise HeadraceError(
                 "ReduceLROnPlateau is stepped with each version's loss, so it cannot wait for an epoch or "
                 "for another metric: call scheduler.step(loss) after every optimizer.step(), with a patience "
                 'in versions, or use Lightning\'s "monitor".'
             )
         self._is_overflow = not accelerator.trainer.step(accelerator._loss, metrics=metrics).applied
-        has_plateau = any(isinstance(each.scheduler, ReduceLROnPlateau) for each in accelerator._schedulers)
-        accelerator._is_plateau_owed = has_plateau and not self._is_overflow
+        is_by_hand = bool(accelerator._schedulers) and not accelerator.step_scheduler_with_optimizer
+        accelerator._is_schedule_owed = (has_plateau or is_by_hand) and not self._is_overflow
 
 
 class _PreparedScheduler(_KnowingOrigin, AcceleratedScheduler):  # type: ignore[misc]
@@ -289,7 +284,7 @@ class _PreparedScheduler(_KnowingOrigin, AcceleratedScheduler):  # type: ignore[
                 "it cannot take this trainer's own number: call scheduler.step() with nothing or, for "
                 "ReduceLROnPlateau, with the loss that went to accelerator.backward."
             )
-        self._accelerator._is_plateau_owed = False
+        self._accelerator._is_schedule_owed = False
 
     def _is_loss(self, value: Any) -> bool:
         value, trainer = float(torch.as_tensor(value).detach()), self._accelerator.trainer
@@ -299,10 +294,15 @@ class _PreparedScheduler(_KnowingOrigin, AcceleratedScheduler):  # type: ignore[
         )
 
 
-@contextmanager
-def _hidden(variables: tuple[str, ...]) -> Iterator[None]:
-    values = {name: os.environ.pop(name) for name in variables if name in os.environ}
-    try:
-        yield
-    finally:
-        os.environ.update(values)
+def _adds_state(module: torch.nn.Module, models: list[Any]) -> bool:
+    held = {id(value) for model in models for value in (*model.parameters(), *model.buffers())}
+    is_inside = any(module is inner for model in models for inner in model.modules())
+    return not is_inside and not held.issuperset(map(id, module.state_dict(keep_vars=True).values()))
+
+
+def _random_state() -> int:
+    """A checksum of the global generators'."""
+    numpys: Any = np.random.get_state()
+    torchs = [torch.get_rng_state(), *([torch.cuda.get_rng_state()] if torch.cuda.is_available() else [])]
+    states = random.getstate(), numpys[1].tolist(), numpys[2:], [each.tolist() for each in torchs]
+    return zlib.crc32(repr(states).encode())

@@ -17,11 +17,11 @@ import torch
 from torch.optim import Optimizer
 
 from headrace.core.errors import HeadraceError
-from headrace.core.measures import MOST_METRICS
 from headrace.trainer.batch import Batch
 from headrace.trainer.frameworks import origin
+from headrace.trainer.frameworks.callers import is_called_by
+from headrace.trainer.frameworks.turns import Progress
 from headrace.trainer.loop.loader import Loader
-from headrace.trainer.loop.metrics import is_metric_name
 from headrace.trainer.loop.trainer import Trainer
 from headrace.trainer.state.step_hooks import StepHook, StepHooks
 
@@ -39,7 +39,10 @@ try:
 
     from headrace.trainer.frameworks import lightning_refusals as refusals
     from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
+    from headrace.trainer.frameworks.lightning_hooks import FirstCallback
+    from headrace.trainer.frameworks.lightning_loggers import ShutLoggers
     from headrace.trainer.frameworks.lightning_schedules import Schedules, count_epochs, count_steps
+    from headrace.trainer.frameworks.lightning_values import LoggedValues
 except ImportError:
     raise HeadraceError("This needs Lightning: run `pip install 'headrace[lightning]'`.") from None
 
@@ -80,8 +83,11 @@ class LightningStrategy(SingleDeviceStrategy):
         self._began_with: dict[str, Any] = {}  # the optimizer and the schedulers of another run's checkpoint
         self._has_computed = False  # `training_step` has run on the present batch
         self._loss: Any = None  # on which its backward pass ran
-        self._logged_before: dict[str, Any] = {}  # as the present batch began
-        self._reported: dict[str, Any] = {}  # the logged values that a version has had
+        self._values = LoggedValues()
+        self._loggers: ShutLoggers | None = None
+        self._is_setting_up = False  # until the first batch, or until a version names the main trainer
+        self._progress: Progress | None = None
+        self._has_ended_for_all = False
         self._is_over = False  # for every trainer: the stream has drained
         self._has_failed = self._has_loader = False
 
@@ -106,9 +112,9 @@ class LightningStrategy(SingleDeviceStrategy):
         if self._module.trainer.state.fn == "fit":
             refusals.check_supported(self._module)
             self._has_loader = False
-            self._set_main(False)  # before any logger opens a file
+            self._begin_set_up()
             self._lists, self._began_with, self._is_over, self._has_failed = None, {}, False, False
-            self._module.trainer.callbacks.insert(0, _Hooks(self))  # type: ignore[attr-defined]
+            self._module.trainer.callbacks.insert(0, FirstCallback(self))  # type: ignore[attr-defined]
 
     def process_dataloader(self, dataloader: object) -> object:
         if not isinstance(dataloader, Loader):
@@ -133,8 +139,8 @@ class LightningStrategy(SingleDeviceStrategy):
             refusals.check_supported(self._module)  # a callback may have changed the settings
             self._skip_unstepped()
             self._batch, self._has_computed, self._loss = self._fetched.popleft(), False, None
-            if self._schedules:
-                self._logged_before = dict(self._module.trainer.callback_metrics)
+            self._end_set_up()
+            self._values.begin_batch(self._module.trainer)
         return super().batch_to_device(batch, device, dataloader_idx)
 
     def training_step(self, *arguments: Any, **options: Any) -> Any:
@@ -154,6 +160,23 @@ class LightningStrategy(SingleDeviceStrategy):
         if self._module.trainer.training:
             refusals.refuse_collective("all_gather")
         return super().all_gather(tensor, *arguments, **options)
+
+    def broadcast(self, obj: Any, src: int = 0) -> Any:
+        """In the set-up each trainer is rank zero, and so its own source."""
+        if self._progress and not (self._is_setting_up or is_called_by("lightning")):
+            refusals.refuse_waiting("broadcast")
+        return obj
+
+    def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:
+        if self._module.trainer.training and not (self._is_setting_up or is_called_by("lightning")):
+            refusals.refuse_waiting("reduce_boolean_decision")
+        return decision
+
+    def barrier(self, *_: Any, **__: Any) -> None:
+        if self._progress and not (self._is_setting_up or is_called_by("lightning")):
+            if not self._has_ended_for_all:
+                refusals.refuse_waiting("barrier")
+            self._await_main()
 
     def pre_backward(self, closure_loss: torch.Tensor) -> None:
         """A module may run the closure by itself, and then the step is not told the loss."""
@@ -190,7 +213,7 @@ class LightningStrategy(SingleDeviceStrategy):
                 "optimizer.step(closure=optimizer_closure), or else optimizer_closure() before the step."
             )
         loss, self._batch = self._loss if returned is None else returned, None
-        epoch = lightning.current_epoch
+        epoch, is_applied = lightning.current_epoch, False
         if 0 <= lightning.max_steps <= trainer.version:  # the others got there while this batch was fetched
             trainer._supply.put_back([batch])
         elif loss is None:
@@ -200,9 +223,9 @@ class LightningStrategy(SingleDeviceStrategy):
                 scaler.unscale_(optimizer)
             call._call_callback_hooks(lightning, "on_before_optimizer_step", optimizer)
             call._call_lightning_module_hook(lightning, "on_before_optimizer_step", optimizer)
-            logged = dict(lightning.callback_metrics)
-            if trainer.step(loss, batch, metrics=self._metrics(logged)).applied:
-                self._reported = logged
+            metrics = self._values.for_version(lightning, self._schedules)
+            is_applied = trainer.step(loss, batch, metrics=metrics).applied
+        self._values.end_batch(lightning, is_applied)
         count_steps(lightning, trainer.version - 1)  # Lightning is about to add one
         count_epochs(lightning, trainer.version - 1, at_least=epoch)  # the step's rest belongs to its epoch
         return returned
@@ -252,21 +275,46 @@ class LightningStrategy(SingleDeviceStrategy):
     def teardown(self) -> None:
         trainer, lists, lightning = self.trainer, self._lists, self._module.trainer
         try:
+            self._end_set_up()
             if trainer:
                 trainer.close()  # first, since Lightning moves the model off its GPU
                 self.trainer = None
             super().teardown()
             if trainer and lists and not self._has_failed:
                 # Otherwise this trainer has stopped by itself, and the main one may go on for long.
-                if self._is_over or 0 <= lightning.max_steps <= trainer.version:
-                    lists.await_end_of(self._main_id, lambda: lightning.received_sigterm)
-                self._refresh_lists()
+                self._has_ended_for_all = self._is_over or 0 <= lightning.max_steps <= trainer.version
+                if self.is_global_zero:
+                    lists.refresh()
+                    lists.publish(trainer.version)
+                if self._has_ended_for_all:
+                    self._await_main()
                 self._share_lists(trainer.version)
         finally:
             callbacks = lightning.callbacks  # type: ignore[attr-defined]
-            callbacks[:] = [each for each in callbacks if not isinstance(each, _Hooks)]
-            if lists:
-                lists.close()
+            for hooks in [each for each in callbacks if isinstance(each, FirstCallback)]:
+                callbacks.remove(hooks)
+                hooks.release()
+            if self._progress and not self._has_ended_for_all:
+                self._progress.close()
+
+    def _await_main(self) -> None:
+        if self._progress:
+            self._progress.barrier(self._main_id, lambda: self._module.trainer.received_sigterm)
+
+    def _begin_set_up(self) -> None:
+        """Any trainer's weights may become the run's first, so each does what rank zero does to prepare."""
+        self._loggers = ShutLoggers(self._module.trainer.loggers)
+        self._is_setting_up, self._has_ended_for_all = True, False
+        self._set_rank(self._number_in_team)
+
+    def _end_set_up(self) -> None:
+        if self._is_setting_up and self._loggers:
+            self._is_setting_up = False
+            self._set_main(False)
+            self._loggers.release()
+
+    def _set_rank(self, rank: int) -> None:
+        self.global_rank = rank_zero_only.rank = rank  # type: ignore[attr-defined]
 
     def _refresh_lists(self) -> None:
         if self._lists and self.is_global_zero:
@@ -285,9 +333,11 @@ class LightningStrategy(SingleDeviceStrategy):
     def _ensure_trainer(self) -> Trainer:
         lightning = self._module.trainer
         self.trainer = self.trainer or self._make_trainer()
-        self._lists = self._lists or CheckpointLists(
-            self.trainer._run, lightning.checkpoint_callbacks, self.trainer.id + self._number_in_team
-        )
+        if self._lists is None:
+            run, own = self.trainer._run, self.trainer.id + self._number_in_team
+            structure = self.trainer._replica.state.structure.digest
+            self._lists = CheckpointLists(run, lightning.checkpoint_callbacks, own, structure)
+            self._progress = Progress(run, own)
         self._run_id = origin.id_of(self.trainer._run)
         self._count_versions()
         return self.trainer
@@ -334,6 +384,7 @@ class LightningStrategy(SingleDeviceStrategy):
             )
         epoch = self._module.trainer.current_epoch
         trainer.skip(batch)
+        self._values.end_batch(self._module.trainer, is_applied=False)
         count_epochs(self._module.trainer, trainer.version - 1, at_least=epoch)
 
     def _optimizing(self) -> list[Any]:
@@ -361,8 +412,8 @@ class LightningStrategy(SingleDeviceStrategy):
             )
         elif limit:
             options["clip_norm"] = limit
-        configs, is_ahead = self.lr_scheduler_configs, bool(options.get("step_ahead"))
-        self._schedules = schedules = Schedules(module, configs, is_ahead) if configs else None
+        configs = self.lr_scheduler_configs
+        self._schedules = schedules = Schedules(module, configs) if configs else None
         if schedules and schedules.steps_before_optimizer:
             before.append(lambda _: schedules.step_late())
         options |= {"before_step": self._as_one_hook(before), "after_step": self._as_one_hook([own.after])}
@@ -385,32 +436,18 @@ class LightningStrategy(SingleDeviceStrategy):
 
         return run if any(hooks) else None
 
-    def _metrics(self, logged: dict[str, Any]) -> dict[str, Any]:
-        """The first few numbers that no version has had yet, beginning with any that a scheduler watches.
-
-        Lightning keeps a value until its name is logged again, and then has another tensor for it.
-        """
-        logged = {name: value for name, value in logged.items() if _is_number(value)}
-        new = {name: value for name, value in logged.items() if not _is_same(value, self._reported.get(name))}
-        before = {name: value for name, value in self._logged_before.items() if _is_number(value)}
-        watched = self._schedules.metrics(before, logged, new) if self._schedules else {}
-        # A value that is logged by step and by epoch is there three times.
-        plain = {
-            name: value
-            for name, value in new.items()
-            if name.removesuffix("_step").removesuffix("_epoch") not in logged.keys() - {name}
-        }
-        named = [(name, value) for name, value in (watched | plain).items() if is_metric_name(name)]
-        return dict(named[:MOST_METRICS])
-
     def _follow(self, version: int, how: str) -> None:
         assert self.trainer is not None
         lightning = self._module.trainer
         count_steps(lightning, version)
         count_epochs(lightning, version)  # for step hooks: another update may follow within this call
         self._main_id = self.trainer._decision.main or self._main_id
-        if self.trainer.is_main != self.is_global_zero:
+        if is_named := bool(self.trainer._decision.main):
+            self._end_set_up()
+        if self.trainer.is_main != self.is_global_zero and not self._is_setting_up:
             self._set_main(self.trainer.is_main)
+        if is_named and self._loggers:
+            self._loggers.catch_up(self.trainer.is_main)
         if self._on_version:
             self._on_version(version, how)
 
@@ -420,7 +457,7 @@ class LightningStrategy(SingleDeviceStrategy):
             count_epochs(self._module.trainer, self.trainer.version)
 
     def _set_main(self, main: bool) -> None:
-        self.global_rank = rank_zero_only.rank = 0 if main else 1  # type: ignore[attr-defined]
+        self._set_rank(0 if main else self._number_in_team or 1)
         if not main:
             return
         self._refresh_lists()
@@ -440,60 +477,3 @@ class _Iterable:
 
     def __iter__(self) -> Iterator[Any]:
         return self._start()
-
-
-class _Hooks(pl.Callback):
-    """The first of the callbacks: a strategy's own hooks come after the module's, or not at all."""
-
-    def __init__(self, strategy: LightningStrategy) -> None:
-        self._strategy = strategy
-        self._validated_at = -1
-
-    def on_train_start(self, *_: Any) -> None:
-        self._strategy._join()
-
-    def on_train_epoch_start(self, lightning: pl.Trainer, *_: Any) -> None:
-        """Lightning has counted an epoch of this trainer's batches, which may have made fewer versions."""
-        if self._strategy._is_over and not (self._strategy._fetched or lightning.should_stop):
-            raise StopIteration  # which ends the fit. The script has overwritten our `should_stop`.
-        loop, counted = lightning.fit_loop, lightning.current_epoch
-        self._strategy._count_versions()
-        # Lightning begins its loaders again in every epoch but 0, which would now have no batches.
-        if counted and not lightning.current_epoch and not loop.epoch_loop.restarting:
-            assert loop._data_fetcher is not None
-            iter(loop._data_fetcher)
-
-    def on_train_end(self, lightning: pl.Trainer, *_: Any) -> None:
-        """At `max_epochs`, Lightning has gone back to this trainer's own count."""
-        if trainer := self._strategy.trainer:
-            count_epochs(lightning, trainer.version, at_least=lightning.current_epoch)
-
-    def on_train_batch_end(self, *_: Any) -> None:
-        if self._strategy._batch is not None:
-            self._strategy._skip_unstepped()
-        self._strategy._refresh_lists()
-        self._strategy._agree_on_lists()
-
-    def on_train_epoch_end(self, lightning: pl.Trainer, *_: Any) -> None:
-        """Lightning does not validate an epoch that the stream's end cuts short, yet saves by the score."""
-        self._strategy._agree_on_lists()
-        loop = lightning.fit_loop.epoch_loop
-        is_unscored = self._strategy._is_over and self._validated_at != lightning.global_step
-        if is_unscored and loop._should_check_val_epoch():
-            lightning.validating = True
-            loop.val_loop.run()
-            lightning.training = True
-
-    def on_validation_end(self, lightning: pl.Trainer, *_: Any) -> None:
-        if not lightning.sanity_checking:
-            self._validated_at = lightning.global_step
-        self._strategy._refresh_lists()
-        self._strategy._agree_on_lists()
-
-
-def _is_number(value: Any) -> bool:
-    return isinstance(value, torch.Tensor) and value.numel() == 1
-
-
-def _is_same(value: torch.Tensor, earlier: Any) -> bool:
-    return isinstance(earlier, torch.Tensor) and value.data_ptr() == earlier.data_ptr()

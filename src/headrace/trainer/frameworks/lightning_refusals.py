@@ -1,9 +1,12 @@
 """What Lightning offers that cannot work here, each refused with the reason."""
 
-from typing import NoReturn
+from functools import partial
+from typing import Any, NoReturn
 
 import lightning.pytorch as pl
 from lightning.pytorch.callbacks import BatchSizeFinder, GradientAccumulationScheduler, LearningRateFinder
+from torch.nn import Module
+from torchmetrics import Metric
 
 from headrace.core.errors import HeadraceError
 from headrace.trainer.state.model_checks import NO_SYNCED_NORM
@@ -36,6 +39,52 @@ def check_logged(lightning: pl.Trainer) -> None:
     for logged in (lightning._results or {}).values():
         if logged.meta.sync.should and not logged.meta.sync.rank_zero_only:
             refuse_collective(f"self.log({logged.meta.name!r}, ..., sync_dist=True)")
+        if isinstance(metric := logged.value, Metric) and logged.meta.on_epoch and metric.sync_on_compute:
+            _refuse_metric()
+
+
+class WatchedMetrics:
+    """TorchMetrics sum over a process group at `compute`, and the run's trainers are none.
+
+    One that only a validation feeds needs no sum, since each trainer runs the whole of that, also in a team.
+    """
+
+    def __init__(self, module: pl.LightningModule) -> None:
+        callbacks = module.trainer.callbacks  # type: ignore[attr-defined]
+        roots = [module, *(value for callback in callbacks for value in vars(callback).values())]
+        layers = [layer for root in roots if isinstance(root, Module) for layer in root.modules()]
+        metrics = [layer for layer in layers if isinstance(layer, Metric)]
+        self._own = [(each, each.distributed_available_fn, each.dist_sync_fn) for each in metrics]
+        self._counts: list[int] = []
+        for metric in metrics:
+            metric.distributed_available_fn, metric.dist_sync_fn = bool, _refuse_metric
+
+    def begin_batch(self) -> None:
+        self._counts = [metric.update_count for metric, *_ in self._own]
+
+    def end_batch(self) -> None:
+        counts, self._counts = self._counts, []
+        for (metric, *_), count in zip(self._own, counts, strict=False):
+            if metric.update_count > count:
+                metric.distributed_available_fn = partial(bool, True)
+
+    def release(self) -> None:
+        for metric, is_distributed, sync in self._own:
+            metric.distributed_available_fn, metric.dist_sync_fn = is_distributed, sync
+
+
+def _refuse_metric(*_: Any, **__: Any) -> NoReturn:
+    raise HeadraceError(
+        "A metric of TorchMetrics would sum only this trainer's batches: log each batch's value, as in "
+        'self.log("name", metric(x, y)), or make the metric with sync_on_compute=False for its own sum.'
+    )
+
+
+def refuse_waiting(call: str) -> NoReturn:
+    raise HeadraceError(
+        f"strategy.{call} would reach only this trainer, since no trainer waits for another: leave it out, "
+        "and work out from global_step what all must agree on."
+    )
 
 
 def refuse_collective(call: str) -> NoReturn:

@@ -39,8 +39,7 @@ def count_epochs(lightning: pl.Trainer, steps: int, at_least: int = 0) -> None:
 class Schedules:
     """A module's schedulers as one, which is stepped with each version and steps each at its own interval."""
 
-    def __init__(self, module: pl.LightningModule, configs: list[Any], is_ahead: bool) -> None:
-        """`is_ahead` says that the optimizer steps during the backward pass, before any metric is known."""
+    def __init__(self, module: pl.LightningModule, configs: list[Any]) -> None:
         self._module = module
         self._configs = configs
         self._schedulers = [config.scheduler for config in configs]  # for `schedulers.parts_of`
@@ -54,7 +53,7 @@ class Schedules:
         self._late = [(c, interval) for c, interval in timed if c.reduce_on_plateau and interval > 1]
         self._prompt = [(c, interval) for c, interval in timed if not c.reduce_on_plateau or interval == 1]
         # Whether the strategy is to call `step_late` before each of the optimizer's steps.
-        self.steps_before_optimizer = bool(self._late) and not is_ahead
+        self.steps_before_optimizer = bool(self._late)
 
     def metrics(self, before: dict[str, Any], now: dict[str, Any], new: dict[str, Any]) -> dict[str, Any]:
         """What the plateaus need with the next version.
@@ -69,8 +68,6 @@ class Schedules:
         return late | {name if name in new else _plateau_name(name): now[name] for name in watched}
 
     def step(self) -> None:
-        if not self.steps_before_optimizer:
-            self.step_late()
         self.last_epoch += 1
         for config in self._due(self._prompt):
             self._step_one(config, [config.monitor, _plateau_name(config.monitor)])

@@ -14,6 +14,7 @@ from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.tensor import DTensor
 
 from headrace.trainer.frameworks import origin
+from headrace.trainer.frameworks.callers import is_called_by
 from headrace.trainer.frameworks.lightning import LightningStrategy
 from headrace.trainer.team.boxes import distributed_like, distributed_moments
 from headrace.trainer.team.mesh import check_mesh
@@ -30,6 +31,7 @@ class LightningTeamStrategy(LightningStrategy):
         check_mesh(mesh)
         super().__init__(**options)
         self._options["mesh"], self._number_in_team = mesh, dist.get_rank()
+        self.global_rank = self.local_rank = self._number_in_team  # only the first calls `prepare_data`
 
     def backward(self, closure_loss: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
         assert self.trainer is not None and self._batch is not None
@@ -43,8 +45,16 @@ class LightningTeamStrategy(LightningStrategy):
         return sent[0]
 
     def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:
-        """The captain's, since it is the one that writes checkpoints."""
-        return bool(self.broadcast(bool(decision)))
+        """Lightning's own callbacks get the captain's, since it is the one that writes checkpoints."""
+        dist.all_gather_object(decisions := [False] * dist.get_world_size(), bool(decision))
+        if is_called_by("lightning"):
+            return decisions[0]
+        return min(decisions) if all else max(decisions)
+
+    def barrier(self, *_: Any, **__: Any) -> None:
+        dist.barrier()
+        if self._has_ended_for_all and not is_called_by("lightning"):
+            self._await_main()
 
     def save_checkpoint(self, checkpoint: dict[str, Any], *arguments: Any, **options: Any) -> None:
         """The tensors come together one at a time, and only in the team whose captain writes them."""

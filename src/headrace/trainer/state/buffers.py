@@ -11,6 +11,7 @@ power of two, and every change travels in the lane that suits its size. Sums of 
 """
 
 import logging
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -173,6 +174,19 @@ class Count(Statistic):
         before = float(self.settled)
         weight = max(float(self.current), before) / max(before, 1)
         return weight or float(any(moment.has_changed() for moment in self.moments))  # as if set by hand
+
+    def centre(self, share: float) -> tuple[float, NDArray[Any]]:
+        """This trainer's weight in its team's mean, and its own mean."""
+        return share * self.weight_of_moments(), self._wide(self.moments[0].current)
+
+    def centre_among(self, centres: Sequence[tuple[float, NDArray[Any]]]) -> None:
+        """Takes the moments about the team's mean, or the spread between its trainers would be lost."""
+        weights, means = (np.array(each) for each in zip(*centres, strict=True))
+        if weights.sum() > 0:
+            mean, variance = (moment.current.data for moment in self.moments)
+            common = torch.from_numpy(means[0] + np.average(means - means[0], 0, weights)).to(mean)
+            variance += (mean - common) ** 2
+            mean.copy_(common)
 
     def write(self, out: NDArray[Any], samples: int) -> bool:
         out[: self._senders_at] = self._into_lanes(self._wide(self.current) - self._wide(self.settled))

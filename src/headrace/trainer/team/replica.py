@@ -22,6 +22,7 @@ from headrace.trainer.device import Device
 from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.gradients.writer import GradientWriter
 from headrace.trainer.interfaces import Saving
+from headrace.trainer.state.buffers import Count
 from headrace.trainer.state.other_digests import digests_of
 from headrace.trainer.state.replica import TorchReplica
 from headrace.trainer.team.boxes import box_of, distributed_like, distributed_moments
@@ -130,6 +131,10 @@ class TeamReplica(TorchReplica):
     def _write_statistics(self, vector: NDArray[Any], samples: int, is_finite: bool) -> bool:
         """Each trainer has seen other rows, so the captain writes the sum of their changes."""
         first = self._gradients.elements
+        if counts := [each for each in self.state.buffers.statistics if isinstance(each, Count)]:
+            centres = self._lockstep.exchange("the means", [count.centre(self.share) for count in counts])
+            for count, parts in zip(counts, zip(*centres, strict=True), strict=True):
+                count.centre_among(parts)
         own = np.zeros(len(vector) - first, vector.dtype)
         is_finite = is_finite and self.state.buffers.write(own, samples)
         everyone = self._lockstep.exchange("a gradient", (is_finite, own * self.share))

@@ -1,11 +1,13 @@
 """A trainer's part in a team: the answers to alone.py's questions."""
 
+import gc
 import os
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary, WeakSet, finalize
 
+from msgspec.structs import replace
 from torch import Tensor
 from torch.distributed.device_mesh import DeviceMesh
 from torch.nn.parallel import DistributedDataParallel
@@ -118,6 +120,12 @@ class Teammate(Team):
             self._hooks.append(parameter.register_post_accumulate_grad_hook(self._note_gradient))  # type: ignore[no-untyped-call]
             if self.data_size > 1 and not (parameter in self._under_ddp or spans_rows(parameter, self._mesh)):
                 self._unaveraged.append(parameter)
+        if statistics := {id(each.current) for each in self._replica.state.buffers.statistics}:
+            # Before each forward pass, DDP would overwrite what this trainer's rows have done to them. The
+            # Trainer may have been given only the module inside it.
+            for wrapper in (o for o in gc.get_objects() if issubclass(type(o), DistributedDataParallel)):
+                if hasattr(wrapper, "module") and not statistics.isdisjoint(map(id, wrapper.buffers())):
+                    wrapper.broadcast_buffers = False
         return self._replica
 
     def batch(self, ref: BatchRef, memory: Bytes, config: Config, place: Placement) -> Batch:
@@ -156,8 +164,11 @@ class Teammate(Team):
         share = self._shares[batch]
         self._replica.share = share * self.data_size / self._mesh.size()
         self._replica.sharding.reshard()
-        everyone = self.access.exchange("a loss", (self._place, (share, loss, measures)))
-        parts = [part for part in dict(everyone).values() if part[0]]
+        places: dict[int, list[tuple[float, float, Measures | None]]] = {}
+        for place, part in self.access.exchange("a loss", (self._place, (share, loss, measures))):
+            if part[0]:
+                places.setdefault(place, []).append(part)
+        parts = [_over_same_rows(each) for each in places.values()]
         return sum(share * loss for share, loss, _ in parts), pool(each for _, _, each in parts)
 
     def close_in_child(self) -> None:
@@ -168,6 +179,17 @@ class Teammate(Team):
     def _note_gradient(self, _: Tensor) -> None:
         if not self._is_in_backward:
             self._replica.has_unweighted = True
+
+
+def _over_same_rows(
+    parts: list[tuple[float, float, Measures | None]],
+) -> tuple[float, float, Measures | None]:
+    """Of trainers that get the same rows. Each may have seen another part of their domain."""
+    shares, losses, measures = zip(*parts, strict=True)
+    if pooled := pool(measures):
+        rows = {name: samples for each in filter(None, measures) for name, _, samples in each.metrics}
+        pooled = replace(pooled, metrics=tuple((name, mean, rows[name]) for name, mean, _ in pooled.metrics))
+    return shares[0], losses[0] if len(set(losses)) == 1 else sum(losses) / len(losses), pooled
 
 
 def _close_in_child() -> None:

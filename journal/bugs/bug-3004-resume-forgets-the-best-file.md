@@ -1,0 +1,9 @@
+# A resume forgot Lightning's best file
+
+**How it showed.** Independent review and testing. A loss of 5.05 took the place of 1.01.
+
+**Cause.** Lightning takes no scores from another folder, and its default folder is another in each process.
+
+**Fix.** The scores are taken whatever the folder. They are dropped only if their folder has been deleted, or if a retrain has given the model other layers, so that no earlier file would load.
+
+**Test.** `tests/system/test_frameworks_among_others.py`.

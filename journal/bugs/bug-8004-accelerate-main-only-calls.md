@@ -1,0 +1,11 @@
+# Accelerate's main-only calls ran on every trainer
+
+**How it showed.** Independent review and testing. `on_main_process`, `save` and `save_model` ran in both of two trainers.
+
+**Cause.** They ask Accelerate's own state, for which each trainer is the only process.
+
+**Fix.** `frameworks/accelerate_processes.py` has every call that concerns other processes. Each follows the main trainer or is refused. Its locks are now in the run's directory, where no other user can hold them.
+
+**Left.** After a `break`, `wait_for_everyone` waits for nobody. The main trainer may train on for hours, and a refusal would end nearly every script that stops at a step.
+
+**Test.** `tests/trainer/test_framework_names.py` fails on a public name with no ruling. The behaviour is in `tests/system/test_frameworks_among_others.py`.

@@ -1,0 +1,95 @@
+"""The callback by which `LightningStrategy` acts at those points of a fit that a strategy is not told of."""
+
+from typing import Any
+
+import lightning.pytorch as pl
+from lightning.pytorch.callbacks import ModelCheckpoint
+
+from headrace.trainer.frameworks.lightning_refusals import WatchedMetrics
+from headrace.trainer.frameworks.lightning_schedules import count_epochs
+
+
+class FirstCallback(pl.Callback):
+    """The first of the callbacks: a strategy's own hooks come after the module's, or not at all."""
+
+    def __init__(self, strategy: Any) -> None:
+        self._strategy = strategy
+        self._validated_at = -1
+        self._step = 0  # after the last batch
+        self._metrics: WatchedMetrics | None = None
+
+    def release(self) -> None:
+        if self._metrics:
+            self._metrics.release()
+
+    def on_fit_start(self, lightning: pl.Trainer, module: pl.LightningModule) -> None:
+        self._metrics = WatchedMetrics(module)
+        if bar := lightning.progress_bar_callback:
+            bar.disable()
+
+    def on_train_start(self, lightning: pl.Trainer, *_: Any) -> None:
+        self._strategy._join()
+        self._step = lightning.global_step
+
+    def on_train_batch_start(self, *_: Any) -> None:
+        if self._metrics:
+            self._metrics.end_batch()
+            self._metrics.begin_batch()
+
+    def on_validation_start(self, *_: Any) -> None:
+        if self._metrics:
+            self._metrics.end_batch()
+
+    def on_train_epoch_start(self, lightning: pl.Trainer, *_: Any) -> None:
+        """Lightning has counted an epoch of this trainer's batches, which may have made fewer versions."""
+        if self._strategy._is_over and not (self._strategy._fetched or lightning.should_stop):
+            raise StopIteration  # which ends the fit. The script has overwritten our `should_stop`.
+        loop, counted = lightning.fit_loop, lightning.current_epoch
+        self._strategy._count_versions()
+        # Lightning begins its loaders again in every epoch but 0, which would now have no batches.
+        if counted and not lightning.current_epoch and not loop.epoch_loop.restarting:
+            assert loop._data_fetcher is not None
+            iter(loop._data_fetcher)
+
+    def on_train_end(self, lightning: pl.Trainer, *_: Any) -> None:
+        """At `max_epochs`, Lightning has gone back to this trainer's own count."""
+        if trainer := self._strategy.trainer:
+            count_epochs(lightning, trainer.version, at_least=lightning.current_epoch)
+
+    def on_train_batch_end(self, lightning: pl.Trainer, *_: Any) -> None:
+        if self._strategy._batch is not None:
+            self._strategy._skip_unstepped()
+        self._strategy._refresh_lists()
+        self._strategy._agree_on_lists()
+        before, self._step = self._step, lightning.global_step
+        for saver in lightning.checkpoint_callbacks:
+            if isinstance(saver, ModelCheckpoint):
+                _save_if_leapt_over(saver, lightning, before)
+
+    def on_train_epoch_end(self, lightning: pl.Trainer, *_: Any) -> None:
+        """Lightning does not validate an epoch that the stream's end cuts short, yet saves by the score."""
+        self._strategy._agree_on_lists()
+        if self._metrics:
+            self._metrics.end_batch()
+        loop = lightning.fit_loop.epoch_loop
+        is_unscored = self._strategy._is_over and self._validated_at != lightning.global_step
+        if is_unscored and loop._should_check_val_epoch():
+            lightning.validating = True
+            loop.val_loop.run()
+            lightning.training = True
+
+    def on_validation_end(self, lightning: pl.Trainer, *_: Any) -> None:
+        if not lightning.sanity_checking:
+            self._validated_at = lightning.global_step
+        self._strategy._refresh_lists()
+        self._strategy._agree_on_lists()
+
+
+def _save_if_leapt_over(saver: ModelCheckpoint, lightning: pl.Trainer, before: int) -> None:
+    """A trainer that misses rounds does not see every multiple of `every_n_train_steps`."""
+    every, step = saver._every_n_train_steps, lightning.global_step
+    if every and step % every and step // every > before // every:
+        scores = saver._monitor_candidates(lightning)
+        if saver.monitor in (None, *scores) and not saver._should_skip_saving_checkpoint(lightning):
+            saver._save_topk_checkpoint(lightning, scores)
+            saver._save_last_checkpoint(lightning, scores)

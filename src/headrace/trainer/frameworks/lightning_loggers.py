@@ -1,0 +1,79 @@
+"""Keeps Lightning's loggers shut during the set-up, in which every trainer is rank zero.
+
+Each would otherwise open a log of its own, and a `CSVLogger` would delete the main trainer's. What the script
+logs meanwhile is kept, and is logged if this trainer turns out to be the main one.
+"""
+
+import os
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from operator import attrgetter
+from typing import Any
+
+from lightning.pytorch.utilities import rank_zero_only
+
+from headrace.trainer.frameworks.callers import is_called_by
+
+Kept = list[Callable[[], Any]]
+
+
+class ShutLoggers:
+    def __init__(self, loggers: list[Any]) -> None:
+        self._kinds = [(logger, type(logger)) for logger in loggers]
+        self._kept: Kept = []
+        for logger, kind in self._kinds:
+            logger.__class__ = _shut(kind, self._kept)
+
+    def release(self) -> None:
+        """From now on they go by the rank, as usual."""
+        while self._kinds:
+            logger, kind = self._kinds.pop()
+            logger.__class__ = kind
+
+    def catch_up(self, is_main: bool) -> None:
+        kept, self._kept = self._kept, []
+        for call in kept if is_main else ():
+            call()
+
+
+class _Later:
+    """In place of a logger's method or its `experiment`."""
+
+    def __init__(self, logger: Any, path: str, kept: Kept) -> None:
+        self._logger, self._path, self._kept = logger, path, kept
+
+    def __getattr__(self, name: str) -> "_Later":
+        if name.startswith("_"):
+            raise AttributeError(name)
+        return _Later(self._logger, f"{self._path}.{name}", self._kept)
+
+    def __setitem__(self, key: Any, value: Any) -> None:
+        _Later(self._logger, f"{self._path}.__setitem__", self._kept)(key, value)
+
+    def __call__(self, *arguments: Any, **options: Any) -> None:
+        self._kept.append(lambda: attrgetter(self._path)(self._logger)(*arguments, **options))
+
+
+def _shut(kind: Any, kept: Kept) -> type:
+    def look_up(logger: Any, name: str) -> Any:
+        is_scripts = not is_called_by("lightning") and not rank_zero_only.rank  # type: ignore[attr-defined]
+        with _not_rank_zero():
+            found = kind.__getattribute__(logger, name)
+        logs = name == "experiment" or (name.startswith(("log_", "watch")) and callable(found))
+        if is_scripts and logs:
+            return _Later(logger, name, kept)
+        if name == "log_dir" and is_scripts and found and "://" not in str(found):
+            os.makedirs(found, exist_ok=True)  # as opening the logger would have
+        return _not_rank_zero()(found) if getattr(found, "__self__", None) is logger else found
+
+    return type(kind.__name__, (kind,), {"__getattribute__": look_up})
+
+
+@contextmanager
+def _not_rank_zero() -> Iterator[None]:
+    ranked: Any = rank_zero_only
+    rank, ranked.rank = ranked.rank, 1
+    try:
+        yield
+    finally:
+        ranked.rank = rank

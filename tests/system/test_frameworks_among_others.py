@@ -1,0 +1,188 @@
+"""No call of Lightning's or Accelerate's acts as if its trainer were alone. It is in the test's process."""
+
+import random
+from pathlib import Path
+from types import SimpleNamespace
+
+import lightning as L
+import numpy as np
+import pytest
+import torch
+from accelerate.utils import set_seed
+from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.loggers import CSVLogger
+from lightning.pytorch.utilities import rank_zero_only
+from torch import nn, optim
+from torchmetrics import SumMetric
+
+import headrace
+from headrace import HeadraceError
+from tests.system.test_frameworks_as_alone import VALIDATION, Validated, prepared
+from tests.system.test_lightning_options import QUIET, Module
+from tests.system.test_script_takes_effect import site  # noqa: F401
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+NO_RUN = SimpleNamespace(options={})
+
+
+@pytest.fixture
+def run(site):  # noqa: F811
+    return site
+
+
+def test_accelerate_saves_every_prepared_module_and_refuses_what_it_cannot_share(run):
+    accelerator = headrace.Accelerator(trainer_options=run.options, step_scheduler_with_optimizer=False)
+    net, norm, registered = nn.Linear(2, 1), headrace.RunningNorm(2), headrace.RunningNorm(2)
+    frozen, optimizer = nn.Linear(2, 2).requires_grad_(False), optim.SGD(net.parameters())
+    everything = norm, nn.MSELoss(), net, frozen, optimizer, optim.lr_scheduler.StepLR(optimizer, 5)
+    *_, optimizer, scheduler, loader = accelerator.prepare(*everything, headrace.Loader(4))
+    accelerator.register_for_checkpointing(registered)
+    for number, batch in enumerate(loader):
+        accelerator.backward(net(frozen(norm(batch["x"]) + registered(batch["x"]))).mean())
+        if number == 1:
+            with pytest.raises(HeadraceError, match="step_scheduler_with_optimizer=False"):
+                optimizer.step()
+            scheduler.step()
+            with pytest.raises(HeadraceError, match="leave out wait_for_everyone"):
+                accelerator.wait_for_everyone()
+            accelerator.prepare(headrace.RunningNorm(1))
+            with pytest.raises(HeadraceError, match="prepare it before the loop"):
+                optimizer.step()
+            break
+        optimizer.step()
+    accelerator.trainer.close()
+    saved = headrace.Ledger.open(run.options["run"]).state_dict()
+    torch.testing.assert_close(saved, nn.ModuleList([net, norm, frozen, registered]).state_dict())
+    assert norm.count == registered.count == 4
+
+
+def draws():
+    return random.random(), np.random.random(), torch.rand(()).item()
+
+
+def test_trainers_that_were_seeded_apart_draw_apart_after_load_state(tmp_path):
+    set_seed(0)
+    (saver := prepared(NO_RUN)[0]).save_state(tmp_path)
+    drawn = [draws()]
+    for seed in 0, 1:
+        set_seed(seed)
+        prepared(NO_RUN)[0].load_state(tmp_path)
+        drawn.append(draws())
+    assert len({value for each in drawn for value in each}) == 9
+    saver.load_state(tmp_path)
+    assert draws() == drawn[0]
+
+
+def test_a_seed_that_is_specific_to_the_device_is_another_in_each_trainer(monkeypatch):
+    headrace.Accelerator()
+    drawn = set()
+    for pid in 100, 101:
+        monkeypatch.setattr("os.getpid", lambda pid=pid: pid)
+        set_seed(42, device_specific=True)
+        drawn.update(draws())
+    assert len(drawn) == 6
+
+
+@pytest.mark.parametrize("is_main", [True, False])
+def test_what_accelerate_does_in_its_main_process_is_done_by_the_main_trainer(tmp_path, is_main):
+    accelerator, calls = headrace.Accelerator(), []
+    guards = accelerator.on_main_process, accelerator.on_last_process, accelerator.on_process(process_index=0)
+    guarded = [guard(calls.append) for guard in guards]
+    accelerator.trainer = SimpleNamespace(is_main=is_main)
+    for function in guarded:
+        function(1)
+    accelerator.save({}, tmp_path / "saved")
+    accelerator.save_model(nn.Linear(1, 1), tmp_path)
+    assert (len(calls), len([*tmp_path.iterdir()])) == ((3, 2) if is_main else (0, 0))
+    assert (accelerator.process_index == 0) == accelerator.is_last_process == is_main
+    with pytest.raises(HeadraceError, match="join and leave"):
+        _ = accelerator.num_processes
+
+
+@pytest.mark.parametrize("is_main", [True, False])
+def test_every_trainer_is_rank_zero_in_the_set_up_but_only_the_main_one_logs(
+    run, tmp_path, monkeypatch, is_main
+):
+    class Preparing(Module):
+        @rank_zero_only
+        def note(self, stage=None):
+            self.moves.append(self._current_fx_name)
+            self.logger.log_metrics({self._current_fx_name: 1}, 0)
+            self.logger.experiment.log_hparams({"prepared": True})
+
+        prepare_data = setup = on_fit_start = on_train_start = on_train_epoch_start = note
+
+    monkeypatch.setattr(headrace.Trainer, "is_main", property(lambda each: is_main and each.version > 0))
+    logger = CSVLogger(tmp_path, "logs", version=0)
+    (folder := Path(logger.log_dir)).mkdir(parents=True)
+    (folder / "metrics.csv").write_text("another's")
+    run.fitter(logger=logger).fit(module := Preparing(), headrace.Loader(4))
+    assert module.moves == ["prepare_data", "setup", "on_fit_start", "on_train_start", "on_train_epoch_start"]
+    logged = "".join(path.read_text() for path in folder.iterdir())
+    assert "another's" in logged and type(logger) is CSVLogger
+    assert {word in logged for word in (*module.moves, "prepared")} == {is_main}
+
+
+def test_lightning_refuses_what_would_reach_one_trainer_alone(run):
+    class Summing(Module):
+        def setup(self, stage):
+            self.rows, self.scored, self.own = SumMetric(), SumMetric(), SumMetric(sync_on_compute=False)
+
+        def training_step(self, batch):
+            strategy = self.trainer.strategy
+            for call in strategy.broadcast, strategy.barrier, strategy.reduce_boolean_decision:
+                with pytest.raises(HeadraceError, match="would reach only this trainer"):
+                    call(True)
+            self.log("rows", self.rows(4) + self.own(4))
+            self.moves.append(batch)
+            return super().training_step(batch)
+
+        def validation_step(self, batch):
+            self.scored.update(1)
+            self.log("scored", self.scored)
+
+        def on_train_epoch_end(self):
+            with pytest.raises(HeadraceError, match="sync_on_compute=False"):
+                self.rows.compute()
+            assert self.own.compute() == 4 * len(self.moves) > 0
+
+    (fitter := run.fitter()).fit(Summing(), headrace.Loader(4), VALIDATION)
+    fitter.strategy.barrier()
+    assert fitter.callback_metrics["scored"] == 1
+
+
+def test_the_best_file_outlasts_a_resume_into_another_folder(run, tmp_path):
+    for steps in 4, 8:
+        best, logger = ModelCheckpoint(monitor="error"), CSVLogger(tmp_path)
+        options = {"enable_checkpointing": True, "callbacks": [best], "logger": logger}
+        fitter = run.fitter(max_steps=steps, val_check_interval=2, **options)
+        fitter.fit(Validated(), headrace.Loader(4), VALIDATION)
+    assert logger.version == 1 and best.best_model_score == 0
+    assert torch.load(best.best_model_path)["global_step"] == 4
+
+
+def test_a_main_trainer_that_leaps_over_a_step_to_save_at_saves_at_its_next(run, tmp_path):
+    class Leaping(Module):
+        def optimizer_step(self, *arguments):
+            super().optimizer_step(*arguments)
+            if (trainer := self.trainer.strategy.trainer).version == 5:  # as if another had made one more
+                self.trainer.strategy._batch = self.trainer.strategy._fetched.popleft()
+                arguments[2].step(lambda: self.layer.bias.sum().backward() or 1.0)
+                assert trainer.version == 6
+
+    saver = ModelCheckpoint(tmp_path / "saved", "{step}", every_n_train_steps=5)
+    fitter = run.fitter(max_steps=6, enable_checkpointing=True, callbacks=[saver])
+    fitter.fit(Leaping(), headrace.Loader(4))
+    assert [path.stem for path in (tmp_path / "saved").iterdir()] == ["step=6"]
+
+
+def test_a_version_has_a_value_named_like_another_and_none_from_a_skipped_batch(run):
+    class Logging(Module):
+        def training_step(self, batch, index):
+            self.log_dict({"time": 1.0, "time_step": 2.0} | ({"skipped": 3.0} if index == 1 else {}))
+            return None if index == 1 else super().training_step(batch)
+
+    strategy = headrace.LightningStrategy(**run.options)
+    L.Trainer(strategy=strategy, max_epochs=-1, **QUIET).fit(Logging(), headrace.Loader(4))
+    names = {name for version in run.ledger().versions() for name in version.metrics}
+    assert names == {"level", "time", "time_step"}
