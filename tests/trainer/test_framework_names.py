@@ -1,6 +1,6 @@
 """Each public name of a framework is overridden here, or has been ruled right for many trainers as it is.
 
-A release that adds a name fails this. Read what that does with several processes, and then override or list it.
+A release that adds a name fails this. Read what that does with several processes, then override or list it.
 """
 
 import accelerate
