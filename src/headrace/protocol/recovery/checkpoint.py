@@ -45,6 +45,7 @@ class DonorsSurveyed:
     silent: set[int]  # stagers
     keepers: list[int]  # those that are answering, the leader included
     could_switch: bool = False  # other donors are at hand, and none has yet been left for being slow
+    frozen: frozenset[int] = frozenset()  # stagers with only silent trainers, if others could take over
 
 
 CheckpointEvent = Described | DonorLost | Collected | DonorsSurveyed
@@ -149,6 +150,9 @@ class Checkpoint:
         self._lost |= {donor for donor, at in self._heard_at.items() if now - at > patience_s}
         if self._lost and not self._holders:
             return self._end(GiveUp(sorted(self._lost)))
+        # I18: a frozen trainer holds up no commit. It may only be slow to save, so the next is waited for.
+        if (frozen := survey.frozen.intersection(self.donors)) and not self._holders:
+            return self._end(GiveUp(sorted(frozen), slow=True))
         if self.phase is CheckpointPhase.ASKING:
             waited_for = [donor for donor in self.donors if donor not in self._described]
             return self._end(GiveUp(waited_for, overdue=True)) if now > self._deadline else []

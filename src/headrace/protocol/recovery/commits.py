@@ -297,7 +297,10 @@ class Commits:
             return self.close()
         could_switch = not self._switched and any(donor.stager not in machine.donors for donor in donors)
         silent = self._membership.silent(now.awake) | set(machine.donors).difference(self._membership.seen)
-        return self._step_attempt(DonorsSurveyed(silent, outlook.keepers, could_switch), now)
+        seen = [self._membership.seen.get(donor) for donor in machine.donors if donors and not self._switched]
+        asked = [each.status for each in seen if each and each.status]
+        frozen = frozenset(each.stager for each in asked if each.node.absent and not each.node.active)
+        return self._step_attempt(DonorsSurveyed(silent, outlook.keepers, could_switch, frozen), now)
 
     def _step_attempt(self, event: CheckpointEvent, now: Instant) -> list[ScheduleEffect]:
         if (attempt := self._attempt) is None:
