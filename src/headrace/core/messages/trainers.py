@@ -46,6 +46,7 @@ class WantBatch(Message):
     size: Natural
     max_bytes: Natural = 0  # 0 for no limit
     exact: bool = False  # it has `size` samples, unless memory forbids that
+    shares: Natural = 1  # a team divides it so many ways, and each part is within its share of those limits
 
 
 class Part(Struct, array_like=True, gc=False):

@@ -69,6 +69,7 @@ class Batches:
         samples, extents = samples_in(ref), (extent for part in ref.parts for extent in part.extents)
         limits = self.limits
         too_large = samples > 1 and 0 < limits.max_bytes < sum(hi - lo for lo, hi in extents)
+        too_large |= limits.shares > 1 and limits.max_bytes > 0 and self._asked != limits  # for one share
         too_small = limits.exact and samples < limits.size and self._asked != limits
         return samples <= limits.size and not (too_large or too_small)
 

@@ -181,8 +181,8 @@ class ReplicaMachine:
                 return self._on_message(event, now)
             case ev.LoopReady(takes_next):
                 return self._gradients.on_ready(takes_next, now)
-            case ev.BatchesWanted(size, max_bytes, exact):
-                return self._gradients.want(WantBatch(size, max_bytes, exact))
+            case ev.BatchesWanted(size, max_bytes, exact, shares):
+                return self._gradients.want(WantBatch(size, max_bytes, exact, shares))
             case ev.Reweighted(samples):
                 self._gradients.reweight(samples)
             case ev.Stepped():

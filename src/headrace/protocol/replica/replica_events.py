@@ -51,6 +51,7 @@ class BatchesWanted:
     size: int
     max_bytes: int
     exact: bool = False
+    shares: int = 1
 
 
 @dataclass(slots=True)

@@ -19,7 +19,7 @@ class Supply:
         self._random = random
         self.size = self.max_bytes = 0  # its limits, as it last asked; 0 bytes for no limit
         self.wants, self.wanted_at = False, 0.0
-        self.exact = False  # see WantBatch
+        self.exact, self.shares = False, 1  # see WantBatch
         self.like_s = 0.0  # see RoundOrders; as it was when it last asked
         self.batches: dict[int, ServedBatch] = {}
         self._untaken: int | None = None  # the last, until it asks for another, as it does on taking one
@@ -40,6 +40,7 @@ class Supply:
         """`computes_s` is the least that the gradient should take that it has begun, or 0."""
         self.size, self.max_bytes, self.wants, self.wanted_at = want.size, want.max_bytes, True, now
         self._untaken, self.like_s, self.exact = None, like_s, want.exact
+        self.shares = want.shares
         if computes_s <= LONG_COMPUTE_S:
             return [ev.ServeBatches()]
         # It will not look before it has submitted, and the stager is busiest at a round's two ends.

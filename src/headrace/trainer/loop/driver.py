@@ -183,8 +183,8 @@ class ReplicaDriver(Generic[BatchT]):
         if self._saving and self._is_giving and self._saving.done():
             self._step(self._end_save())
 
-    def want(self, size: int, max_bytes: int = 0, exact: bool = False) -> None:
-        self._step(ev.BatchesWanted(size, max_bytes, exact))
+    def want(self, size: int, max_bytes: int = 0, exact: bool = False, shares: int = 1) -> None:
+        self._step(ev.BatchesWanted(size, max_bytes, exact, shares))
 
     def begin(self) -> BatchT | None:
         """The next batch, if it is time to start on one."""
