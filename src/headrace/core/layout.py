@@ -105,13 +105,14 @@ class ModelSpec(Struct, frozen=True, array_like=True):
     )
     hyperparameters: Annotated[str, Meta(max_length=LONGEST_DESCRIPTION)] = ""  # as JSON, for the record
     blocks: int = 0  # the vector begins with so many blocks of 8-bit numbers instead: see core/int8.py
+    former_structure: int = 0  # what `structure` was for this model up to format 6, if it was another
 
     def could_succeed(self, other: "ModelSpec", any_structure: bool = False) -> bool:
         """Whether it is the same model with another fingerprint, so could train on from `other`'s state.
 
         Its vector has another length if it averages other buffers, or has another wire.
         """
-        is_same_model = any_structure or self.structure == other.structure
+        is_same_model = any_structure or other.structure in (self.structure, self.former_structure or None)
         return self.fingerprint != other.fingerprint and self.dtype == other.dtype and is_same_model
 
     @property

@@ -114,6 +114,7 @@ class TorchReplica:
             self.state.structure.digest,
             self._settings.description,
             gradients.blocks,
+            self.state.structure.former_digest,
         )
         self._gradients.release_copy()
         _return_freed_memory()

@@ -1,8 +1,8 @@
 """The names and shapes of a replica's state, by which a saved state is known to be of the same model.
 
 `torch.compile` wraps a module, which adds `_orig_mod.` to its entries' names. They are saved without that, so
-a script may compile any part of its model, or cease to. A state that was saved with those names keeps them,
-since they are part of its digest (P3).
+a script may compile any part of its model, or cease to. The same goes for the `module.` of a team's DDP.
+A state that was saved with those names keeps them, since they are part of its digest (P3).
 """
 
 import inspect
@@ -10,6 +10,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.nn.parallel import DistributedDataParallel
 
 from headrace.storage import snapshot
 
@@ -18,9 +19,25 @@ class Structure:
     def __init__(self, model: nn.Module, outside: list[Tensor], optimizing: list[Any]) -> None:
         """`outside` are the optimizer's parameters that the model lacks, and `optimizing` describes it."""
         self._model, self._rest = model, [[*map(_form, outside)], *optimizing]
+        wrappers = [name for name, each in model.named_modules() if isinstance(each, DistributedDataParallel)]
+        self._inside_ddp = [snapshot.plain_name(f"{name}.module.") for name in reversed(wrappers)]
         self._forms = {name: _form(value) for name, value in model.state_dict().items()}
-        self._saved_names = {name: snapshot.plain_name(name) for name in self._forms}
+        self._saved_names = {name: self.unwrapped(name) for name in self._forms}
         self.digest = self.saved_digest = self._digest_under(self._saved_names)
+
+    @property
+    def former_digest(self) -> int:
+        """As up to format 6, whose names had the `module.` of a DDP around a part of the model. Else 0."""
+        names = {name: snapshot.plain_name(name) for name in self._forms}
+        return self._digest_under(names) if self._inside_ddp else 0
+
+    def unwrapped(self, name: str) -> str:
+        """Of one of the model's modules or entries."""
+        name = snapshot.plain_name(name) + "."
+        for prefix in self._inside_ddp:
+            if name.startswith(prefix):
+                name = prefix.removesuffix("module.") + name.removeprefix(prefix)
+        return name[:-1]
 
     def as_saved(self, entries: dict[str, Any]) -> dict[str, Any]:
         return {self._saved_names.get(name, name): value for name, value in entries.items()}
@@ -36,7 +53,7 @@ class Structure:
         if state["structure"] == self.saved_digest:
             return False
         by_plain = {snapshot.plain_name(name): name for name in state["model"]}
-        names = {own: by_plain.get(snapshot.plain_name(own), own) for own in self._forms}
+        names = {own: by_plain.get(snapshot.plain_name(own), self.unwrapped(own)) for own in self._forms}
         if state["structure"] != self._digest_under(names):
             raise ValueError("the saved state is of another model or optimizer")
         self._saved_names, self.saved_digest = names, state["structure"]

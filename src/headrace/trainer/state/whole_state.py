@@ -55,6 +55,7 @@ class WholeState:
         grouped = [[(place[p], p.requires_grad) for p in group["params"]] for group in optimizer.param_groups]
         kinds = [type(optimizer).__name__, ema_decay is not None]
         self.structure = Structure(model, self._outside, [grouped, kinds])
+        self._modules = {self.structure.unwrapped(name): each for name, each in self._modules.items()}
 
     def digested(self) -> list[Any]:
         model = [*self._parameters, *self.buffers.digested(), *self.extras.settled]
