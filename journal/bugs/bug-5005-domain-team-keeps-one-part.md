@@ -10,3 +10,6 @@ Reading found one more: a mean of the parts' variances lacks the spread between 
 **Cost.** One more exchange within the team for each gradient of a model with a `RunningNorm`.
 
 **Test.** `tests/team/test_statistics.py`.
+
+**Two leads, from reading.** Copies of a gradient were compared by the norm of a sample, which misses a change of sign or order. They are now compared by their whole norms, which reads each once more, and along one direction.
+A tensor-parallel weight that the team averages at `step` was sent from its hook before that. It now waits. We did not see either give wrong weights.

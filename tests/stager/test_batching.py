@@ -8,6 +8,7 @@ import pytest
 
 from headrace.core.columns import LENGTH, Columns, encode_schema
 from headrace.core.config import Config
+from headrace.core.dealing import are_within, deal_by_bytes
 from headrace.core.messages import Assignment
 from headrace.core.samples import PutId, Span
 from headrace.protocol.replica.speed import Cost, Speed
@@ -29,7 +30,7 @@ class Node:
         view = SimpleNamespace(assignment=assignment, host=host, config=Config(), clock=lambda: 0.0)
         self.batcher = Batcher(view, self.buffer)
         self.session = SimpleNamespace(
-            supply=SimpleNamespace(size=size, max_bytes=max_bytes, exact=False), speed=Speed()
+            supply=SimpleNamespace(size=size, max_bytes=max_bytes, shares=1, exact=False), speed=Speed()
         )
         self.offered = np.random.default_rng(0).lognormal(np.log(MEAN_BYTES) - 0.5, 1, 40_000).astype(LENGTH)
         for step, lengths in enumerate(self.offered.reshape(-1, BLOCK)):
@@ -151,3 +152,13 @@ def test_an_exact_batch_is_not_cut_for_a_slow_trainer_and_is_padded_only_when_no
     assert node.batcher.padding(node.session, batches[0][0]) == []
     padding = node.batcher.padding(node.session, few := batches[0][0][:2])
     assert len(node.sizes(few + padding)) == 64 and not any(draw.fresh for draw in padding)
+
+
+def test_a_teams_batch_can_be_dealt_within_each_trainers_bytes_with_no_bias_against_large_samples():
+    node, used = Node(size=3 * 64, max_bytes=3 * 4 * MEAN_BYTES), []
+    node.session.supply.shares = 3
+    for draws, _, _ in node.train(1500):
+        used += (sizes := (node.sizes(draws) + np.dtype(LENGTH).itemsize).tolist())
+        assert are_within(deal_by_bytes(sizes, 3, 64), sizes, 4 * MEAN_BYTES)
+    large = np.mean(node.offered > 3 * MEAN_BYTES)
+    assert np.mean(np.array(used) > 3 * MEAN_BYTES) == pytest.approx(large, rel=0.15)

@@ -24,7 +24,7 @@ def replayed_shares(size, share, max_bytes=0, kinds=1, shapes=1, trainers=1):
     view = SimpleNamespace(assignment=None, host=SimpleNamespace(random=Random(1)), config=config)
     batcher = Batcher(view, buffer)
     session = SimpleNamespace(
-        supply=SimpleNamespace(size=size, max_bytes=max_bytes, exact=False), speed=Speed()
+        supply=SimpleNamespace(size=size, max_bytes=max_bytes, shares=1, exact=False), speed=Speed()
     )
     counts, step = [Counter() for _ in range(trainers)], 0
     while counts[-1].total() < SERVED:

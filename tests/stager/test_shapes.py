@@ -44,7 +44,9 @@ class Node:
             most_batch_bytes=lambda _: inf,
             make_room_for_batch=lambda *_: None,
         )
-        supply = SimpleNamespace(size=SIZE, max_bytes=max_bytes, exact=exact, wanted_at=0, batches={})
+        supply = SimpleNamespace(
+            size=SIZE, max_bytes=max_bytes, shares=1, exact=exact, wanted_at=0, batches={}
+        )
         self.session = SimpleNamespace(
             supply=supply, speed=Speed(), is_hungry=lambda *_: True, submitted_on=0, is_computing=False
         )

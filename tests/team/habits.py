@@ -150,3 +150,18 @@ def fits(script):
     from tests.team.fit import fit  # importing Lightning takes seconds
 
     fit(script)
+
+
+def fails_in_backward_under_ddp(script):
+    """With a DDP around each of two parts."""
+    model = script.model
+    model.blocks, model.head = map(nn.parallel.DistributedDataParallel, (model.blocks, model.head))
+    trainer = script.join()
+    for count, batch in enumerate(trainer.batches(2)):
+        script.note_batch(batch)
+        if count in (0, 3):
+            with script.weight.register_hook(lambda _: 1 / 0), pytest.raises(ZeroDivisionError):
+                trainer.backward(script.loss(batch))
+            trainer.skip()
+        else:
+            script.step(batch)

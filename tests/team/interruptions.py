@@ -27,10 +27,13 @@ class Interrupted:
         signal.signal(signal.SIGINT, signal.default_int_handler)
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(7))
         signal.signal(signal.SIGUSR1, lambda *_: (self.close(), os._exit(7)))
-        script.strike, script.note_outcome = self.strike, self.note_outcome
-        script.weight.register_hook(lambda _: self.strike("backward"))
-        block = getattr(script.model, "module", script.model).blocks[1].up
-        block.register_forward_hook(lambda *_: self.strike("forward" if block.training else "evaluate"))
+        script.note_outcome = self.note_outcome
+        getattr(script.model, "module", script.model).blocks[1].up.register_forward_hook(self.in_a_pass)
+
+    def in_a_pass(self, layer, _inputs, output):
+        self.strike("forward" if layer.training else "evaluate")
+        if output.requires_grad:
+            output.register_hook(lambda _: self.strike("backward"))
 
     def close(self):
         (trainer := self.get_trainer()).close()

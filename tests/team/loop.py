@@ -66,6 +66,7 @@ class Script:
             limit = int((size - 0.3) * (POINTS * WIDTH * 8 + 32))
             for count, batch in enumerate(self.trainer.batches(size, limit)):
                 self.note_batch(batch)
+                assert len(batch) == 1 or batch["x"].nbytes + batch["ragged"].values.nbytes <= limit
                 yield batch
                 if count == 2:
                     break

@@ -4,7 +4,7 @@ import pytest
 import torch
 
 import headrace
-from tests.team import habits
+from tests.team import habits, loop
 from tests.team.mixes import HIDDEN, Mix
 from tests.team.rig import Rig
 
@@ -51,4 +51,13 @@ def test_lightning_trains_a_team_and_its_checkpoint_is_whole(tmp_path):
     torch.testing.assert_close(
         torch.load(tmp_path / "lightning/end.ckpt")["state_dict"], rig.export(), rtol=0, atol=0
     )
+    rig.check_against_plain_pytorch()
+
+
+def test_ddp_around_parts_is_in_no_saved_name_and_goes_on_after_an_error_in_backward(tmp_path):
+    rig = Rig(tmp_path, Mix(ema_decay=0.9))
+    for layout, main in ("plain2", habits.fails_in_backward_under_ddp), ("alone1", loop.train):
+        with rig.running():
+            (team := rig.start(layout, main)).trains(5)
+            rig.finish(team)
     rig.check_against_plain_pytorch()

@@ -8,8 +8,10 @@ from dataclasses import replace
 from random import Random
 
 from headrace.core.config import MB
+from headrace.core.dealing import dealable
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.speed import FEWEST_SAMPLES
+from headrace.protocol.replica.supply import Supply
 from headrace.stager.samples import deaths
 from headrace.stager.samples.blocks import Draw, fits, without
 from headrace.stager.samples.replay_buffer import ReplayBuffer
@@ -108,6 +110,9 @@ class Batcher:
         batch, rest, nbytes = _first_fit(draws, allowed)
         if batch and self._is_too_long(session, session.speed.cost.predict_s(count_of(batch), nbytes)):
             batch, rest, nbytes = _first_fit(draws, in_time)
+        if session.supply.shares > 1 and not session.supply.exact:
+            batch, more = split(batch, _most_for_a_team(batch, session.supply))
+            rest, nbytes = more + rest, sum(draw.nbytes for draw in batch)
         self._carried = [buffer.spare(draw) if draw.passed_over else draw for draw in rest]
         buffer.give_back(self._carried)
         return batch, nbytes
@@ -215,6 +220,17 @@ class Batcher:
         return max(
             MIN_SCALE, float((assignment.round.batch_s / full_s) ** (1 / session.speed.cost.elasticity))
         )
+
+
+def _most_for_a_team(draws: list[Draw], supply: Supply) -> int:
+    """How many of these samples can be dealt so that each share keeps to its limits, and to the floor."""
+    count, size = count_of(draws), supply.size // supply.shares
+    if size == FEWEST_SAMPLES < count:
+        count -= count % size
+    if not supply.max_bytes:
+        return count
+    sizes = [replace(draw, lo=at, hi=at + 1).nbytes for draw in draws for at in range(draw.lo, draw.hi)]
+    return dealable(sizes[:count], supply.shares, size, supply.max_bytes // supply.shares)
 
 
 def _first_pair(draws: list[Draw]) -> tuple[int, ...]:

@@ -81,7 +81,8 @@ class BatchSupply:
                 min(limits.size * shares, LARGEST_BATCH),
                 min(limits.max_bytes * shares, MOST_BYTES),
             )
-            if (batch := self._next_batch(WantBatch(size, max_bytes, limits.exact), in_all)) is not None:
+            self._parts.team.limits, for_all = limits, WantBatch(size, max_bytes, limits.exact, shares)
+            if (batch := self._next_batch(for_all, in_all)) is not None:
                 outstanding.batches.append(batch)
             elif self._driver.dismissed and not (self._access.is_closed or leaving.has_final_version):
                 leaving.take_final_version()
@@ -153,7 +154,7 @@ class BatchSupply:
         if self._parts.version >= 0 and not is_mid_gradient:
             self._replica.refuse_unshared_change()
         self._parts.tracer.recorder.enter("waiting for a batch")
-        driver.want(limits.size, limits.max_bytes, limits.exact)
+        driver.want(limits.size, limits.max_bytes, limits.exact, limits.shares)
         if self._outstanding.batches:
             # An update would spoil a gradient that is under way, so read nothing unless we have to.
             if (batch := driver.begin()) is not None or (until and until()):
@@ -171,7 +172,7 @@ class BatchSupply:
                 batch = None if until else driver.filler()
                 self.resume()
                 return batch
-            driver.want(limits.size, limits.max_bytes, limits.exact)
+            driver.want(limits.size, limits.max_bytes, limits.exact, limits.shares)
         return None
 
 

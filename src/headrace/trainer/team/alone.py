@@ -10,7 +10,7 @@ from torch import Tensor
 from headrace.core.columns import Bytes
 from headrace.core.config import Config
 from headrace.core.measures import Measures
-from headrace.core.messages import BatchRef, Message, Slot
+from headrace.core.messages import BatchRef, Message, Slot, WantBatch
 from headrace.core.run import Run
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.loop.access import Access
@@ -35,6 +35,7 @@ class Line(Protocol):
 class Team:
     is_captain = True
     data_size = 1  # among how many a batch is divided
+    limits = WantBatch(0)  # of each one's part, in the latest loop
 
     def __init__(self) -> None:
         self.access = Access()

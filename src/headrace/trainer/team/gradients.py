@@ -37,6 +37,7 @@ class TeamGradients(Gradients):
         self.held: list[int] = []  # the number of this trainer's box of each parameter
         self.written: dict[int, int] = {}  # the same, for those that it writes, by the parameter's number
         self._copied: list[int] = []  # the parameters of which a teammate holds the same box
+        self.unaveraged: set[Tensor] = set()  # those whose gradients the team averages only at the step
         stand_ins: list[Tensor] = []
         for number, (parameter, writers) in enumerate(zip(parameters, writers_of(self.layout), strict=True)):
             self._copied += [number] * (len(writers) < len(self.layout))
@@ -60,6 +61,8 @@ class TeamGradients(Gradients):
     def is_final(self, number: int) -> bool:
         """In its hook. DDP has yet to average a plain tensor's, and a partial one has yet to be summed."""
         parameter, grad = self.parameters[number], self.parameters[number].grad
+        if parameter in self.unaveraged:
+            return False
         is_distributed = isinstance(parameter, DTensor) and isinstance(grad, DTensor)
         return is_distributed and parameter.placements == grad.placements  # type: ignore[attr-defined, union-attr]
 
@@ -76,16 +79,17 @@ class TeamGradients(Gradients):
 
     def refuse_unequal_copies(self, names: dict[Tensor, str]) -> None:
         """Only one copy of a box is sent, so each must be the team's mean already."""
-        own = {self.held[n]: (n, _size_of(self.own_part(n))) for n in self._copied}
-        copies: dict[int, list[float]] = {}
+        own = {self.held[n]: (n, outline_of(self.own_part(n))) for n in self._copied}
+        copies: dict[int, list[list[float]]] = {}
         for each in (everyone := self._lockstep.exchange("the copies", own) if self._copied else []):
-            for box, (_, size) in each.items():
-                copies.setdefault(box, []).append(size)
-        if not all(math.isfinite(size) for sizes in copies.values() for size in sizes):
+            for box, (_, outline) in each.items():
+                copies.setdefault(box, []).append(outline)
+        sizes = [outline[0] for outlines in copies.values() for outline in outlines]
+        if not all(map(math.isfinite, sizes)):
             return
-        largest = max(map(max, copies.values()), default=0.0)
-        for box, sizes in copies.items():
-            if max(sizes) - min(sizes) > OF_ITS_OWN * max(sizes) + OF_THE_LARGEST * largest:
+        largest = max(sizes, default=0.0)
+        for box, outlines in copies.items():
+            if do_differ(outlines, largest):
                 parameter = self.parameters[next(each[box][0] for each in everyone if box in each)]
                 raise HeadraceError(
                     f"A team's trainers have different gradients for {names.get(parameter, 'a weight')}, "
@@ -121,12 +125,20 @@ def norm_of(grad: Tensor) -> float:
     return host_norm(values.numpy()) if values.is_cpu else device_norm(values)
 
 
-def _size_of(grad: Tensor | None) -> float:
-    """The norm of a sample of its values."""
-    if grad is None:
-        return 0.0
+def outline_of(grad: Tensor | None) -> list[float]:
+    """Its norm, and a sample of its values along one direction, since unequal ones may have equal norms."""
+    if grad is None or not grad.numel():
+        return [0.0, 0.0]
     values = as_real(grad.detach().to_dense()).reshape(-1)
-    return float(values[:: len(values) // SAMPLED_VALUES | 1].double().norm())
+    sample = values[:: len(values) // SAMPLED_VALUES | 1].double()
+    direction = torch.arange(1, len(sample) + 1).to(sample).square().sin()
+    norm = torch.linalg.vector_norm(values, dtype=torch.promote_types(values.dtype, torch.float32))
+    return [float(norm), float(sample @ direction / direction.norm())]
+
+
+def do_differ(outlines: list[list[float]], largest_norm: float) -> bool:
+    allowed = OF_ITS_OWN * max(outlines)[0] + OF_THE_LARGEST * largest_norm
+    return any(max(each) - min(each) > allowed for each in zip(*outlines, strict=True))
 
 
 class TeamWriter(HostWriter):

@@ -58,6 +58,7 @@ class Lockstep(Access):
         self._has_had_ctrl_c = False
         self._leave: Callable[[], None] = lambda: None
         self._meeting = threading.RLock()  # held by the thread that meets, until it has left if it must
+        self._differing: set[str] = set()  # calls that teammates have met for, until that is raised
         self._turns = 0  # how many blocks of the script's code are under way inside a call
         self._waited_looks = 0
         self._has_parted = threading.Event()
@@ -85,22 +86,26 @@ class Lockstep(Access):
     @contextmanager
     def call(self, name: str, leave: Callable[[], None]) -> Iterator[None]:
         self._leave = leave
-        self.begin(name)
-        yield
-        self._raise_if_cut_short()
-
-    def begin(self, name: str) -> None:
-        """Returns once the whole team has come to this call, or has left."""
+        if not self._differing:
+            self.all_come_to(name)
+        names, self._differing = self._differing, set()
         if self.is_closed:
             with self._meeting:
-                self._leave()
-        elif len(names := self._meet(name)) > 1 and not self.is_closed:
+                leave()
+        elif names:
             raise HeadraceError(
                 f"The trainers of a team made different calls ({', '.join(sorted(names))}): have all "
                 "decide alike, as by a value from torch.distributed.all_reduce."
             )
-        elif self.is_closed:
-            self._leave()
+        yield
+        self._raise_if_cut_short()
+
+    def all_come_to(self, name: str) -> bool:
+        """Whether the whole team makes this call. If not, the call leaves or raises as it begins."""
+        with self.lock:
+            if not self.is_closed and len(names := self._meet(name)) > 1:
+                self._differing = names
+        return not (self.is_closed or self._differing)
 
     def ask_to_close(self, is_exiting: bool) -> bool:
         """Only a step hook's `close` is left to the call that is under way, as a lone trainer's is."""

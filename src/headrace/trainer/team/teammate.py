@@ -120,16 +120,16 @@ class Teammate(Team):
             self._hooks.append(parameter.register_post_accumulate_grad_hook(self._note_gradient))  # type: ignore[no-untyped-call]
             if self.data_size > 1 and not (parameter in self._under_ddp or spans_rows(parameter, self._mesh)):
                 self._unaveraged.append(parameter)
-        if statistics := {id(each.current) for each in self._replica.state.buffers.statistics}:
-            # Before each forward pass, DDP would overwrite what this trainer's rows have done to them. The
-            # Trainer may have been given only the module inside it.
-            for wrapper in (o for o in gc.get_objects() if issubclass(type(o), DistributedDataParallel)):
-                if hasattr(wrapper, "module") and not statistics.isdisjoint(map(id, wrapper.buffers())):
-                    wrapper.broadcast_buffers = False
+        self._replica.device.team_gradients.unaveraged = set(self._unaveraged)
+        statistics = {id(each.current) for each in self._replica.state.buffers.statistics}
+        for wrapper in _all_ddps() if statistics else ():
+            # Before each forward pass, DDP would overwrite what this trainer's rows have done to them.
+            if not statistics.isdisjoint(map(id, wrapper.buffers())):
+                wrapper.broadcast_buffers = False
         return self._replica
 
     def batch(self, ref: BatchRef, memory: Bytes, config: Config, place: Placement) -> Batch:
-        own, rows = rows_of(ref, memory, self._place, self.data_size)
+        own, rows = rows_of(ref, memory, self._place, self.data_size, self.limits)
         batch = Batch(own, memory, config, place)
         self._shares[batch] = rows / samples_in(ref)
         return batch
@@ -142,6 +142,9 @@ class Teammate(Team):
             yield loss * (self._shares[batch] * self.data_size)
         except BaseException:
             self._replica.sharding.abandon_pass()
+            for wrapper in _all_ddps():  # which would wait for the rest of this pass, and refuse the next
+                if not set(wrapper.parameters()).isdisjoint(self._replica.trained_parameters):
+                    wrapper.reducer._reset_state()
             raise
         finally:
             self._is_in_backward = False
@@ -151,12 +154,9 @@ class Teammate(Team):
         if batch not in self._weighted or self._replica.has_unweighted:
             raise HeadraceError(UNWEIGHTED)
         self._replica.sharding.refuse_unreduced()
-        with self.access.lock:
-            self.access.begin("step")  # a teammate that has closed would leave these collectives out
-        if self.access.is_closed:
-            return
-        complete(self._replica.device.team_gradients.parameters)
-        average(self._unaveraged, self._mesh)
+        if self.access.all_come_to("step"):  # a teammate that has closed would leave these collectives out
+            complete(self._replica.device.team_gradients.parameters)
+            average(self._unaveraged, self._mesh)
 
     def mean(
         self, batch: Batch, loss: float, measures: Measures | None = None
@@ -179,6 +179,12 @@ class Teammate(Team):
     def _note_gradient(self, _: Tensor) -> None:
         if not self._is_in_backward:
             self._replica.has_unweighted = True
+
+
+def _all_ddps() -> list[Any]:
+    """The Trainer may have been given only the module inside one."""
+    wrappers = (each for each in gc.get_objects() if issubclass(type(each), DistributedDataParallel))
+    return [each for each in wrappers if hasattr(each, "reducer")]
 
 
 def _over_same_rows(
