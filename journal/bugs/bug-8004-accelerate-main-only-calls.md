@@ -7,5 +7,6 @@
 **Fix.** `frameworks/accelerate_processes.py` has every call that concerns other processes. Each follows the main trainer or is refused. Its locks are now in the run's directory, where no other user can hold them.
 
 **Left.** After a `break`, `wait_for_everyone` waits for nobody. The main trainer may train on for hours, and a refusal would end nearly every script that stops at a step.
+The same goes for Lightning's `barrier` after an early stop.
 
 **Test.** `tests/trainer/test_framework_names.py` fails on a public name with no ruling. The behaviour is in `tests/system/test_frameworks_among_others.py`.

@@ -8,7 +8,7 @@ import lightning as L
 import numpy as np
 import pytest
 import torch
-from accelerate.utils import set_seed
+from accelerate.utils import ProjectConfiguration, set_seed
 from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning.pytorch.loggers import CSVLogger
 from lightning.pytorch.utilities import rank_zero_only
@@ -30,8 +30,12 @@ def run(site):  # noqa: F811
     return site
 
 
-def test_accelerate_saves_every_prepared_module_and_refuses_what_it_cannot_share(run):
-    accelerator = headrace.Accelerator(trainer_options=run.options, step_scheduler_with_optimizer=False)
+def test_accelerate_saves_every_prepared_module_and_refuses_what_it_cannot_share(run, tmp_path, monkeypatch):
+    monkeypatch.setattr(headrace.Trainer, "is_main", True)
+    naming = ProjectConfiguration(str(tmp_path), automatic_checkpoint_naming=True)
+    accelerator = headrace.Accelerator(
+        project_config=naming, trainer_options=run.options, step_scheduler_with_optimizer=False
+    )
     net, norm, registered = nn.Linear(2, 1), headrace.RunningNorm(2), headrace.RunningNorm(2)
     frozen, optimizer = nn.Linear(2, 2).requires_grad_(False), optim.SGD(net.parameters())
     everything = norm, nn.MSELoss(), net, frozen, optimizer, optim.lr_scheduler.StepLR(optimizer, 5)
@@ -43,12 +47,14 @@ def test_accelerate_saves_every_prepared_module_and_refuses_what_it_cannot_share
             with pytest.raises(HeadraceError, match="step_scheduler_with_optimizer=False"):
                 optimizer.step()
             scheduler.step()
+            accelerator.wait_for_everyone()
             with pytest.raises(HeadraceError, match="leave out wait_for_everyone"):
-                accelerator.wait_for_everyone()
+                optimizer.step()
             accelerator.prepare(headrace.RunningNorm(1))
             with pytest.raises(HeadraceError, match="prepare it before the loop"):
                 optimizer.step()
             break
+        accelerator.save_state()  # in which Accelerate itself waits for everyone
         optimizer.step()
     accelerator.trainer.close()
     saved = headrace.Ledger.open(run.options["run"]).state_dict()

@@ -16,7 +16,7 @@ from torch.utils.data import DataLoader
 import headrace
 from headrace import HeadraceError
 from headrace.core.run import Run
-from headrace.trainer.frameworks.turns import Progress
+from headrace.trainer.frameworks.turns import BarrierCount
 from tests.system.rig import until
 from tests.system.test_lightning_options import QUIET, Module
 from tests.system.test_script_takes_effect import BATCHES, after_each_batch, site  # noqa: F401
@@ -227,7 +227,7 @@ def test_the_lists_of_checkpoints_wait_for_the_main_trainer_and_ignore_a_former_
     former, main, other = (
         CheckpointLists(Run.open(run.options["run"]), [each], number) for number, each in enumerate(callbacks)
     )
-    progress = [Progress(Run.open(run.options["run"]), number) for number in range(3)]
+    progress = [BarrierCount(Run.open(run.options["run"]), number) for number in range(3)]
     is_waiting = threading.Event()
 
     def end_fit():

@@ -21,7 +21,7 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from headrace.core.errors import HeadraceError
 from headrace.trainer.frameworks import origin
-from headrace.trainer.frameworks.turns import Progress
+from headrace.trainer.frameworks.turns import BarrierCount
 from headrace.trainer.loop.loader import Loader
 from headrace.trainer.loop.trainer import Trainer
 from headrace.trainer.optimizer.optimizing import NEEDS_CLOSURE, keeping_groups, load_optimizer, parameters_of
@@ -158,7 +158,7 @@ class Accelerator(AmongTrainers):
         model = models[0] if len(models) == 1 else torch.nn.ModuleList(models)
         scheduler = self._schedulers[0].scheduler if self._schedulers else None
         trainer = Trainer(model, optimizer, scheduler, scaler=self.scaler, **self._trainer_options)
-        self._progress = Progress(trainer._run, trainer.id)
+        self._progress = BarrierCount(trainer._run, trainer.id)
         return trainer
 
     def _check_no_new_model(self) -> None:
@@ -177,13 +177,10 @@ class _PreparedLoader:
     def __iter__(self) -> Iterator[Any]:
         accelerator = self._accelerator
         accelerator.trainer = accelerator.trainer or accelerator._make_trainer()
-        accelerator._loops += 1
-        try:
-            for _, item in self._loader.with_batches(accelerator.trainer):
-                accelerator._loss = 0.0
-                yield item
-        finally:
-            accelerator._loops -= 1
+        accelerator._has_not_waited = False
+        for _, item in self._loader.with_batches(accelerator.trainer):
+            accelerator._loss = 0.0
+            yield item
 
 
 class _KnowingOrigin:
@@ -240,6 +237,7 @@ class _PreparedOptimizer(_KnowingOrigin, AcceleratedOptimizer):  # type: ignore[
         if accelerator.trainer is None:
             raise HeadraceError("This step has no batch from Headrace: loop over a prepared headrace.Loader.")
         accelerator._check_no_new_model()
+        accelerator._check_has_waited()
         has_plateau = any(isinstance(each.scheduler, ReduceLROnPlateau) for each in accelerator._schedulers)
         if accelerator._is_schedule_owed and not has_plateau:
             raise HeadraceError(

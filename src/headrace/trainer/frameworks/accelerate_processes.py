@@ -16,7 +16,7 @@ from accelerate.tracking import GeneralTracker
 
 from headrace.core.errors import HeadraceError
 from headrace.trainer.frameworks.callers import is_called_by
-from headrace.trainer.frameworks.turns import Progress, taking_turns
+from headrace.trainer.frameworks.turns import BarrierCount, taking_turns
 from headrace.trainer.loop.trainer import Trainer
 
 # By these, Accelerate would take the trainers for a process group, which no member may leave or join.
@@ -62,8 +62,8 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
     def __init__(self, run: Any, *arguments: Any, **options: Any) -> None:
         self.trainer: Trainer | None = None
         self._run_directory = run
-        self._progress: Progress | None = None
-        self._loops = 0  # over a Loader, that are under way
+        self._progress: BarrierCount | None = None
+        self._has_not_waited = False  # though the script asked it to, since the latest loop began
         self._trackers_wanted: tuple[tuple[Any, ...], dict[str, Any]] | None = None
         with _hidden(GROUP_VARIABLES):
             super().__init__(*arguments, **options)
@@ -123,23 +123,17 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
         return guard(function) if function else guard
 
     def wait_for_everyone(self) -> None:
-        """Before the loop each trainer is the main one, and so has nobody to wait for."""
-        if self.trainer and self._progress and self._is_over:
-            self._progress.barrier(self.trainer._decision.main)
-        elif self.trainer and self._loops:
-            raise HeadraceError(
-                "No trainer waits for another in the loop: leave out wait_for_everyone and "
-                "main_process_first there. Each holds a whole version, so the main one can save at any time."
-            )
+        if not is_called_by("accelerate"):
+            self._await_main()
 
     @contextmanager
     def main_process_first(self) -> Iterator[None]:
         if not (is_main := self.is_main_process):
-            self.wait_for_everyone()
+            self._await_main()
         with self._taking_turns("preparing"):
             yield
         if is_main:
-            self.wait_for_everyone()
+            self._await_main()
 
     local_main_process_first = main_process_first
 
@@ -174,6 +168,21 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
     def _writes_files(self) -> bool:
         on_each_node = self.project_configuration.save_on_each_node
         return self.is_local_main_process if on_each_node else self.is_main_process
+
+    def _await_main(self) -> None:
+        """Before the loop each trainer is the main one, and so has nobody to wait for."""
+        if self.trainer and self._progress and self._is_over:
+            self._progress.barrier(self.trainer._decision.main)
+        else:
+            self._has_not_waited = True
+
+    def _check_has_waited(self) -> None:
+        """At the next step, since only that shows that the script had not left its loop."""
+        if self._has_not_waited:
+            raise HeadraceError(
+                "No trainer waits for another in the loop: leave out wait_for_everyone and "
+                "main_process_first there. Each holds a whole version, so the main one can save at any time."
+            )
 
     def _opens_trackers(self) -> bool:
         if not (self.trainer and self.is_main_process):

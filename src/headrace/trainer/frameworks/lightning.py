@@ -10,7 +10,6 @@ import os
 import signal
 from collections import deque
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from typing import Any
 
 import torch
@@ -19,8 +18,7 @@ from torch.optim import Optimizer
 from headrace.core.errors import HeadraceError
 from headrace.trainer.batch import Batch
 from headrace.trainer.frameworks import origin
-from headrace.trainer.frameworks.callers import is_called_by
-from headrace.trainer.frameworks.turns import Progress
+from headrace.trainer.frameworks.turns import BarrierCount
 from headrace.trainer.loop.loader import Loader
 from headrace.trainer.loop.trainer import Trainer
 from headrace.trainer.state.step_hooks import StepHook, StepHooks
@@ -29,18 +27,15 @@ try:
     import lightning.pytorch as pl
     from lightning.fabric.plugins.environments.lightning import LightningEnvironment
     from lightning.pytorch.accelerators import CUDAAccelerator
-    from lightning.pytorch.loggers import CSVLogger
-    from lightning.pytorch.loggers.utilities import _log_hyperparams
-    from lightning.pytorch.strategies import SingleDeviceStrategy
     from lightning.pytorch.trainer import call
-    from lightning.pytorch.utilities import GradClipAlgorithmType, rank_zero_only
+    from lightning.pytorch.utilities import GradClipAlgorithmType
     from lightning.pytorch.utilities.exceptions import SIGTERMException
     from lightning.pytorch.utilities.model_helpers import is_overridden
 
     from headrace.trainer.frameworks import lightning_refusals as refusals
     from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
     from headrace.trainer.frameworks.lightning_hooks import FirstCallback
-    from headrace.trainer.frameworks.lightning_loggers import ShutLoggers
+    from headrace.trainer.frameworks.lightning_ranks import RankedStrategy
     from headrace.trainer.frameworks.lightning_schedules import Schedules, count_epochs, count_steps
     from headrace.trainer.frameworks.lightning_values import LoggedValues
 except ImportError:
@@ -51,14 +46,13 @@ RUN_KEY, BEGAN_WITH_KEY = "headrace_run", "headrace_began_with"
 OPTIMIZING_KEYS = ("optimizer_states", "lr_schedulers")
 
 
-class LightningStrategy(SingleDeviceStrategy):
+class LightningStrategy(RankedStrategy):
     """Makes a Lightning `Trainer` train through Headrace: pass it as `strategy`.
 
     `options` are those of `headrace.Trainer`, which is `self.trainer` while Lightning trains.
     """
 
     strategy_name = "headrace"
-    _number_in_team = 0
     is_distributed = True  # or Lightning would ignore `sync_dist`, which must be refused
 
     def __init__(self, **options: Any) -> None:
@@ -68,27 +62,18 @@ class LightningStrategy(SingleDeviceStrategy):
         self.cluster_environment = (
             LightningEnvironment()
         )  # or it would take a Slurm job's tasks for its ranks
-        self.trainer: Trainer | None = None
         self._on_version = options.pop("on_version", None)
         self._options = options
         self._fetched: deque[Batch] = deque()  # Lightning fetches a batch ahead, and trains on them in order
         self._batch: Batch | None = None  # that of the present training step
-        self._has_been_main = False
-        self._main_id = 0  # of the latest version that came with its decision
         self._run_id = ""  # of the run that it has trained
         self._in_charge: list[Any] = []  # the optimizer and the schedulers that the Trainer steps
         self._clipping: tuple[Any, Any] = None, None  # its limit and algorithm
         self._schedules: Schedules | None = None
-        self._lists: CheckpointLists | None = None
         self._began_with: dict[str, Any] = {}  # the optimizer and the schedulers of another run's checkpoint
         self._has_computed = False  # `training_step` has run on the present batch
         self._loss: Any = None  # on which its backward pass ran
         self._values = LoggedValues()
-        self._loggers: ShutLoggers | None = None
-        self._is_setting_up = False  # until the first batch, or until a version names the main trainer
-        self._progress: Progress | None = None
-        self._has_ended_for_all = False
-        self._is_over = False  # for every trainer: the stream has drained
         self._has_failed = self._has_loader = False
 
     @property
@@ -96,15 +81,6 @@ class LightningStrategy(SingleDeviceStrategy):
         if isinstance(self.accelerator, CUDAAccelerator):
             return torch.device("cuda", int(os.environ.get("LOCAL_RANK", 0)) % torch.cuda.device_count())
         return torch.device("cpu")
-
-    @property
-    def is_global_zero(self) -> bool:
-        return self.global_rank == 0
-
-    @property
-    def _module(self) -> pl.LightningModule:
-        assert self.lightning_module is not None
-        return self.lightning_module
 
     def setup_environment(self) -> None:
         super().setup_environment()
@@ -148,35 +124,6 @@ class LightningStrategy(SingleDeviceStrategy):
         output = super().training_step(*arguments, **options)
         refusals.check_logged(self._module.trainer)
         return output
-
-    def reduce(self, tensor: Any, *arguments: Any, **options: Any) -> Any:
-        """This and the next are right in a validation, since each trainer runs the whole of that."""
-        is_scripts = "group" in options or self._module._current_fx_name  # Lightning sums loaders' lengths
-        if self._module.trainer.training and is_scripts:
-            refusals.refuse_collective("sync_dist=True, or strategy.reduce,")
-        return super().reduce(tensor, *arguments, **options)
-
-    def all_gather(self, tensor: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
-        if self._module.trainer.training:
-            refusals.refuse_collective("all_gather")
-        return super().all_gather(tensor, *arguments, **options)
-
-    def broadcast(self, obj: Any, src: int = 0) -> Any:
-        """In the set-up each trainer is rank zero, and so its own source."""
-        if self._progress and not (self._is_setting_up or is_called_by("lightning")):
-            refusals.refuse_waiting("broadcast")
-        return obj
-
-    def reduce_boolean_decision(self, decision: bool, all: bool = True) -> bool:
-        if self._module.trainer.training and not (self._is_setting_up or is_called_by("lightning")):
-            refusals.refuse_waiting("reduce_boolean_decision")
-        return decision
-
-    def barrier(self, *_: Any, **__: Any) -> None:
-        if self._progress and not (self._is_setting_up or is_called_by("lightning")):
-            if not self._has_ended_for_all:
-                refusals.refuse_waiting("barrier")
-            self._await_main()
 
     def pre_backward(self, closure_loss: torch.Tensor) -> None:
         """A module may run the closure by itself, and then the step is not told the loss."""
@@ -281,8 +228,6 @@ class LightningStrategy(SingleDeviceStrategy):
                 self.trainer = None
             super().teardown()
             if trainer and lists and not self._has_failed:
-                # Otherwise this trainer has stopped by itself, and the main one may go on for long.
-                self._has_ended_for_all = self._is_over or 0 <= lightning.max_steps <= trainer.version
                 if self.is_global_zero:
                     lists.refresh()
                     lists.publish(trainer.version)
@@ -297,39 +242,6 @@ class LightningStrategy(SingleDeviceStrategy):
             if self._progress and not self._has_ended_for_all:
                 self._progress.close()
 
-    def _await_main(self) -> None:
-        if self._progress:
-            self._progress.barrier(self._main_id, lambda: self._module.trainer.received_sigterm)
-
-    def _begin_set_up(self) -> None:
-        """Any trainer's weights may become the run's first, so each does what rank zero does to prepare."""
-        self._loggers = ShutLoggers(self._module.trainer.loggers)
-        self._is_setting_up, self._has_ended_for_all = True, False
-        self._set_rank(self._number_in_team)
-
-    def _end_set_up(self) -> None:
-        if self._is_setting_up and self._loggers:
-            self._is_setting_up = False
-            self._set_main(False)
-            self._loggers.release()
-
-    def _set_rank(self, rank: int) -> None:
-        self.global_rank = rank_zero_only.rank = rank  # type: ignore[attr-defined]
-
-    def _refresh_lists(self) -> None:
-        if self._lists and self.is_global_zero:
-            self._lists.refresh()
-
-    def _share_lists(self, version: int) -> None:
-        if self._lists and self.is_global_zero:
-            self._lists.publish(version)
-        elif self._lists:
-            self._lists.adopt()
-        self._agree_on_lists()
-
-    def _agree_on_lists(self) -> None:
-        """For a team to do."""
-
     def _ensure_trainer(self) -> Trainer:
         lightning = self._module.trainer
         self.trainer = self.trainer or self._make_trainer()
@@ -337,7 +249,7 @@ class LightningStrategy(SingleDeviceStrategy):
             run, own = self.trainer._run, self.trainer.id + self._number_in_team
             structure = self.trainer._replica.state.structure.digest
             self._lists = CheckpointLists(run, lightning.checkpoint_callbacks, own, structure)
-            self._progress = Progress(run, own)
+            self._progress = BarrierCount(run, own)
         self._run_id = origin.id_of(self.trainer._run)
         self._count_versions()
         return self.trainer
@@ -455,20 +367,6 @@ class LightningStrategy(SingleDeviceStrategy):
         if self.trainer and self.trainer.version >= 0:
             count_steps(self._module.trainer, self.trainer.version)
             count_epochs(self._module.trainer, self.trainer.version)
-
-    def _set_main(self, main: bool) -> None:
-        self._set_rank(0 if main else self._number_in_team or 1)
-        if not main:
-            return
-        self._refresh_lists()
-        lightning = self._module.trainer
-        for logger in lightning.loggers:
-            # It would delete what the last main trainer wrote.
-            if isinstance(logger, CSVLogger) and (earlier := Path(logger.log_dir, "metrics.csv")).exists():
-                earlier.replace(earlier.with_stem(f"metrics-before-{lightning.global_step}"))
-        if not self._has_been_main:
-            self._has_been_main = True
-            _log_hyperparams(lightning)
 
 
 class _Iterable:

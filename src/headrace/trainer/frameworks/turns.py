@@ -33,7 +33,7 @@ def taking_turns(run: str | os.PathLike[str] | None, at: str, writes: bool = Tru
         yield
 
 
-class Progress:
+class BarrierCount:
     """Shows that this trainer is at work, by its lock, and how many barriers it has passed, by the size."""
 
     def __init__(self, run: Run, trainer_id: int) -> None:
