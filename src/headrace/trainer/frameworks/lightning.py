@@ -24,7 +24,6 @@ from headrace.trainer.loop.trainer import Trainer
 from headrace.trainer.state.step_hooks import StepHook, StepHooks
 
 try:
-    import lightning.pytorch as pl
     from lightning.fabric.plugins.environments.lightning import LightningEnvironment
     from lightning.pytorch.accelerators import CUDAAccelerator
     from lightning.pytorch.trainer import call

@@ -76,10 +76,11 @@ class RankedStrategy(SingleDeviceStrategy):
 
     def barrier(self, *_: Any, **__: Any) -> None:
         if self._progress and not (self._is_setting_up or is_called_by("lightning")):
+            trainer, loop = self.trainer, self._module.trainer.fit_loop
+            if trainer and (trainer._outstanding.batches if self._is_over else not loop.done):
+                refusals.refuse_waiting("barrier")
             if self._has_ended_for_all:
                 self._await_main()
-            elif self.trainer and not self._module.trainer.fit_loop.done:
-                refusals.refuse_waiting("barrier")
 
     def _await_main(self) -> None:
         if self._progress:
