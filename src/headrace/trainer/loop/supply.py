@@ -45,7 +45,8 @@ class BatchSupply:
 
     def batches(self, limits: WantBatch) -> Generator[Batch, None, None]:
         while (batch := self.take(limits)) is not None:
-            yield batch
+            with self._outstanding.working_on(batch):
+                yield batch
 
     def _enter_loop(self) -> None:
         self._access.check_open()

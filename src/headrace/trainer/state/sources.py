@@ -36,7 +36,10 @@ def load_checkpoint(replica: TorchReplica, data: Bytes, version: int) -> None:
         _refuse_stale_copies(own, parts, f"Checkpoint {version}, being of another optimizer,")
         log.warning("Checkpoint %d is of another optimizer or average: only its weights are taken.", version)
     else:
-        parts |= migration.from_unnumbered(saved, own)
+        migration.require_same_groups(saved, own)
+        stepping = replica.state.stepping
+        parts |= stepping.hyperparameters.from_unnumbered(saved, stepping.scheduling, version)
+        del own["shared_settings"]
     replica.load_tree(own | parts)
 
 
@@ -132,7 +135,11 @@ def _weights(own: dict[str, Any], saved: dict[str, Any], source: str) -> dict[st
             f"{wanted.get(name, 'absent')} here: for another model, use `headrace retrain --from scratch`."
         )
     entries = {name: model.get(snapshot.plain_name(name), value) for name, value in own["model"].items()}
-    return {"model": entries, "outside": outside}
+    theirs, ours = (_shapes(side.get("unlisted", {}), []) for side in (saved, own))
+    unlisted = {
+        name: v for name, v in saved.get("unlisted", {}).items() if theirs.get(name) == ours.get(name)
+    }
+    return {"model": entries, "outside": outside, "unlisted": unlisted}
 
 
 def _shapes(model: dict[str, Any], outside: list[Tensor]) -> dict[str, list[int]]:
