@@ -61,7 +61,7 @@ class Teammate(Training):
         found: list[list[Any]] = []
         self.rows = []
         for rows in from_all(super().listed(batch)):
-            rows = [] if len(rows) == 1 and rows[0] in found else rows
+            rows = [] if len(rows) <= 2 and rows == found[: len(rows)] else rows
             found += rows
             self.rows.append(len(rows))
         return found
