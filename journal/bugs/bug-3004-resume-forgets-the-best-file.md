@@ -4,6 +4,6 @@
 
 **Cause.** Lightning takes no scores from another folder, and its default folder is another in each process.
 
-**Fix.** The scores are taken whatever the folder. They are dropped only if their folder has been deleted, or if a retrain has given the model other layers, so that no earlier file would load.
+**Fix.** The scores are taken whatever the folder. They are dropped only if their folder has been deleted, or [if the model has been replaced](bug-3030-best-file-of-a-replaced-model.md).
 
 **Test.** `tests/system/test_frameworks_among_others.py`.

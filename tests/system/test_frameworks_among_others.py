@@ -17,6 +17,8 @@ from torchmetrics import SumMetric
 
 import headrace
 from headrace import HeadraceError
+from headrace.core import retraining
+from headrace.trainer.frameworks import origin
 from tests.system.test_frameworks_as_alone import VALIDATION, Validated, prepared
 from tests.system.test_lightning_options import QUIET, Module
 from tests.system.test_script_takes_effect import site  # noqa: F401
@@ -192,3 +194,28 @@ def test_a_version_has_a_value_named_like_another_and_none_from_a_skipped_batch(
     L.Trainer(strategy=strategy, max_epochs=-1, **QUIET).fit(Logging(), headrace.Loader(4))
     names = {name for version in run.ledger().versions() for name in version.metrics}
     assert names == {"level", "time", "time_step"}
+
+
+def test_replacing_the_weights_takes_a_checkpoint_whole_and_ends_the_list_of_best_files(
+    run, tmp_path, monkeypatch
+):
+    def fit(steps, start=None):
+        best = ModelCheckpoint(tmp_path / "saved", monitor="error")
+        fitter = run.fitter(
+            max_steps=steps, val_check_interval=1, enable_checkpointing=True, callbacks=[best]
+        )
+        module = Validated(
+            lambda _, o: [{"scheduler": optim.lr_scheduler.ExponentialLR(o, 0.5), "interval": "step"}]
+        )
+        fitter.fit(module, headrace.Loader(4), VALIDATION, ckpt_path=start)
+        return best.best_model_path, fitter.optimizers[0].param_groups[0]["lr"]
+
+    first, _ = fit(6)
+    mark = torch.load(first)["headrace_run"]
+    for request, is_own in ("1:scratch", False), ("1:/weights.pt", False), ("1:latest", True), ("", True):
+        monkeypatch.setenv(retraining.VARIABLE, request)
+        assert origin.is_own(mark, run.options) == origin.is_own(mark[0], run.options) == is_own
+    run.options["replace_weights"] = 1
+    second, rate = fit(9, first)  # version 7 is step 4 again
+    assert rate == 0.5 ** (4 + 2) and torch.load(second)["global_step"] > 7
+    assert fit(10, second) == (second, rate / 2)

@@ -42,3 +42,14 @@ def test_each_trainers_part_counts(tmp_path, layout):
     statistics = [float(saved[f"0.{name}"]) for name in ("minimum", "maximum", "mean", "variance")]
     assert statistics == pytest.approx([-8, 300, 100, float(VALUES.var(correction=0))])
     assert [row["pooled"] for row in rig.notes()] == [{"loss": 100, "first": 46}] * 2
+
+
+@pytest.mark.parametrize("device", ["meta", "cpu"])
+def test_a_running_norm_is_sound_after_to_empty_and_after_a_reset(device, monkeypatch):
+    monkeypatch.setattr(torch, "empty_like", lambda like, **options: torch.full_like(like, 7, **options))
+    with torch.device(device):
+        norm = headrace.RunningNorm(3)
+    torch.testing.assert_close(norm.to_empty(device="cpu").state_dict(), headrace.RunningNorm(3).state_dict())
+    norm(torch.ones(2, 3))
+    norm.reset_parameters()
+    torch.testing.assert_close(norm.state_dict(), headrace.RunningNorm(3).state_dict())

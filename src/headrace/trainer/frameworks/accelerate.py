@@ -56,6 +56,7 @@ class Accelerator(AmongTrainers):
         self._has_left_gradient = False  # of the last `backward`
         self._is_schedule_owed = False  # a step was applied, and the script must step its scheduler next
         self._after_loading: ExitStack | None = None  # see `load_state`
+        self._mark: origin.Mark | None = None
         self._saved_draws: set[int] = set()  # the random states that this process has saved
         self._models_at_first: list[Any] = []  # those that were prepared as the loop began
         if torch.cuda.is_available():
@@ -159,6 +160,7 @@ class Accelerator(AmongTrainers):
         scheduler = self._schedulers[0].scheduler if self._schedulers else None
         trainer = Trainer(model, optimizer, scheduler, scaler=self.scaler, **self._trainer_options)
         self._progress = BarrierCount(trainer._run, trainer.id)
+        self._mark = origin.mark_of(trainer._run, self._trainer_options)
         return trainer
 
     def _check_no_new_model(self) -> None:
@@ -194,16 +196,16 @@ class _KnowingOrigin:
 
     def state_dict(self) -> dict[str, Any]:
         state: Any = OrderedDict(super().state_dict())  # type: ignore[misc]
-        if trainer := self._accelerator.trainer:
-            state.headrace_origin = origin.id_of(trainer._run), self._began_with
+        if mark := self._accelerator._mark:
+            state.headrace_origin = mark, self._began_with
         return state  # type: ignore[no-any-return]
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
-        run_id, began_with = getattr(state_dict, "headrace_origin", (None, None))
+        mark, began_with = getattr(state_dict, "headrace_origin", (None, None))
         state: Any = dict(state_dict)
         accelerator, is_own = self._accelerator, False
         if accelerator.trainer is None:
-            if is_own := origin.is_own(run_id, accelerator._trainer_options.get("run")):
+            if is_own := origin.is_own(mark, accelerator._trainer_options):
                 state = began_with
             self._began_with = origin.kept(state)
         if state is not None:

@@ -65,7 +65,7 @@ class LightningStrategy(RankedStrategy):
         self._options = options
         self._fetched: deque[Batch] = deque()  # Lightning fetches a batch ahead, and trains on them in order
         self._batch: Batch | None = None  # that of the present training step
-        self._run_id = ""  # of the run that it has trained
+        self._mark: origin.Mark | None = None  # of the run that it has trained
         self._in_charge: list[Any] = []  # the optimizer and the schedulers that the Trainer steps
         self._clipping: tuple[Any, Any] = None, None  # its limit and algorithm
         self._schedules: Schedules | None = None
@@ -178,7 +178,7 @@ class LightningStrategy(RankedStrategy):
 
     def save_checkpoint(self, checkpoint: dict[str, Any], *arguments: Any, **options: Any) -> None:
         began_with = self._began_with if "optimizer_states" in checkpoint else {}
-        marks = {RUN_KEY: self._run_id, BEGAN_WITH_KEY: began_with}
+        marks = {RUN_KEY: self._mark, BEGAN_WITH_KEY: began_with}
         super().save_checkpoint(checkpoint | marks, *arguments, **options)
         if self.trainer:
             self._share_lists(self.trainer.version)
@@ -192,7 +192,7 @@ class LightningStrategy(RankedStrategy):
         checkpoint = self._read_checkpoint(checkpoint_path, *arguments, **options)
         if self._module.trainer.state.fn != "fit":
             return checkpoint
-        if origin.is_own(checkpoint.get(RUN_KEY), self._options.get("run")):
+        if origin.is_own(checkpoint.get(RUN_KEY), self._options):
             self._began_with = origin.kept(checkpoint.get(BEGAN_WITH_KEY, {}))
             return {**checkpoint, **{key: [] for key in OPTIMIZING_KEYS}, **origin.kept(self._began_with)}
         self._began_with = origin.kept({key: checkpoint[key] for key in OPTIMIZING_KEYS if key in checkpoint})
@@ -246,10 +246,9 @@ class LightningStrategy(RankedStrategy):
         self.trainer = self.trainer or self._make_trainer()
         if self._lists is None:
             run, own = self.trainer._run, self.trainer.id + self._number_in_team
-            structure = self.trainer._replica.state.structure.digest
-            self._lists = CheckpointLists(run, lightning.checkpoint_callbacks, own, structure)
+            self._mark = origin.mark_of(run, self._options)
+            self._lists = CheckpointLists(run, lightning.checkpoint_callbacks, own, self._mark[1:])
             self._progress = BarrierCount(run, own)
-        self._run_id = origin.id_of(self.trainer._run)
         self._count_versions()
         return self.trainer
 

@@ -20,12 +20,14 @@ log = logging.getLogger(__name__)
 
 
 class CheckpointLists:
-    def __init__(self, run: Run, callbacks: list[Any], trainer_id: int, structure: int = 0) -> None:
-        """`structure` is the digest of the model's names and shapes."""
+    def __init__(
+        self, run: Run, callbacks: list[Any], trainer_id: int, beginnings: tuple[int, int] = (0, 0)
+    ) -> None:
+        """`beginnings` are the numbers of the latest `replace_weights` and the latest retrain."""
         self._folder, self._id = run.directory / "lightning", trainer_id
         self._path = self._folder / "best-checkpoints"
         self._owner = run.fingerprint.hex()
-        self._structure = structure
+        self._beginnings = beginnings
         self._callbacks = {
             f"{each.state_key} {each.filename}": each
             for each in callbacks
@@ -50,7 +52,7 @@ class CheckpointLists:
         if version < written_at:
             self.adopt()
         elif self._callbacks:
-            lists = version, states | self.states(), self._owner, self._structure
+            lists = version, states | self.states(), self._owner, self._beginnings
             torch.save(lists, draft := self._folder / f"{self._id}.draft")
             os.replace(draft, self._path)
             self._known = self._stamp()
@@ -90,8 +92,9 @@ class CheckpointLists:
             log.warning("%s cannot be read, so the best checkpoints are chosen anew: %r", self._path, error)
             return -1, {}
         # A copy of a run would delete the original's files as it beat them. An older list names no run.
-        # After a retrain with other layers, no earlier file would load.
-        if owner != [self._owner, self._structure][: len(owner)]:
+        if owner[:1] not in ([], [self._owner]):
+            return -1, {}
+        if (owner[1] if owner[1:] else (0, 0)) < self._beginnings:  # its model has been replaced
             return -1, {}
         return version, {key: state for key, state in states.items() if not self._is_cleared(key, state)}
 

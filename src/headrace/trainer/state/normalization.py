@@ -11,6 +11,8 @@ from typing import Literal, Self
 import torch
 from torch import Tensor, nn
 
+AT_FIRST = {"count": 0.0, "mean": 0.0, "variance": 1.0, "minimum": torch.inf, "maximum": -torch.inf}
+
 
 class RunningNorm(nn.Module):
     """A layer that normalises by running statistics, taken over the batches of all trainers.
@@ -38,13 +40,13 @@ class RunningNorm(nn.Module):
         self.dim, self.by = dim, by
         self._model_dtype = torch.get_default_dtype()
         self.register_buffer("count", torch.zeros((), dtype=torch.float64))
-        for name, first in {
-            "mean": 0.0,
-            "variance": 1.0,
-            "minimum": torch.inf,
-            "maximum": -torch.inf,
-        }.items():
-            self.register_buffer(name, torch.full((channels,), first, dtype=torch.float64))
+        for name in ("mean", "variance", "minimum", "maximum"):
+            self.register_buffer(name, torch.full((channels,), AT_FIRST[name], dtype=torch.float64))
+
+    def reset_parameters(self) -> None:
+        """Forget all that it has seen."""
+        for name, first in AT_FIRST.items():
+            getattr(self, name).fill_(first)
 
     def forward(self, x: Tensor, update: bool = True) -> Tensor:
         """Normalise `x`. In training mode it is also added to the statistics, unless `update` is false."""
@@ -64,11 +66,16 @@ class RunningNorm(nn.Module):
         return y * scale + centre
 
     def _apply(self, fn: Callable[[Tensor], Tensor], recurse: bool = True) -> Self:
-        """Behind `to`, `float` and the like. bfloat16 cannot count past 256, nor float32 square 1e20."""
-        before = {name: getattr(self, name) for name in ("count", "mean", "variance", "minimum", "maximum")}
+        """Behind `to`, `float` and the like. bfloat16 cannot count past 256, nor float32 square 1e20.
+
+        `to_empty` comes here too, and would leave whatever was in memory.
+        """
+        before = {name: getattr(self, name) for name in AT_FIRST}
         super()._apply(fn, recurse)  # type: ignore[no-untyped-call]
         for name, exact in before.items():
-            if (converted := getattr(self, name)).dtype != exact.dtype:
+            if (converted := getattr(self, name)) is not exact:
+                if exact.is_meta:
+                    exact = torch.full_like(exact, AT_FIRST[name], device=converted.device)
                 setattr(self, name, exact.to(converted.device))
         self._model_dtype = fn(torch.empty(0, dtype=self._model_dtype, device="cpu")).dtype
         return self
