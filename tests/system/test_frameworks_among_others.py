@@ -202,7 +202,7 @@ def test_replacing_the_weights_takes_a_checkpoint_whole_and_ends_the_list_of_bes
     def fit(steps, start=None):
         best = ModelCheckpoint(tmp_path / "saved", monitor="error")
         fitter = run.fitter(
-            max_steps=steps, val_check_interval=1, enable_checkpointing=True, callbacks=[best]
+            max_steps=steps, val_check_interval=2, enable_checkpointing=True, callbacks=[best]
         )
         module = Validated(
             lambda _, o: [{"scheduler": optim.lr_scheduler.ExponentialLR(o, 0.5), "interval": "step"}]
