@@ -13,6 +13,8 @@ That also commits the training when one teammate raises in a pass, or leaves one
 | Raise where `close` cannot wait | The documents say that it works, and the error would itself lose the training |
 | Save hands-off, as for a lone trainer's other thread | That waits for the loop before it moves the replica, and this loop is waiting for the close |
 
+**What failed.** In one of 20 crowded runs, the trainer that had closed went on with its pass, and so woke its teammate before the stand-in had put FSDP's weights back. Now none returns until all have.
+
 **Cost.** One more exchange on the team's own sockets in each `step`, and one after each `on_version` and `evaluate`. It was not timed.
 
 **Test.** `tests/team/test_interruptions.py`.

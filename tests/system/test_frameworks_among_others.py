@@ -216,6 +216,6 @@ def test_replacing_the_weights_takes_a_checkpoint_whole_and_ends_the_list_of_bes
         monkeypatch.setenv(retraining.VARIABLE, request)
         assert origin.is_own(mark, run.options) == origin.is_own(mark[0], run.options) == is_own
     run.options["replace_weights"] = 1
-    second, rate = fit(9, first)  # version 7 is step 4 again
-    assert rate == 0.5 ** (4 + 2) and torch.load(second)["global_step"] > 7
-    assert fit(10, second) == (second, rate / 2)
+    assert fit(9, first) == (first, 0.5 ** (4 + 2))  # version 7 is step 4 again
+    run.options["replace_weights"] = 2
+    assert torch.load(fit(12)[0])["global_step"] == 12

@@ -65,10 +65,12 @@ class Lockstep(Access):
         threading.Thread(target=self._watch, name="headrace-stand-in", daemon=True).start()
 
     def exchange(self, what: str, value: T, on_silence: Callable[[], None] | None = None) -> list[T]:
-        if self._has_parted.is_set():
-            return [value]
-        own = value, bool(self._board.wish), bool(signals.waiting()), time.monotonic()
-        values, wishes, signalled, times = zip(*self.channel.exchange(what, own, on_silence), strict=True)
+        with self._meeting:
+            if self._has_parted.is_set():
+                return [value]
+            own = value, bool(self._board.wish), bool(signals.waiting()), time.monotonic()
+            answers = self.channel.exchange(what, own, on_silence)
+        values, wishes, signalled, times = zip(*answers, strict=True)
         self.now, self._is_signalled = max(times), any(signalled)
         self.is_closed |= any(wishes)
         return [*values]

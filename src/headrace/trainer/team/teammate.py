@@ -3,7 +3,7 @@
 import gc
 import os
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary, WeakSet, finalize
 
@@ -23,7 +23,7 @@ from headrace.protocol.replica.batches import samples_in
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.loop import signals
 from headrace.trainer.team.alone import Line, Team
-from headrace.trainer.team.channel import Channel
+from headrace.trainer.team.channel import Channel, TeamBroken
 from headrace.trainer.team.lockstep import Lockstep
 from headrace.trainer.team.mesh import check_mesh
 from headrace.trainer.team.reduction import average, complete, spans_rows
@@ -51,6 +51,7 @@ class Teammate(Team):
         self._shares: WeakKeyDictionary[Batch, float] = WeakKeyDictionary()  # of the team's rows
         self._weighted: WeakSet[Batch] = WeakSet()
         self._is_in_backward = False
+        self._sparing = ExitStack()  # while the team leaves
         self._hold: signals.SignalHold | None = None
         self._hooks: list[RemovableHandle] = []
         self._under_ddp: set[Tensor] = set()
@@ -69,7 +70,8 @@ class Teammate(Team):
 
     def call(self, name: str, leave: Callable[[], None]) -> AbstractContextManager[None]:
         def leave_in_any_pass() -> None:
-            with self._replica.sharding.sparing_the_pass():
+            with self._sparing:
+                self._sparing.enter_context(self._replica.sharding.sparing_the_pass())
                 leave()
 
         return self.access.call(name, leave_in_any_pass)
@@ -91,6 +93,10 @@ class Teammate(Team):
     def leave(self) -> None:
         while self._hooks:
             self._hooks.pop().remove()
+        self._sparing.close()
+        if self.access.has_left:  # a loop that goes on would wake one whose stand-in is still at its model
+            with suppress(TeamBroken):
+                self.access.exchange("parting", None)
         self.access.part()
         self._saves.close()
         if self._hold:  # the script may keep its loop's iterator for good
