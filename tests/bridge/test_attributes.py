@@ -39,10 +39,9 @@ def test_a_restarted_bridge_has_the_attributes_that_the_first_one_heard(rig):
     assert not list(rig.directory.glob("logs/*.attributes"))
 
 
-def test_a_restarted_bridge_gives_no_unit_that_may_have_changed_in_between(rig):
-    first, later = across_a_restart(rig, KINDS)
-    del first.attributes["phi"]["unit"]
-    assert all(sample.attributes == first.attributes and sample.refuses_to_guess for sample in later)
+def test_a_restarted_bridge_gives_no_attribute_that_may_have_changed_in_between(rig):
+    _, later = across_a_restart(rig, KINDS)
+    assert all(sample.attributes == {"/": {}, "phi": {}} and sample.refuses_to_guess for sample in later)
 
 
 def test_a_first_step_that_was_kept_for_a_late_bridge_gives_no_unit(rig):
@@ -53,10 +52,10 @@ def test_a_first_step_that_was_kept_for_a_late_bridge_gives_no_unit(rig):
     writer.close()
     rig.finish(run)
     seen = {
-        (s.attributes["/"]["code"], "unit" in s.attributes["phi"], s.refuses_to_guess)
+        ("code" in s.attributes["/"], "unit" in s.attributes["phi"], s.refuses_to_guess)
         for s in rig.samples("mesh")
     }
-    assert seen == {("plain", False, True)}
+    assert seen == {(False, False, True)}
 
 
 def test_the_samples_of_a_late_bridge_do_not_pass_for_having_no_unit(rig):
@@ -129,5 +128,13 @@ def test_a_unit_in_doubt_is_withheld_until_it_is_heard_anew_and_stays_in_the_not
     assert step.attributes("T") == {}
     assert trusting(note, 7).complete(step := Heard(6)) == has_note
     assert step.attributes("T") == ({"unit": "V"} if has_note else {})
-    assert not second.complete(step := InSight(6, "kV"))  # since samples keep the first step's attributes
+    assert not second.complete(step := InSight(6, "kV"))
     assert step.attributes("T") == {"unit": "kV"}
+
+
+def test_a_note_has_the_latest_of_any_attribute(tmp_path):
+    first = trusting(note := tmp_path / "note", 7)
+    for number, dt in enumerate([1.0, 0.5]):
+        first.complete(Heard(number, T={"dt": dt}))
+    trusting(note, 7).complete(step := Heard(5))
+    assert step.inherited == {"T": {"dt": 0.5}}

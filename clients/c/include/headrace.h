@@ -10,6 +10,7 @@
  * No call aborts, prints or raises a signal. A call that fails has put nothing, and the run never hears of
  * those samples: check each status, and close with HEADRACE_ABORTED if you cannot mend it. Overload and dead
  * peers are not failures: they show as drops in the receipt. Use a producer from one thread at a time.
+ * A signal's handler that interrupts a call may only close, which can then make that call fail.
  *
  * No put waits for another process or a file. Opening reads run.toml and the secret. Closing waits up to 40 ms
  * for the feeder's answer or, if there is no feeder, for one to start until the step's deadline. Either may
@@ -81,6 +82,10 @@ typedef struct {
 
 /* As `edge`: past the array and its ghosts, a halo repeats the outermost cells, as suits a wall. */
 #define HEADRACE_REPEAT 1
+
+/* As `periodic`: your word that the array spans that axis, though its origin there is not 0. With 1 that is
+ * refused, since a part of the axis would wrap round itself. Give a part `ghosts` instead. */
+#define HEADRACE_WHOLE 2
 
 /* How the feeder is to cut a kind's whole arrays into samples. Leave what does not apply at 0. */
 typedef struct {
