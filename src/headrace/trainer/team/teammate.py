@@ -1,11 +1,13 @@
 """A trainer's part in a team: the answers to alone.py's questions."""
 
+import gc
 import os
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary, WeakSet, finalize
 
+from msgspec.structs import replace
 from torch import Tensor
 from torch.distributed.device_mesh import DeviceMesh
 from torch.nn.parallel import DistributedDataParallel
@@ -21,7 +23,7 @@ from headrace.protocol.replica.batches import samples_in
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.loop import signals
 from headrace.trainer.team.alone import Line, Team
-from headrace.trainer.team.channel import Channel
+from headrace.trainer.team.channel import Channel, TeamBroken
 from headrace.trainer.team.lockstep import Lockstep
 from headrace.trainer.team.mesh import check_mesh
 from headrace.trainer.team.reduction import average, complete, spans_rows
@@ -49,6 +51,8 @@ class Teammate(Team):
         self._shares: WeakKeyDictionary[Batch, float] = WeakKeyDictionary()  # of the team's rows
         self._weighted: WeakSet[Batch] = WeakSet()
         self._is_in_backward = False
+        self._sparing = ExitStack()  # while the team leaves
+        self._hold: signals.SignalHold | None = None
         self._hooks: list[RemovableHandle] = []
         self._under_ddp: set[Tensor] = set()
         self._unaveraged: list[Tensor] = []  # the trained weights that neither DDP nor FSDP sees to
@@ -65,17 +69,38 @@ class Teammate(Team):
         return any(self.access.exchange("a question", is_so))
 
     def call(self, name: str, leave: Callable[[], None]) -> AbstractContextManager[None]:
-        return self.access.call(name, leave)
+        def leave_in_any_pass() -> None:
+            with self._sparing:
+                self._sparing.enter_context(self._replica.sharding.sparing_the_pass())
+                leave()
 
-    def computing(self) -> AbstractContextManager[None]:
+        return self.access.call(name, leave_in_any_pass)
+
+    @contextmanager
+    def computing(self) -> Iterator[None]:
         """A handler that raised between two collectives would leave the others waiting in the second."""
-        return signals.held()
+        with signals.held() as hold:
+            self._hold = hold or self._hold
+            yield
+
+    def note_close(self) -> None:
+        if self.access.is_own_process:
+            self.access.note_close()
+
+    def note_failure(self) -> None:
+        self.access.note_failure()
 
     def leave(self) -> None:
         while self._hooks:
             self._hooks.pop().remove()
+        self._sparing.close()
+        if self.access.has_left:  # a loop that goes on would wake one whose stand-in is still at its model
+            with suppress(TeamBroken):
+                self.access.exchange("parting", None)
         self.access.part()
         self._saves.close()
+        if self._hold:  # the script may keep its loop's iterator for good
+            self._hold.end()
 
     def connect(self, run: Run, address: str, timeout_s: float) -> Line:
         self._relay = Relay(self.access, self._replica.spec.elements, run, address, timeout_s)
@@ -101,10 +126,16 @@ class Teammate(Team):
             self._hooks.append(parameter.register_post_accumulate_grad_hook(self._note_gradient))  # type: ignore[no-untyped-call]
             if self.data_size > 1 and not (parameter in self._under_ddp or spans_rows(parameter, self._mesh)):
                 self._unaveraged.append(parameter)
+        self._replica.device.team_gradients.unaveraged = set(self._unaveraged)
+        statistics = {id(each.current) for each in self._replica.state.buffers.statistics}
+        for wrapper in _all_ddps() if statistics else ():
+            # Before each forward pass, DDP would overwrite what this trainer's rows have done to them.
+            if not statistics.isdisjoint(map(id, wrapper.buffers())):
+                wrapper.broadcast_buffers = False
         return self._replica
 
     def batch(self, ref: BatchRef, memory: Bytes, config: Config, place: Placement) -> Batch:
-        own, rows = rows_of(ref, memory, self._place, self.data_size)
+        own, rows = rows_of(ref, memory, self._place, self.data_size, self.limits)
         batch = Batch(own, memory, config, place)
         self._shares[batch] = rows / samples_in(ref)
         return batch
@@ -117,6 +148,9 @@ class Teammate(Team):
             yield loss * (self._shares[batch] * self.data_size)
         except BaseException:
             self._replica.sharding.abandon_pass()
+            for wrapper in _all_ddps():  # which would wait for the rest of this pass, and refuse the next
+                if not set(wrapper.parameters()).isdisjoint(self._replica.trained_parameters):
+                    wrapper.reducer._reset_state()
             raise
         finally:
             self._is_in_backward = False
@@ -126,8 +160,9 @@ class Teammate(Team):
         if batch not in self._weighted or self._replica.has_unweighted:
             raise HeadraceError(UNWEIGHTED)
         self._replica.sharding.refuse_unreduced()
-        complete(self._replica.device.team_gradients.parameters)
-        average(self._unaveraged, self._mesh)
+        if self.access.all_come_to("step"):  # a teammate that has closed would leave these collectives out
+            complete(self._replica.device.team_gradients.parameters)
+            average(self._unaveraged, self._mesh)
 
     def mean(
         self, batch: Batch, loss: float, measures: Measures | None = None
@@ -135,8 +170,11 @@ class Teammate(Team):
         share = self._shares[batch]
         self._replica.share = share * self.data_size / self._mesh.size()
         self._replica.sharding.reshard()
-        everyone = self.access.exchange("a loss", (self._place, (share, loss, measures)))
-        parts = [part for part in dict(everyone).values() if part[0]]
+        places: dict[int, list[tuple[float, float, Measures | None]]] = {}
+        for place, part in self.access.exchange("a loss", (self._place, (share, loss, measures))):
+            if part[0]:
+                places.setdefault(place, []).append(part)
+        parts = [_over_same_rows(each) for each in places.values()]
         return sum(share * loss for share, loss, _ in parts), pool(each for _, _, each in parts)
 
     def close_in_child(self) -> None:
@@ -147,6 +185,23 @@ class Teammate(Team):
     def _note_gradient(self, _: Tensor) -> None:
         if not self._is_in_backward:
             self._replica.has_unweighted = True
+
+
+def _all_ddps() -> list[Any]:
+    """The Trainer may have been given only the module inside one."""
+    wrappers = (each for each in gc.get_objects() if issubclass(type(each), DistributedDataParallel))
+    return [each for each in wrappers if hasattr(each, "reducer")]
+
+
+def _over_same_rows(
+    parts: list[tuple[float, float, Measures | None]],
+) -> tuple[float, float, Measures | None]:
+    """Of trainers that get the same rows. Each may have seen another part of their domain."""
+    shares, losses, measures = zip(*parts, strict=True)
+    if pooled := pool(measures):
+        rows = {name: samples for each in filter(None, measures) for name, _, samples in each.metrics}
+        pooled = replace(pooled, metrics=tuple((name, mean, rows[name]) for name, mean, _ in pooled.metrics))
+    return shares[0], losses[0] if len(set(losses)) == 1 else sum(losses) / len(losses), pooled
 
 
 def _close_in_child() -> None:
