@@ -12,4 +12,4 @@
 
 **Test.** `test_weights_that_cannot_be_given_end_it_and_not_the_simulation`.
 
-**What is left.** `held_out` and `report` ask the keepers from short-lived threads that block no signal, and `held_out` takes a handler's `OSError` for a lost connection.
+**The same elsewhere.** `held_out` took a handler's `OSError` for a lost connection, as in [bug 4004](bug-4004-timeout-gives-zeros.md), and no longer does. The threads that ask the keepers now start with all signals blocked.

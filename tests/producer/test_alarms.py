@@ -108,3 +108,18 @@ def test_only_a_handlers_exception_passes(error, tmp_path):
         (tmp_path / "missing").read_text()
     with pytest.raises(type(error)), tolerating(Exception):
         signal.raise_signal(signal.SIGUSR1)
+
+
+def test_a_handler_may_delete_its_arguments_and_a_sockets_timeout_is_no_handlers():
+    def handler(number, frame):
+        del number, frame
+        raise TimeoutError
+
+    before = signal.signal(signal.SIGUSR1, handler)
+    with pytest.raises(TimeoutError), tolerating(OSError):
+        signal.raise_signal(signal.SIGUSR1)
+    signal.signal(signal.SIGUSR1, before)
+    one, other = socket.socketpair()
+    with one, other, tolerating(OSError):
+        one.settimeout(1e-3)
+        one.recv(1)

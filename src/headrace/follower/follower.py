@@ -11,11 +11,10 @@ import sys
 import time
 import weakref
 from collections.abc import Iterator, Mapping
-from contextlib import suppress
 from typing import Any, Self
 
 from headrace.core.errors import HeadraceError
-from headrace.core.handlers import raise_if_a_handlers
+from headrace.core.handlers import raise_if_a_handlers, tolerating
 from headrace.core.messages import HeldOutSamples, Hello, ReportScores, WantDonor, WantHeldOut
 from headrace.core.messages.trainers import WeightsKind
 from headrace.core.privacy import SAFE_PATH
@@ -132,7 +131,7 @@ class Follower:
             if not replies.alive or (replies.answer and replies.answer.pointer.phase is Phase.CLOSED):
                 break
             if replies.answer and (donor := replies.answer.donor):
-                with suppress(OSError), Connection(run, donor.address, REPLY_S) as connection:
+                with tolerating(OSError), Connection(run, donor.address, REPLY_S) as connection:
                     connection.send(Hello(0, donor.id, "follow"))
                     connection.send(WantHeldOut(int(size)))
                     message, payload = connection.receive(PATIENCE_S) or (None, None)

@@ -6,7 +6,6 @@ only briefly for its errands. A process that exits waits longer, since its threa
 clients/c/src/errands.c does the same.
 """
 
-import _signal
 import atexit
 import sys
 import threading
@@ -14,33 +13,27 @@ import time
 import weakref
 from collections.abc import Callable
 
-from headrace.core.handlers import raise_if_a_handlers
+from headrace.core.handlers import raise_if_a_handlers, start_without_signals
 from headrace.transport.machine import address_space_left
 
 ERRAND_S, AT_EXIT_S = 0.04, 10.0
 # glibc reserves 72 MB of address space for a thread. With less than this left, the simulation needs it more.
 LEAST_ADDRESS_BYTES = 1 << 30
-ALL_SIGNALS = _signal.valid_signals()
 
 _threads: list["weakref.ref[threading.Thread]"] = []
 
 
 def start_thread(start: Callable[[], object]) -> bool:
-    """One that takes no signal, which the simulation may block later. Returns whether it was started."""
+    """One that takes no signal. Returns whether it was started."""
     if sys.is_finalizing():  # it would never run
         return False
     if (left := address_space_left()) is not None and left < LEAST_ADDRESS_BYTES:
         return False
-    # Not through `signal`, in whose wrapper a handler could raise before the mask is set back.
-    before = _signal.pthread_sigmask(_signal.SIG_BLOCK, ())
     try:
-        _signal.pthread_sigmask(_signal.SIG_BLOCK, ALL_SIGNALS)
-        start()
+        start_without_signals(start)
     except RuntimeError as error:  # no thread can be started at exit, or beyond the system's limit
         raise_if_a_handlers(error)
         return False
-    finally:
-        _signal.pthread_sigmask(_signal.SIG_SETMASK, before)
     return True
 
 

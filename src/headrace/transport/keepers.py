@@ -7,6 +7,7 @@ import time
 from queue import Empty, SimpleQueue
 from typing import NamedTuple
 
+from headrace.core.handlers import start_without_signals
 from headrace.core.messages import Answer, Message, Unavailable
 from headrace.core.run import Run
 from headrace.transport.blocking import Connection
@@ -43,7 +44,7 @@ def ask(run: Run, question: Message, timeout_s: float) -> Replies:
 
     keepers = run.config.run.keepers
     for index, address in enumerate(keepers):
-        threading.Thread(target=ask_one, args=(index, address), daemon=True).start()
+        start_without_signals(threading.Thread(target=ask_one, args=(index, address), daemon=True).start)
     deadline = time.monotonic() + timeout_s
     alive: list[int] = []
     error, silent, refusal, waiting = "", False, "", ""
