@@ -20,6 +20,7 @@ from headrace.core import migrations
 from headrace.core.checksums import seal_json
 from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
+from headrace.core.handlers import raise_if_a_handlers
 from headrace.core.privacy import make_private
 
 MIN_SECRET_BYTES = 16
@@ -55,6 +56,7 @@ class Run:
         try:
             text = (path / "run.toml").read_bytes()
         except OSError as error:
+            raise_if_a_handlers(error)
             raise HeadraceError(
                 f"Cannot read {path / 'run.toml'} ({error.strerror}): check the path, "
                 f"or run `headrace init {path}`."
@@ -154,6 +156,7 @@ def _read_secret(path: Path, variable: bool = True) -> bytes:
                 raise HeadraceError(f"Other users can read the run's secret: run `chmod 600 {path}`.")
             secret = path.read_bytes()
         except OSError as error:
+            raise_if_a_handlers(error)
             raise HeadraceError(
                 f"Cannot read {path} ({error.strerror}): copy it from where the run was made, "
                 "or set HEADRACE_SECRET."
