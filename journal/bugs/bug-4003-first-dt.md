@@ -20,3 +20,7 @@
 **Wrong guesses.** The plugin first took ADIOS2's table of attributes for a hash table, and its check of the layout refused to open. It is an ordered map, so an iteration's attributes are found without looking at the earlier ones. And the bridge's warnings were thought to reach its log. They went into the file that captures SST's output, for as long as a stream was open; `VerboseLog` now moves the log's handler too.
 
 **The same elsewhere.** The note for a rank's next bridge was written only when a unit changed, so that bridge inherited an old `dt`. It is now written at any change. And a `dt` may change while no bridge is there, just as a unit may. So without `fixed_units` a restarted bridge now withholds every attribute that it has not heard itself. A change in a step that the writer's full queue discards was feared lost too, but in a trial it arrived with the next step.
+
+**Cost.** A loop that computes with a changing attribute now fails on `None`. The steps before a change and after it are in different batches. The plugin reads a step's attributes at each step, through one more of ADIOS2's undeclared functions, which it checks as it opens. A whole `EndStep` took 0.5 ms of processor time in the 2,000th iteration of a series with 100 attributes in each, and 13 ms with 5,000 attributes.
+
+**Test.** The cases "an attribute that changes" and "attributes that keep coming" of `tests/plugin/twins.py`, which `test_twins.py` runs through the bridge and the plugin. Also `test_a_rank_follows_the_attributes_of_steps_in_which_it_puts_nothing` and `test_a_note_has_the_latest_of_any_attribute`.
