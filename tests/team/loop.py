@@ -66,6 +66,7 @@ class Script:
             limit = int((size - 0.3) * (POINTS * WIDTH * 8 + 32))
             for count, batch in enumerate(self.trainer.batches(size, limit)):
                 self.note_batch(batch)
+                assert len(batch) == 1 or batch["x"].nbytes + batch["ragged"].values.nbytes <= limit
                 yield batch
                 if count == 2:
                     break
@@ -76,7 +77,7 @@ class Script:
         if self.is_due("flip"):
             getattr(self.weight, "_local_tensor", self.weight).detach().view(torch.int32)[0, 0] ^= 1
         for number in range(self.mix.passes):
-            # DDP begins each forward pass with the first trainer's buffers.
+            # The plain twin makes one pass.
             loss = self.loss(batch, counts=number == self.mix.passes - 1)
             self.trainer.backward(loss / self.mix.passes)
         self.note_outcome(self.trainer.step(loss, metrics={"mean": batch["x"].mean()}))

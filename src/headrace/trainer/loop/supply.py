@@ -4,9 +4,10 @@ The model moves to later versions while the loop waits in here, so this is also 
 has made between two batches is refused, before an update could undo it.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Generator, Iterator
 from contextlib import nullcontext
 from numbers import Integral, Real
+from typing import TypeVar
 
 from headrace.core.errors import HeadraceError
 from headrace.core.messages.trainers import MOST_OUTSTANDING, WantBatch
@@ -16,6 +17,8 @@ from headrace.trainer.loop.leaving import Closer
 from headrace.trainer.loop.link import LOOK_UP_S, StagerLink
 from headrace.trainer.loop.modes import outside_modes
 from headrace.trainer.loop.parts import Parts
+
+T = TypeVar("T")
 
 LOOK_UP_EAGERLY_S = 0.001  # how often a wait for a batch looks at its `until`
 LARGEST_BATCH, MOST_BYTES = 1 << 31, 1 << 60  # well within what a stager accepts
@@ -27,7 +30,25 @@ class BatchSupply:
         self._access, self._driver, self._replica = parts.access, parts.driver, parts.replica
         self._outstanding = parts.outstanding
 
-    def enter_loop(self) -> None:
+    def loop(self, items: Generator[T, None, None]) -> Iterator[T]:
+        """Every kind of loop goes through here. `items` takes the batches."""
+        self._enter_loop()
+        while True:
+            with self._parts.team.computing():
+                if (item := next(items, None)) is None:
+                    return
+                try:
+                    yield item
+                except GeneratorExit:
+                    items.close()  # which may take long, so while signals are still held
+                    raise
+
+    def batches(self, limits: WantBatch) -> Generator[Batch, None, None]:
+        while (batch := self.take(limits)) is not None:
+            with self._outstanding.working_on(batch):
+                yield batch
+
+    def _enter_loop(self) -> None:
         self._access.check_open()
         self._leaving.loop_begins()
         with self._leaving.loop_call():
@@ -38,7 +59,7 @@ class BatchSupply:
     @outside_modes
     def await_version(self) -> None:
         """For a framework whose hooks must know the version before the first batch."""
-        self.enter_loop()
+        self._enter_loop()
         with self._leaving.loop_call():
             for _ in self._link.whenever_read_up():
                 if self._parts.version >= 0:
@@ -61,7 +82,8 @@ class BatchSupply:
                 min(limits.size * shares, LARGEST_BATCH),
                 min(limits.max_bytes * shares, MOST_BYTES),
             )
-            if (batch := self._next_batch(WantBatch(size, max_bytes, limits.exact), in_all)) is not None:
+            self._parts.team.limits, for_all = limits, WantBatch(size, max_bytes, limits.exact, shares)
+            if (batch := self._next_batch(for_all, in_all)) is not None:
                 outstanding.batches.append(batch)
             elif self._driver.dismissed and not (self._access.is_closed or leaving.has_final_version):
                 leaving.take_final_version()
@@ -133,7 +155,7 @@ class BatchSupply:
         if self._parts.version >= 0 and not is_mid_gradient:
             self._replica.refuse_unshared_change()
         self._parts.tracer.recorder.enter("waiting for a batch")
-        driver.want(limits.size, limits.max_bytes, limits.exact)
+        driver.want(limits.size, limits.max_bytes, limits.exact, limits.shares)
         if self._outstanding.batches:
             # An update would spoil a gradient that is under way, so read nothing unless we have to.
             if (batch := driver.begin()) is not None or (until and until()):
@@ -151,7 +173,7 @@ class BatchSupply:
                 batch = None if until else driver.filler()
                 self.resume()
                 return batch
-            driver.want(limits.size, limits.max_bytes, limits.exact)
+            driver.want(limits.size, limits.max_bytes, limits.exact, limits.shares)
         return None
 
 
