@@ -6,7 +6,9 @@
 
 **Cause.** A saved block had only its last use. The audit excused every sample of an earlier job.
 
-**Fix.** A saved block has each use, with its range. The audit excuses only a sample with a use that a save may have held and a retrain has undone.
+**Fix.** A saved or copied block has each use, with its range. The audit excuses only a sample of which some close knew no use that is in the history.
+
+**Wrong guesses.** The first form of that excuse also covered a sample that had been served again before the close, which an independent check caught. And copies between stagers at first had only the last use, though they are saved too.
 
 **Cost.** About 8 bytes of a file for each use. Files of format 6 still have only the last, so for uses from that time the serving and the excuse stay as they were.
 

@@ -82,3 +82,9 @@ def test_shrinking_keeps_a_use_within_its_job(tmp_path):
     retrain(aged(aged(book.update().commit())).update(), -1).update(span(0, 6)).update(span(0, 6))
     for ledger in compacted(book, tmp_path, LedgerSettings(shrink_after_s=1), every=8, most_kept=1):
         assert not [each for each in ledger.audit() if "a second time" in each.sentence]
+
+
+def test_a_sample_that_was_redone_before_it_was_saved_is_not_fresh_in_the_next_job():
+    book = retrain(Book().update(span(0, 6)), -1).update(span(0, 3)).commit()
+    assert not second_uses(book.turn(Phase.CLOSED).turn(Phase.RUNNING).update(span(3, 6)).update(span(3, 6)))
+    assert second_uses(book.update(span(0, 3)))

@@ -14,6 +14,7 @@ from headrace.core.messages import Assignment, Attach, Collect, Dismiss, FileChu
 from headrace.core.metrics import MetricsHistory
 from headrace.core.records import TrainOn
 from headrace.protocol.replica.first_weights import REPLACED
+from headrace.stager.samples.undone import uses_in
 from tests.protocol.script import KEEPERS, story
 from tests.protocol.test_remembering import share_from
 from tests.simulator.retraining import retrain
@@ -278,3 +279,22 @@ def test_a_retrain_that_fails_takes_no_room_from_the_buffers():
         go_on()
         until_training(run, OLD)
         assert room() == before
+
+
+def test_a_saved_copy_knows_which_of_its_samples_were_used_before_a_checkpoint():
+    with trained(put_samples=60) as run:
+        for stager in "stager-0", "stager-1":
+            run.restart(stager)
+            until_training(run, OLD)
+            run.wait(1.0)
+        requeue(run)
+        blocks = [b for post in run.site.of("stager") for b in post.program._shuffler.buffer.reservoir.blocks]
+        used_in = {
+            (part.span.put, at): version
+            for version, step in run.site.truth.updates.items()
+            for part in chain.from_iterable(gradient.parts for gradient in step.gradients)
+            for at in range(part.span.lo, part.span.hi if part.fresh else 0)
+        }
+        for block in blocks:
+            for version, lo, hi in uses_in(block):
+                assert {used_in[block.span.put, block.span.lo + at] for at in range(lo, hi)} == {version}

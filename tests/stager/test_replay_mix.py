@@ -65,3 +65,13 @@ def test_an_undone_sample_that_did_not_fit_is_taken_again():
     buffer.give_back(draws)
     assert all(map(buffer.take_again, draws)) and not any(map(buffer.take_again, draws))
     assert buffer.undone.samples == waiting - 32
+
+
+def test_a_batch_of_undone_samples_is_whole_among_many_shapes():
+    buffer = ReplayBuffer(Config(), Random(0), None)
+    add(buffer, [("tile", width) for width in range(1, 40)] * 4)
+    while buffer.ready:
+        buffer.mark_used(buffer.draw(32), 1)
+    buffer.undone.follow(Undone(retraining=Retraining(undone=((0, 2),))))
+    draws = buffer.top_up(buffer.draw(32, fill=True), 64)
+    assert sum(len(draw.span) for draw in draws if draw.is_redone) == 64

@@ -126,9 +126,9 @@ class Grid:
         return self.shares(replays) / self.shares(self.truth)
 
 
-def assert_uniform(ratios):
+def assert_uniform(ratios, most_error=0.1):
     errors = np.std(ratios, axis=0, ddof=1) / np.sqrt(len(ratios))
-    assert errors.max() < 0.1
+    assert errors.max() < most_error
     assert (np.abs(np.mean(ratios, axis=0) - 1) < np.maximum(0.05, 4 * errors)).all(), np.mean(ratios, axis=0)
 
 
@@ -160,7 +160,9 @@ def over_churn(seed, events=20):
 
 @pytest.mark.parametrize(("carry_over_mb", "is_shared"), [(256, True), (0.5, True), (0.5, False)])
 def test_replays_are_uniform_over_five_jobs_with_changing_nodes(carry_over_mb, is_shared):
-    assert_uniform([over_jobs(seed, carry_over_mb, is_shared).replays_over_truth() for seed in range(20)])
+    assert_uniform(
+        [over_jobs(seed, carry_over_mb, is_shared).replays_over_truth() for seed in range(20)], 0.07
+    )
 
 
 def test_replays_are_uniform_though_stagers_are_lost_and_replaced_again_and_again():

@@ -63,7 +63,7 @@ class Survivors:
     def __init__(self, summary: Summary, version: int) -> None:
         self._ranges: list[range] = []
         self.has_begun_anew = False  # a retrain has left out all that came before it
-        self._summary, self._at_retrains = summary, dict[int, Survivors]()
+        self._summary, self._at_forks = summary, dict[int, Survivors]()
         self.forks, self.closes = [run.first for run in summary.versions], summary.closed_at
         self.retrains = [run.first for run in summary.versions if run.continues is not None]
         trained_from = next((run.first for run in summary.versions if run.last > run.first), version)
@@ -87,16 +87,16 @@ class Survivors:
     def retrain_before(self, version: int) -> int:
         return max((each for each in self.retrains if each < version), default=-1)
 
-    def is_carried_undone(self, use: int, version: int) -> bool:
-        """Whether a save may have held that use, and a retrain had undone it by this version."""
-        retrain, summary = self.retrain_before(version), self._summary
-        if not (use < retrain and any(use <= close < version for close in summary.closed_at)):
-            return False
-        if retrain not in self._at_retrains:
-            self._at_retrains[retrain] = Survivors(summary, retrain)
-        # Format 6 saved only a block's last use, which then stands for all of its samples.
-        is_exact = summary.exact_uses_from is not None and use >= summary.exact_uses_from
-        return use not in self._at_retrains[retrain] or not is_exact
+    def is_undone_by(self, use: int, version: int) -> bool:
+        """Whether that earlier version is outside this one's history."""
+        fork = self.forks[bisect_right(self.forks, version) - 1]
+        if fork not in self._at_forks:
+            self._at_forks[fork] = Survivors(self._summary, fork)
+        return use < fork and use not in self._at_forks[fork]
+
+    def is_saved_roughly(self, use: int) -> bool:
+        """Format 6 saved only a block's last use, which then stands for all of its samples."""
+        return self._summary.exact_uses_from is None or use < self._summary.exact_uses_from
 
     def latest_up_to(self, version: int) -> int:
         return max((min(each[-1], version) for each in self._ranges if each.start <= version), default=0)

@@ -202,7 +202,13 @@ def _overlaps(claims: Claims, place: int, surviving: Survivors) -> Iterator[tupl
         retrain, retrained, carried = surviving.retrain_before(version), BitMap(), BitMap()
         for lo, hi, at in uses:
             retrained.add_range(lo, hi if at < retrain else lo)
-            carried.add_range(lo, hi if surviving.is_carried_undone(at, version) else lo)
+        for close in (each for each in surviving.closes if each < version):
+            # A file of that close has a sample to redo only if it shows no use that is in the history.
+            saved, standing = BitMap(), BitMap()
+            for lo, hi, at in (use for use in uses if use[2] <= close):
+                is_unknown = close < retrain and surviving.is_saved_roughly(at)
+                (saved if is_unknown or surviving.is_undone_by(at, version) else standing).add_range(lo, hi)
+            carried |= retrained & saved - standing
         return retrained, carried
 
     for lo, hi, what, value in own:

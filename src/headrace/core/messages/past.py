@@ -19,7 +19,7 @@ class Label(Struct, frozen=True, array_like=True):
     era: Natural
     used_in: Natural  # the last version that took any of them, or 0 if they are held out
     chance: Chance  # that each had of being kept until then
-    # In a file: each use's version, and its start and end within the span. Format 6 has only `used_in`.
+    # Each use's version, and its start and end within the span. Format 6 has only `used_in`.
     uses: tuple[tuple[Int31, Int31, Int31], ...] = ()
     # Format 6 has neither of the rest. How many of the era's samples each stands for, beside others of that
     # era: stagers may have had unequal parts of it, and each gives the same bytes.

@@ -55,7 +55,6 @@ def fair_draw(
     eras: Sequence[Container[int]],
     nbytes: Sequence[float],
     random: Random,
-    with_uses: bool = False,
 ) -> tuple[Iterator[Piece], StandsFor]:
     """About so many bytes from these eras, for each use. Any first part of the pieces is a fair draw too."""
     choices: list[Excerpt] = []
@@ -67,7 +66,7 @@ def fair_draw(
             reservoir, [at for at in places if reservoir.strata[at].samples], nbytes[use], random
         )
     random.shuffle(choices)
-    return _pieces(choices, with_uses), stands_for
+    return _pieces(choices), stands_for
 
 
 def _choose(reservoir: Reservoir, places: list[int], nbytes: float, random: Random) -> Iterator[Excerpt]:
@@ -100,7 +99,7 @@ def _spread_over_the_steps(blocks: list[StoredBlock], count: int, random: Random
     return [blocks[(number * len(blocks) + turn) // count] for number in range(count)]
 
 
-def _pieces(choices: list[Excerpt], with_uses: bool) -> Iterator[Piece]:
+def _pieces(choices: list[Excerpt]) -> Iterator[Piece]:
     """Samples that may have killed trainers stay behind, since the record of that does not travel."""
     while choices:
         block, use, sieve, worth, load = choices.pop()
@@ -110,7 +109,7 @@ def _pieces(choices: list[Excerpt], with_uses: bool) -> Iterator[Piece]:
             for through in (sieve.split(*seen)[0] if sieve.share < 1 else [seen])
         ]
         era, used_in = block.era, block.used_in
-        uses = np.array(block.uses if with_uses else (), np.int64).reshape(-1, 3)
+        uses = np.array(block.uses, np.int64).reshape(-1, 3)
         for lo, hi, count in (each for whole in ranges for each in deaths.counts(block.deaths, *whole)):
             if count < deaths.SERVED_APART:
                 draw = Draw(block, lo, hi, False)

@@ -169,7 +169,7 @@ class SampleFiles:
         )
         reservoirs = self._undone.with_the_used(), self._reservoirs[Use.EVALUATION]
         eras, nbytes = {era.number for era in past.eras}, divide_file(reservoirs, most_bytes)
-        pieces, stands_for = fair_draw(reservoirs, (eras, eras), nbytes, view.host.random, with_uses=True)
+        pieces, stands_for = fair_draw(reservoirs, (eras, eras), nbytes, view.host.random)
         name = FileName(past.mark, past.job, view.me, is_finished=False)
         file = None
         try:

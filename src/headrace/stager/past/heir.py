@@ -72,8 +72,9 @@ class Heir:
         block.seen, block.era, block.used_in = new, label.era, label.used_in
         block.used, block.stands_for = 1, 1 / label.chance
         block.is_carried, block.worth, block.load = is_carried, label.worth or 1.0, label.load
-        if self._undone and is_used:
+        if is_used:
             block.uses.extend(chain(*label.uses or [(label.used_in, 0, len(span))]))
+        if self._undone and is_used:
             self._undone.take(block)
         else:
             reservoir.add(block)

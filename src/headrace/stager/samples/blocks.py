@@ -27,7 +27,7 @@ class StoredBlock:
     unseen: list[tuple[int, int]]
     seen: list[tuple[int, int]] = field(default_factory=list)
     used_in: int = 0  # the last version that took fresh samples from it
-    # A version, a start and an end for each range that was used on this stager: see undone.py.
+    # A version, a start and an end for each range that was used: see undone.py.
     uses: "array[int]" = field(default_factory=lambda: array("I"))
     is_carried: bool = False  # over from an earlier job, in a file that other stagers may have read too
     era: int = 0  # in which its `seen` samples were used or held out
@@ -50,6 +50,11 @@ class StoredBlock:
     @property
     def nbytes(self) -> int:
         return len(self.columns.data) + BLOCK_OVERHEAD_BYTES
+
+    @property
+    def is_copy(self) -> bool:
+        """From another stager, which has the original."""
+        return self.worth > 0 and not self.is_carried
 
     @property
     def waiting(self) -> int:

@@ -67,7 +67,8 @@ class ReplayMix:
         return draws
 
     def top_up(self, draws: list[Draw], size: int, schemas: dict[str, bytes]) -> list[Draw]:
-        """Makes a batch up to this size with other replays of just these shapes."""
+        """Makes a batch up to this size with undone samples that fit it, and then with other replays."""
+        draws = draws + self._undone.draw(max(0, size - _count(draws)), schemas)
         blocks = list(self._reservoir.shapes.fitting(schemas)) if _count(draws) < size else []
         for block in self._random.sample(blocks, min(size, len(blocks))):
             for draw in without([Draw(block, lo, hi, False) for lo, hi in block.seen], draws):

@@ -125,7 +125,8 @@ class BatchServer:
         buffer, size = self._buffer, session.supply.size
         filled = padded = None
         for shape, form in buffer.shapes.forms():
-            if (ready := buffer.shapes.count(form)) + buffer.reservoir.shapes.count(form) >= size:
+            seen = buffer.reservoir.shapes.count(form) + buffer.undone.shapes.count(form)
+            if (ready := buffer.shapes.count(form)) + seen >= size:
                 if ready >= buffer.fresh_in(size):
                     return False, form
                 filled = filled or form

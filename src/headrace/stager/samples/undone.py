@@ -25,6 +25,7 @@ from headrace.core.undoing import Undone
 from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import rounded
+from headrace.stager.samples.shapes import ShapeIndex
 
 Ranges = list[tuple[int, int]]
 
@@ -40,6 +41,7 @@ class UndoneSamples:
         # The blocks of both. Its capacity is the room that they share with the reservoir.
         self._pool = BlockPool(reservoir.capacity, lambda block: block.luck)
         self.samples = 0  # that wait to be served
+        self.shapes = ShapeIndex()  # of those
 
     @property
     def nbytes(self) -> int:
@@ -60,7 +62,7 @@ class UndoneSamples:
         held = {block: self.let_go(block) for block in self.blocks}
         # If a block's last use is in the history, so are those before.
         for block in [block for block in reservoir.blocks if block.used_in in undone]:
-            if not block.uses:  # a copy from another stager, which is to be asked again
+            if block.is_copy:  # the others are to be asked again
                 reservoir.stratum(block.era).stands_for = 0.0
             held[block] = held.get(block, []) + self._sort(block)
         for block in self._random.sample(list(held), len(held)):
@@ -102,7 +104,7 @@ class UndoneSamples:
         block.seen, undone = self._split(block, block.seen)
         if block.seen:
             self._reservoir.add(block)
-        return undone
+        return [] if block.is_copy else undone
 
     def put(self, block: StoredBlock, ranges: Ranges, is_set_aside: bool = False) -> None:
         """Takes samples that have been used. Those whose use is in the history go to the reservoir."""
@@ -112,11 +114,12 @@ class UndoneSamples:
         if undone:
             is_set_aside |= block.span.put.kind in self.held_back_kinds
             (self._aside if is_set_aside else self._ranges).setdefault(block, []).extend(undone)
-            self._count(0 if is_set_aside else sum(hi - lo for lo, hi in undone))
+            self._count(block, 0 if is_set_aside else sum(hi - lo for lo, hi in undone))
             if block not in self._pool:
                 self._pool.add(block)
 
-    def _count(self, more: int) -> None:
+    def _count(self, block: StoredBlock, more: int) -> None:
+        self.shapes.note(block, more)
         self.samples += more
         self._reservoir.is_refilling = self.samples > 0 or bool(self.held_back_kinds and self._aside)
 
@@ -138,7 +141,7 @@ class UndoneSamples:
 
     def draw(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
         draws: list[Draw] = []
-        while wanted and (blocks := [each for each in self._open() if fits(each, schemas)]):
+        while wanted and (blocks := self._fitting(schemas)):
             share = -(-wanted // len(blocks))
             for block in self._random.sample(blocks, -(-wanted // share)):
                 lo, hi = self._ranges[block].pop()
@@ -150,6 +153,11 @@ class UndoneSamples:
                 self._note_drawn(draws[-1])
         return draws
 
+    def _fitting(self, schemas: dict[str, bytes]) -> list[StoredBlock]:
+        """Among many shapes, the open blocks may have too few of the batch's."""
+        blocks = [each for each in self._open() if fits(each, schemas)]
+        return blocks or list(islice(self.shapes.fitting(schemas), self._most_open))
+
     def take_again(self, draw: Draw) -> bool:
         """As `ReplayBuffer.take_again`."""
         if (draw.lo, draw.hi) not in self._ranges.get(draw.block, ()):
@@ -159,7 +167,7 @@ class UndoneSamples:
         return True
 
     def _note_drawn(self, draw: Draw) -> None:
-        self._count(draw.lo - draw.hi)
+        self._count(draw.block, draw.lo - draw.hi)
         if not self._ranges[draw.block]:
             del self._ranges[draw.block]
             if draw.block not in self._aside:
@@ -169,7 +177,7 @@ class UndoneSamples:
         """Its samples are served no more, whether it has been given back or not."""
         block, refused = draw.block, [(draw.lo, draw.hi)]
         waiting = _numbers(self._ranges.pop(block, []))
-        self._count(-len(waiting))
+        self._count(block, -len(waiting))
         self.put(block, refused + self.let_go(block), is_set_aside=True)
         self.put(block, _runs(waiting - _numbers(refused)))
 
@@ -182,7 +190,7 @@ class UndoneSamples:
     def let_go(self, block: StoredBlock) -> Ranges:
         """Returns the samples that it had here."""
         waiting = self._ranges.pop(block, [])
-        self._count(-sum(hi - lo for lo, hi in waiting))
+        self._count(block, -sum(hi - lo for lo, hi in waiting))
         if block in self._pool:
             self._pool.remove(block)
         return waiting + self._aside.pop(block, [])
