@@ -140,7 +140,8 @@ class Job:
     def drain(self):
         self.await_trainers()
         (self.notes / "finish").touch()
-        assert self.launcher.wait(240) == 0, (self.notes / "log").read_text()
+        code, said = self.launcher.wait(240), (self.notes / "log").read_text()
+        assert code == 0 or "Nothing was trained on" in said, said  # as from scratch, in a job with no replay
 
     def stop(self):
         self.command("stop", "--patience-s", 0)

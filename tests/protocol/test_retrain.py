@@ -282,7 +282,7 @@ def test_a_retrain_that_fails_takes_no_room_from_the_buffers():
 
 
 def test_a_saved_copy_knows_which_of_its_samples_were_used_before_a_checkpoint():
-    with trained(put_samples=60) as run:
+    with trained(put_samples=200) as run:
         for stager in "stager-0", "stager-1":
             run.restart(stager)
             until_training(run, OLD)
