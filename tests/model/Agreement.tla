@@ -4,7 +4,7 @@
    Two computations must agree: those of two nodes, or two by one replica, which repeats its step from a copy.
    One node may get one version wrong, on any of its replicas and in either computation, but not in both.
    So a state is only right or wrong, and its digest is the state itself. Instead, the fault may strike the
-   step's base, just after it was checked; or the moments, which a quick check takes on trust.
+   step's base, just after it was checked; or the moments, between two checks.
 
    A replica may keep a copy or not, may repeat at any time, and the leader may abandon a vote at any time.
    That covers every timer and every size of run. A behaviour ends at its restore.

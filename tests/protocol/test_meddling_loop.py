@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.core.chunks import WHOLE
-from headrace.core.messages import Gradient, Load, Reached, Save, Saved, Update, Withdrawn
+from headrace.core.messages import Gradient, Reached, Save, Saved, Update, Withdrawn
 from headrace.core.records import Decision
 from headrace.protocol.effects import Stream
 from headrace.protocol.replica import Outcome
@@ -57,13 +57,13 @@ def test_nor_are_they_saved():
     assert trainer.step(Save(False, WHOLE, 0, 1000)) == [Saved(-1, STATE + 100, 0, None)]
 
 
-def test_the_quick_check_of_a_gradient_does_not_do_for_a_save():
+def test_the_check_of_a_gradient_does_not_do_for_a_save():
     trainer = Trainer()
     assert trainer.begins()
     trainer.submits()
-    trainer.state += 100  # in a moment, which that check took on trust
+    trainer.state += 100
     effects = trainer.step(save := Save(False, WHOLE, 0, 1000))
-    assert effects[0] == ev.CheckReplica(save, whole=True) and effects[-1] == ev.RaiseError("changed")
+    assert effects[0] == ev.CheckReplica(save) and effects[-1] == ev.RaiseError("changed")
 
 
 def at_version(version, keeps_copy=False):
@@ -74,26 +74,10 @@ def at_version(version, keeps_copy=False):
     return trainer
 
 
-def checks(effects):
-    return [effect.whole for effect in effects if isinstance(effect, ev.CheckReplica)]
-
-
-@pytest.mark.parametrize(
-    ("version", "has_copy", "whole"), [(5, False, False), (5, True, True), (64, False, True)]
-)
-def test_moments_are_read_by_a_replica_with_a_copy_and_by_all_now_and_then(version, has_copy, whole):
+@pytest.mark.parametrize(("version", "has_copy"), [(5, False), (5, True), (64, False)])
+def test_a_change_is_refused_at_any_version_with_or_without_a_copy(version, has_copy):
     trainer = at_version(version, has_copy)
+    update = Update(Decision(version + 1, trainer.state), 0, version + 1)
     trainer.step(ev.UserCodeRan())
-    assert checks(trainer.step(Update(Decision(version + 1, trainer.state), 0, version + 1))) == [whole]
-
-
-def test_moments_that_were_taken_on_trust_are_read_before_a_copy_or_a_load():
-    for message, expected in [
-        (Update(Decision(6, STATE + 2), 0, 6), []),
-        (Update(Decision(6, STATE + 2), 0, 6, keeps_copy=True), [True]),
-        (Load(9, STATE + 2, 0, 0), [True]),
-    ]:
-        trainer = at_version(5)
-        assert trainer.begins()
-        trainer.submits()
-        assert checks(trainer.step(message)) == expected
+    trainer.state += 100
+    assert trainer.step(update)[-1] == ev.RaiseError("changed")

@@ -81,6 +81,11 @@ def test_a_statistic_belongs_to_the_batch_that_the_loop_was_on_and_a_scaled_grad
             with pytest.raises(headrace.HeadraceError, match="still scaled"):
                 trainer.step(loss)
             break
+        for batch in trainer.batches(4):
+            model(batch["x"]).mean().backward()
+            if trainer.step(1.0, metrics={"loss": 2.0}).applied:
+                break
+        assert trainer.metrics == {"loss": 1.0}
         norm(next(trainer.batches(4))["x"])  # once that loop has been left
         with pytest.raises(headrace.HeadraceError, match="no step to share"):
             next(trainer.batches(4))

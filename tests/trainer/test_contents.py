@@ -153,3 +153,19 @@ def test_the_trial_leaves_what_the_optimizer_and_scheduler_share_with_the_script
     before = copy.deepcopy([anchor, model.cache, model.plain, model[1].p])
     TorchReplica(model, optimizer, scheduler)
     torch.testing.assert_close([anchor, model.cache, model.plain, model[1].p], before, rtol=0, atol=0)
+
+
+def test_extra_state_that_the_script_holds_is_not_parted_from_it_in_silence():
+    class Holding(nn.Linear):
+        def get_extra_state(self):
+            return self.settings
+
+        def set_extra_state(self, state):
+            self.settings = state
+
+    (model := Holding(2, 2)).settings = settings = {"heat": 1.0}
+    replica = TorchReplica(model, optim.SGD(model.parameters()))
+    update(replica, 1)
+    settings["heat"] = 0.5
+    with pytest.raises(HeadraceError, match="extra state of a Holding changed"):
+        replica.refuse_unshared_change()

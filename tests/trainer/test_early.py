@@ -108,11 +108,11 @@ def test_a_moment_that_cannot_move_is_copied_before_it_is_stepped(pair, pin):
     assert not pair.late and pair.replica.digest() == held and torch.equal(torch.as_tensor(pinned), before)
 
 
-def test_an_unseen_write_to_a_moment_before_the_early_step_acts_as_in_plain_pytorch(pair):
-    for side in pair.own, pair.plain:
-        moment_of(side).data[5] = 1
-    step(pair, 1)
-    assert pair.late == {0}
+def test_an_unseen_write_to_a_moment_before_the_early_step_fails_that_versions_check(pair):
+    held = pair.replica.digest()
+    moment_of(pair.own).data[5] = 1
+    arrive(pair.replica, 1, torch.ones(pair.replica.spec.elements).numpy())
+    assert pair.replica.check_digest() != held
 
 
 def test_an_unseen_write_to_a_moment_after_the_early_step_fails_the_next_check(pair):

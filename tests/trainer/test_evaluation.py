@@ -130,3 +130,10 @@ def test_a_constant_buffer_is_not_written_to(model, tmp_path):
         return 0.0
 
     assert len(sit(model, evaluate)) == 1 and model.last_input is X
+
+
+def test_a_layer_with_two_parents_keeps_its_own_mode():
+    shared = torch.nn.Dropout()
+    model = torch.nn.Sequential(*(torch.nn.Sequential(torch.nn.Linear(3, 3), shared) for _ in range(2)))
+    shared.eval()
+    assert sit(model, lambda x: model(x).mean()) and model.training and not shared.training

@@ -1,8 +1,10 @@
 """Other people's optimizers, wrappers and buffers resume and export as in plain PyTorch, or are refused."""
 
+import contextlib
 import copy
 import functools
 import itertools
+import operator
 import sys
 import types
 
@@ -366,3 +368,77 @@ def test_a_sparse_tensor_is_loaded_over_other_entries_and_a_hook_changes_it_once
     for compute in replica.apply, replica.repeat:
         compute(np.ones(replica.spec.elements, "f4"), 1.0)
     assert torch.equal(model.graph.to_dense(), torch.full((3, 3), 2.0))
+
+
+def cooling_late(is_saved):
+    script, is_cool = Script(), False
+
+    class Cooling(schedules.LRScheduler):
+        def get_lr(self):
+            nonlocal is_cool
+            if self.last_epoch == 10:
+                is_cool = True
+            return [0.01 if is_cool else 0.1 for _ in self.base_lrs]
+
+    class Saving(Cooling):
+        def state_dict(self):
+            return {"rest": super().state_dict(), "is_cool": is_cool}
+
+        def load_state_dict(self, saved):
+            nonlocal is_cool
+            super().load_state_dict(saved["rest"])
+            is_cool = saved["is_cool"]
+
+    script.scheduler = (Saving if is_saved else Cooling)(script.optimizer)
+    return script
+
+
+def test_a_closures_variable_that_first_changes_late_is_refused_at_the_start_unless_it_is_saved():
+    cooling_late(is_saved=True).replica()
+    with pytest.raises(HeadraceError, match="`is_cool` outside its state_dict"):
+        cooling_late(is_saved=False).replica()
+
+
+@pytest.mark.parametrize("keeps", [0, 0.9])
+def test_an_average_that_begins_late_is_refused_once_a_repeat_moves_it_twice(keeps):
+    def factor(step):
+        if step > 5:
+            outside["mean"] = keeps * outside["mean"] + step
+        return 1.0
+
+    outside = {"mean": 0.0}
+    replica = scheduled(lambda o: schedules.LambdaLR(o, factor)).replica()
+    with pytest.raises(HeadraceError, match="`mean` outside") if keeps else contextlib.nullcontext():
+        for _ in range(7):
+            replica.keep_copy()
+            for compute in replica.apply, replica.repeat:
+                compute(np.ones(replica.spec.elements, "f4"), 1.0)
+                outside["mean"] *= bool(keeps)  # the loop may reset it between the two
+
+
+def test_a_count_in_lightnings_scheduler_hook_is_refused_at_the_start():
+    class Module(nn.Linear):
+        def lr_scheduler_step(self):
+            self.calls += 1
+
+    (model := Module(2, 2)).calls = 0
+    scheduler = schedules.StepLR(optimizer := optim.SGD(model.parameters()), 1)
+    scheduler.step = functools.partial(
+        operator.methodcaller("lr_scheduler_step"), model
+    )  # as a library would
+    with pytest.raises(HeadraceError, match=r"lr_scheduler_step is not reproducible, as it keeps `calls`"):
+        TorchReplica(model, optimizer, scheduler)
+
+
+def test_a_sparse_optimizer_moves_a_row_that_was_looked_up_though_its_gradient_is_zero():
+    tables = [nn.Embedding.from_pretrained(torch.ones(4, 2), freeze=False, sparse=True) for _ in range(2)]
+    optimizer, plain = (optim.SparseAdam(each.parameters(), 0.1) for each in tables)
+    replica = TorchReplica(tables[0], optimizer)
+    for rows, weights in ([0, 1, 2], [1.0, 2.0, 3.0]), ([0, 1, 1], [0.0, 1.0, 2.0]):
+        for table in tables:
+            (table(torch.tensor(rows)).sum(1) @ torch.tensor(weights)).backward()
+        replica.write_gradient(vector := np.ones(replica.spec.elements, "f4"), 1)
+        replica.apply(vector, 1.0)
+        plain.step()
+        plain.zero_grad()
+    assert torch.equal(tables[0].weight, tables[1].weight)

@@ -1,4 +1,4 @@
-"""The quick check reads all but the moments, and those too unless PyTorch takes them to be unchanged."""
+"""A check sees any change to the weights or the moments, whether or not PyTorch has counted it."""
 
 import pytest
 import torch
@@ -10,6 +10,8 @@ from tests.trainer.test_ahead import Rig, with_options
 CHANGES = {
     "a weight's bit": lambda rig: rig.weight.data.view(torch.int32)[-1, -1].bitwise_xor_(1),
     "a moment in place": lambda rig: rig.moment.mul_(2),
+    "a moment through .data": lambda rig: rig.moment.data.mul_(2),
+    "a moment through NumPy": lambda rig: rig.moment.numpy().put(100, 7),
     "a moment's memory": lambda rig: setattr(rig.moment, "data", rig.moment * 2),
     "another moment": lambda rig: rig.optimizer.state[rig.weight].update(exp_avg=rig.moment * 2),
     "a count": lambda rig: rig.optimizer.state[rig.weight]["step"].data.add_(1),
@@ -31,16 +33,8 @@ def whole_digest(rig):
 
 
 @pytest.mark.parametrize("change", CHANGES)
-def test_the_quick_check_sees(change):
+def test_a_check_sees(change):
     rig, held = trained()
     assert rig.replica.check_digest() == whole_digest(rig) == held
     CHANGES[change](rig)
     assert rig.replica.check_digest() == whole_digest(rig) != held
-
-
-@pytest.mark.parametrize("steps_first", [False, True])
-def test_a_moment_that_changed_unseen_shows_in_a_whole_check_and_in_the_next_version(steps_first):
-    (rig, held), (sound, _) = trained(), trained()
-    rig.moment.numpy()[100, 0] += 1
-    assert rig.replica.check_digest() == held
-    assert rig.step(2) != sound.step(2) if steps_first else rig.replica.digest() != held

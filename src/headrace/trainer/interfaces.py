@@ -73,7 +73,7 @@ class Replica(Protocol):
         """Of the whole state, never 0. What a forward pass has done to the buffers does not count."""
 
     def check_digest(self) -> int:
-        """As `digest`, but it may take the optimizer's moments on trust."""
+        """As `digest`, but it takes nothing on trust, since the script may have run."""
 
     def refuse_scripts_change(self) -> NoReturn:
         """The digest has changed outside an update. Raises the error that says what may have done it."""

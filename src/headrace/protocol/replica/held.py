@@ -24,7 +24,6 @@ class HeldVersion:
     state: int  # its digest
     version: int = -1
     integrity: Integrity = Integrity.BLANK
-    trusts_moments: bool = False  # the check that made it VERIFIED was the quick one
     furthest: int = -1  # later than `version` only once a copy has been put back
     newest: int = -1  # the latest version that is known to be decided
     loads: tuple[tuple[int, int], ...] = ()  # versions and digests, not known to be in the ledger yet

@@ -112,7 +112,7 @@ class Moves:
     def _reach(self, version: int, state: int, how: Literal["load", "update"]) -> Effects:
         is_news = how == "load" or version > self._held.furthest
         self._held.version, self._held.state, self._held.integrity = version, state, Integrity.VERIFIED
-        self._held.furthest, self._held.trusts_moments = version, False
+        self._held.furthest = version
         effects = [
             *self._gradients.note_move(),
             self.report(answers=True),

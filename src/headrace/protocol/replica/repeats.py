@@ -30,10 +30,6 @@ class Repeats:
             return [ev.KeepCopy()]
         return [] if update.keeps_copy else self.drop()
 
-    def involves_copy(self, event: ev.NeedsCheck) -> bool:
-        """Whether the replica has a copy, or is to make one for this event."""
-        return self._copy is not None or (isinstance(event, Update) and self._copies_before(event))
-
     def _copies_before(self, update: Update) -> bool:
         """Only the newest version's digest can still be open, so a replica that catches up copies nothing."""
         is_newest = update.decision.version == update.newest

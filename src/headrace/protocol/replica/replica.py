@@ -50,8 +50,6 @@ from headrace.protocol.replica.held import HeldVersion, Integrity
 from headrace.protocol.replica.moves import Moves
 from headrace.protocol.replica.replica_events import Effects
 
-WHOLE_CHECK_EVERY = 32  # versions, which finds a script that keeps changing every replica's moments alike
-
 
 class ReplicaMachine:
     def __init__(
@@ -333,27 +331,17 @@ class ReplicaMachine:
 
     def _needs_check(self, event: ev.NeedsCheck) -> bool:
         if self._held.integrity is Integrity.VERIFIED:
-            return _is_snapshot(event) or (self._held.trusts_moments and self._needs_whole_check(event))
+            return _is_snapshot(event)
         return self.has_version
-
-    def _needs_whole_check(self, event: ev.NeedsCheck) -> bool:
-        """The quick one may take the optimizer's moments on trust. Wrong ones lose the next vote."""
-        # C1: a changed moment is neither saved nor silently replaced
-        if _is_snapshot(event) or isinstance(event, Load):
-            return True
-        if self._moves.repeats.involves_copy(event):  # I3: a repeat from a changed copy would confirm itself
-            return True
-        return self.version % WHOLE_CHECK_EVERY == 0
 
     def _check_before(self, event: ev.NeedsCheck) -> Effects:
         if self._needs_check(event):  # I3: a replica that has changed is not submitted, saved or built on
-            return [ev.CheckReplica(event, self._needs_whole_check(event))]
+            return [ev.CheckReplica(event)]
         return self._after_check(event)
 
     def _on_checked(self, checked: ev.ReplicaChecked) -> Effects:
         if checked.state == self._held.state:
             self._held.integrity = Integrity.VERIFIED
-            self._held.trusts_moments = not self._needs_whole_check(checked.event)
             return self._after_check(checked.event)
         if self._held.integrity is Integrity.CHANGING:  # no fault of the loop's
             return self._moves.put_back("interrupted", checked.event)
@@ -404,5 +392,5 @@ class ReplicaMachine:
 
 
 def _is_snapshot(event: ev.NeedsCheck) -> bool:
-    """A copy for followers has no moments, so it is checked as a gradient is."""
+    """A snapshot is always checked afresh (C1). A copy for followers is checked as a gradient is."""
     return isinstance(event, Save) and event.weights is None

@@ -147,7 +147,6 @@ class CheckReplica:
     """Take a digest, to see whether user code has changed the replica before this event is acted on."""
 
     event: NeedsCheck
-    whole: bool  # read all of the state; otherwise the quicker `check_digest` will do
 
 
 @dataclass(slots=True)

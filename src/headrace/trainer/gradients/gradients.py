@@ -6,6 +6,9 @@ are packed two to an element, and on an int8 wire in blocks (`core/int8.py`); th
 *value* is one number of a gradient, and an *element* is one entry of the vector. No block spans two
 parameters, whose gradients may differ greatly in size: zeros fill up each one's last block.
 
+A sparse optimizer moves every row that was looked up, even if its gradient is zero. So each row of its
+parameters has a flag too, after the others.
+
 This module has the layout, and hands a mean to the optimizer. `writer.py` fills the vector.
 """
 
@@ -44,8 +47,8 @@ class Gradients:
     def __init__(
         self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str, device: torch.device = HOST
     ) -> None:
-        """For those in `sparse`, the optimizer is handed only the rows that are not zero."""
-        self.parameters, self._sparse = parameters, sparse
+        """For those in `sparse`, the optimizer is handed only the rows that some trainer used."""
+        self.parameters = parameters
         reals = [as_real(parameter.detach()) for parameter in parameters]
         double = any(real.dtype == torch.float64 for real in reals)
         self.torch_dtype = torch.float64 if double else torch.float32
@@ -64,7 +67,13 @@ class Gradients:
         self.value_bytes = 1 if self.blocks else 2 if self.pairs else self.dtype.itemsize
         self._flags_at = self.elements_holding(range(self.count)).stop
         self._seeds = random.Random(0)
-        self.elements = self._flags_at + len(parameters)
+        self.elements = self._flags_end = self._flags_at + len(parameters)
+        self._row_flags: dict[int, slice] = {}  # by the parameter's number
+        for number, parameter in enumerate(parameters):
+            if parameter in sparse:
+                self._row_flags[number] = slice(self.elements, self.elements + len(parameter))
+                self.elements += len(parameter)
+        self.flagged_rows = self.elements - self._flags_end
 
         self._copy: NDArray[Any] | None = None  # room for a private copy of the mean
         self._lent: weakref.ref[NDArray[Any]] | None = None
@@ -100,7 +109,7 @@ class Gradients:
         return math.isfinite(sums.scale(source, factor, out, is_cold=vector.nbytes >= COLD_BYTES))
 
     def flags_in(self, vector: NDArray[Any]) -> NDArray[Any]:
-        return vector[self._flags_at : self.elements]
+        return vector[self._flags_at : self._flags_end]
 
     def elements_of(self, number: int) -> range:
         """The elements that hold any of that parameter's values."""
@@ -128,7 +137,12 @@ class Gradients:
         return as_real(grad.detach().to_dense()).to(self.torch_dtype)
 
     def write_flags(self, vector: NDArray[Any], samples: int) -> None:
-        vector[self._flags_at : self.elements] = [0 if p.grad is None else samples for p in self.parameters]
+        self.flags_in(vector)[:] = [0 if p.grad is None else samples for p in self.parameters]
+        for number, place in self._row_flags.items():
+            vector[place] = 0
+            if (grad := self.parameters[number].grad) is not None:
+                rows = (grad if grad.is_sparse else grad.to_sparse(1))._indices()[0]
+                vector[place][rows.cpu().numpy()] = samples
         self.clear_padding(vector)
 
     def clear_padding(self, vector: NDArray[Any]) -> None:
@@ -232,7 +246,13 @@ class Gradients:
         takers = to or self.parameters
         for number, flag in enumerate(self.flags_in(mean).tolist()):
             if flag:
-                takers[number].grad = self._fitted(number, flat.as_strided(*self._placings[number]))
+                grad = self._fitted(number, flat.as_strided(*self._placings[number]))
+                if place := self._row_flags.get(number):
+                    rows = torch.from_numpy(np.flatnonzero(mean[place])).to(grad.device)
+                    grad = torch.sparse_coo_tensor(
+                        rows[None], grad[rows], grad.shape, is_coalesced=True, check_invariants=False
+                    )
+                takers[number].grad = grad
 
     def _fitted(self, number: int, view: Tensor) -> Tensor:
         """That parameter's gradient, from a view of its values."""
@@ -240,7 +260,7 @@ class Gradients:
         if not self._viewable[number] or parameter.stride() != view.stride():  # a hook may have changed them
             grad = torch.empty_like(parameter)
             as_real(grad).copy_(view)
-        return grad.to_sparse(1) if parameter in self._sparse else grad
+        return grad
 
 
 def _clipping(values: NDArray[Any], clip_norm: float | None) -> float:

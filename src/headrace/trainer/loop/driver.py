@@ -278,8 +278,8 @@ class ReplicaDriver(Generic[BatchT]):
                 return self._write_gradient()
             case ev.DiscardGradient() if not self.hands_off:
                 replica.discard()
-            case ev.CheckReplica(event, whole):
-                return ev.ReplicaChecked(event, replica.digest() if whole else replica.check_digest())
+            case ev.CheckReplica(event):
+                return ev.ReplicaChecked(event, replica.check_digest())
             case ev.ApplyUpdate(update):
                 mean, decision = self._mean(update.offset), update.decision
                 replica.apply(mean, decision.loss, update.token, decision)

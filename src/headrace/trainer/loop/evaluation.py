@@ -38,7 +38,7 @@ def evaluator_for(
 
 
 def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> tuple[float, Means]:
-    modes = [(module, module.training) for module in model.modules()]
+    modes = [(module, module.training) for _, module in model.named_modules(remove_duplicate=False)]
     try:
         model.eval()
         with torch.no_grad(), random_states.put_back(model), unsaved_buffers.put_back(model):

@@ -14,6 +14,7 @@ from typing import Any
 from headrace.core.errors import HeadraceError
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.trainer.batch import Batch
+from headrace.trainer.loop import left_out
 from headrace.trainer.loop.supply import batch_limits
 from headrace.trainer.loop.trainer import Trainer
 
@@ -26,7 +27,8 @@ class Loader:
 
     Args:
         size: As for `Trainer.batches`.
-        transform: Gets a whole `Batch`, and may return anything. It must not use the model.
+        transform: Gets a whole `Batch`, and may return anything. It must keep every sample, and must not
+            use the model.
         prefetch: How many later batches (0, 1 or 2) are transformed on threads while this one is computed.
         max_bytes: As for `Trainer.batches`.
         exact: As for `Trainer.batches`.
@@ -71,7 +73,7 @@ class Loader:
             return
         while (batch := trainer._supply.take(self._limits)) is not None:
             with trainer._outstanding.working_on(batch):
-                yield batch, self._transform(batch) if self._transform else batch
+                yield batch, left_out.transformed(self._transform, batch) if self._transform else batch
 
     def _prefetching(
         self, trainer: Trainer, transform: Callable[[Batch], Any]
@@ -83,7 +85,7 @@ class Loader:
             def take(until: Callable[[], bool] | None = None) -> bool:
                 if (batch := trainer._supply.take(self._limits, until)) is None:
                     return False
-                prefetched[batch] = future = threads.submit(transform, batch)
+                prefetched[batch] = future = threads.submit(left_out.transformed, transform, batch)
                 queue.append((batch, future))  # `close` may have emptied that table already
                 return True
 

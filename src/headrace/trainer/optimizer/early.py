@@ -110,7 +110,7 @@ class EarlySweep:
         return found
 
     def make_live(self, results: list[Pass], kept: TensorCopies | None) -> None:
-        """A moment that `kept` takes as its copy is not read again, since a whole check has just read it."""
+        """A moment that `kept` takes as its copy is not read again, since a check has just read it."""
         copies, replaced = [], []
         all_spares, self._spares = self._spares, {}  # if this is interrupted, some of them are live
         for each in results:

@@ -2,6 +2,7 @@
 
 import weakref
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from typing import Any, NamedTuple
 
 from torch.optim import Optimizer
@@ -62,6 +63,9 @@ class ScriptSettings:
 
     def refuse_unsaved_state(self) -> None:
         self._trial.unsaved.check_update()
+
+    def repeating(self) -> AbstractContextManager[None]:
+        return self._trial.unsaved.repeating()
 
     def try_adopting(self) -> None:
         self._trial.try_adopting()

@@ -80,7 +80,7 @@ class Trial:
                 self._replica.load(original)
                 for parameter, grad in zip(self._parameters, grads, strict=True):
                     parameter.grad = grad
-        self._replica.state.contents.require_back(digests)
+            self._replica.state.contents.require_back(digests)
         if direct != reloaded:
             raise HeadraceError(
                 f"{name} or its scheduler is not reproducible, so replicas would drift apart: it must draw "

@@ -5,10 +5,14 @@ attributes, and the other variables that its code can reach (variables.py), are 
 that take the same steps from the same saved state. Two kinds are state: one that the trials leave different,
 as they do a count; and a tensor like a weight that neither a load nor a step renews, unless it is a constant
 of the script's, such as a mask.
+
+State that the trials do not move is found in two more ways: a variable that the step's code reads and assigns
+to is state, and so is a number that moves on when an update is repeated.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from types import SimpleNamespace
 from typing import Any
 
@@ -22,10 +26,12 @@ from headrace.trainer.optimizer import optimizing
 from headrace.trainer.optimizer.schedulers import parts_of
 from headrace.trainer.optimizer.stepping import Stepping
 from headrace.trainer.optimizer.variables import Path, Variable, Variables, package_of
+from headrace.trainer.team.tensors import local
 
 DATA_ELEMENTS = (
     1 << 24
 )  # an array that is this much larger than the model is the script's data: it is not read
+SMALL_ELEMENTS = 1 << 12  # no larger array is read at every update
 
 
 class UnsavedState:
@@ -36,7 +42,10 @@ class UnsavedState:
         self._holders = [each for each in holders if not type(each).__module__.startswith("torch.")]
         self._packages = {package_of(type(each)) for each in self._holders} - {"headrace"}
         self._holders += stepping.gradients.parameters if self._packages else []  # state may be put on them
-        self._variables = Variables(holders, stepping.parameters)
+        lightnings = getattr(stepping.model, "lr_scheduler_step", None)
+        self._variables = Variables([*holders, *filter(None, [lightnings])], stepping.parameters)
+        self._unassigned = self._variables.assigned()  # as they are before the trials
+        self._numbers: dict[Path, tuple[Any, list[int]]] = {}  # each place's holder and digests, last update
         self._most_elements = DATA_ELEMENTS + sum(each.numel() for each in stepping.gradients.parameters)
         self._judged: set[Path] = set()  # the places that have had tensors like weights
         self._constants = {id(v): v for place in self._data() for v in place.values if self._is_constant(v)}
@@ -55,16 +64,40 @@ class UnsavedState:
             is_kept = any(id(v) in self._tensors and self._tensors[id(v)][1] == v._version for v in values)
             if is_kept or sorted(map(snapshot.digest, values)) != self._digests.get(path, []):
                 raise _unsaved(holder, path[-1])
+        now = {each.path: each.values[0] for each in self._variables.assigned()}
+        for holder, path, values in self._unassigned:
+            if path in now and now[path] is values[0]:  # so it first changes at some later step
+                raise _unsaved(holder, path[-1])
         self._judged = {path for _, path, values in self._places() if self._arrays(values)}
-        self._constants, self._tensors = {}, {}
+        self._constants, self._tensors, self._unassigned = {}, {}, []
 
     def check_update(self) -> None:
         """After each one, for state that is first made at a later step than the trial's."""
-        for holder, path, values in self._places():
+        places = [*self._places()]
+        for holder, path, values in places:
             if arrays := self._arrays(values):
                 if not (isinstance(holder, Tensor) or self._are_saved(arrays)):  # the loop may mark weights
                     raise _unsaved(holder, path[-1])
                 self._judged.add(path)
+        self._numbers = self._numbers_in(each for each in places if each.path not in self._judged)
+
+    @contextmanager
+    def repeating(self) -> Iterator[None]:
+        """Around an update's second computation. The loop may have changed a number since the first."""
+        first, before = self._numbers, self._numbers_in(self._places())
+        yield
+        for path, (holder, digests) in self._numbers.items():
+            if all(path in earlier and earlier[path][1] != digests for earlier in (first, before)):
+                raise _unsaved(holder, path[-1])
+
+    def _numbers_in(self, places: Iterable[Variable]) -> dict[Path, tuple[Any, list[int]]]:
+        def is_small(value: Any) -> bool:
+            return self._is_data(value) and math.prod(np.shape(value)) <= SMALL_ELEMENTS
+
+        return {
+            path: (holder, sorted(snapshot.digest(local(each)) for each in values if is_small(each)))
+            for holder, path, values in places
+        }
 
     def _are_saved(self, arrays: list[Tensor]) -> bool:
         """Each is a view of a weight, or has its equal in the `state_dict`, which may make copies."""
@@ -138,7 +171,11 @@ def _attributes_of(holder: Any) -> dict[str, Any]:
 
 
 def _unsaved(holder: Any, name: str) -> HeadraceError:
-    who = "The optimizer" if isinstance(holder, Tensor) else type(holder).__name__
+    who = (
+        "The optimizer"
+        if isinstance(holder, Tensor)
+        else getattr(holder, "__qualname__", type(holder).__name__)
+    )
     return HeadraceError(
         f"{who} is not reproducible, as it keeps `{name}` outside its state_dict, where a trainer that joins "
         "or resumes would lack it: save it in state_dict, and restore it in load_state_dict. If it only "

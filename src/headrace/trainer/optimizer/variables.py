@@ -39,10 +39,11 @@ class Variable(NamedTuple):
 class Variables:
     def __init__(self, holders: list[Any], parameters: list[Any]) -> None:
         self._holders, self._parameters = holders, set(parameters)
-        self._packages = {package_of(type(each)) for each in holders} - {"torch", "headrace"}
+        self._packages = {package_of(type(each)) for each in holders} - {"torch", "headrace", "builtins"}
         self._longest = 1024 + 4 * len(parameters)  # a longer list is the script's data, and is not read
         self._names = set(ENTRIES)
         self._uses: set[tuple[str, Use]] = set()
+        self._remembered: set[str] = set()
 
     def find(self) -> list[Variable]:
         while True:
@@ -50,6 +51,16 @@ class Variables:
             found = self._walk()
             if (len(self._names), len(self._uses)) == known:  # or something was passed before it was named
                 return found
+
+    def assigned(self) -> list[Variable]:
+        """The outer variables in which a step remembers something, and no `state_dict` reads."""
+        found = [each for each in self.find() if each.path[-1] in self._remembered]
+        if not found:
+            return []
+        saving = Variables(self._holders, [*self._parameters])
+        saving._names = {"state_dict", "_optimizer_state_dict_post_hooks"}
+        saved = {each.path[-1] for each in saving.find()}
+        return [each for each in found if each.path[-1] not in saved]
 
     def _walk(self) -> list[Variable]:
         found: dict[Path, Variable] = {}
@@ -140,6 +151,7 @@ class Variables:
         names, variables, uses = _names_in(code)
         self._names |= names
         self._uses |= uses
+        self._remembered |= _remembered_by(code)
         return {name: namespace[name] for name in variables if name in namespace}
 
     def _is_own(self, module: str) -> bool:
@@ -180,6 +192,20 @@ def _names_in(code: CodeType) -> tuple[frozenset[str], tuple[str, ...], frozense
             variables += _names_in(inner)[1]
             uses |= _names_in(inner)[2]
     return frozenset(names), tuple(variables), frozenset(uses)
+
+
+@cache
+def _remembered_by(code: CodeType) -> frozenset[str]:
+    """The outer variables that it reads and assigns to, unless it always assigns first."""
+    read, assigned, scratch, has_branched = set[str](), set[str](), set[str](), False
+    for each in dis.get_instructions(code):
+        has_branched |= each.opcode in dis.hasjrel
+        if each.opname.endswith("_GLOBAL") or (
+            each.opname.endswith(("_DEREF", "_CLOSURE")) and each.argval in code.co_freevars
+        ):
+            (assigned if each.opname.startswith("STORE") else read).add(each.argval)
+            scratch |= set() if has_branched else assigned - read
+    return frozenset((read & assigned) - scratch)
 
 
 def _use_by(steps: list[dis.Instruction]) -> Use:

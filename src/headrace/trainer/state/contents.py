@@ -46,6 +46,15 @@ class ModelContents:
     def unlisted(self) -> dict[str, Any]:
         return {name: value.read() for name, value in self._values.items() if name not in self._listed}
 
+    def keeping_equal(self, entries: dict[str, Any]) -> dict[str, Any]:
+        """With the model's own extra state where the saved one equals it, as the script may hold that."""
+        own = {name: value.read() for name, value in self._values.items() if name.endswith(EXTRA_STATE)}
+        return entries | {
+            entry: own[name]
+            for entry, saved in entries.items()
+            if (name := snapshot.plain_name(entry)) in own and _digest(own[name]) == _digest(saved)
+        }
+
     def write(self, entries: dict[str, Any], unlisted: dict[str, Any]) -> None:
         """What neither has stays as it is: a file of weights has none unlisted, nor has a run of format 6."""
         plain = {snapshot.plain_name(name): value for name, value in entries.items()}

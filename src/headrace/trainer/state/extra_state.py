@@ -54,4 +54,6 @@ class ExtraStates:
 
     def _set(self, extras: list[Any]) -> None:
         for module, extra in zip(self._modules, extras, strict=True):
-            module.set_extra_state(extra)
+            # The script may hold the present object, which a copy would part it from.
+            if snapshot.digest(module.get_extra_state()) != snapshot.digest(extra):
+                module.set_extra_state(extra)

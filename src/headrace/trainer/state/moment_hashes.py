@@ -1,10 +1,5 @@
-"""The hashes of an optimizer's moments as the last digest read them, so that a quick check need not.
+"""The hashes that a native step takes of the weights and moments, so that its digest need not read them."""
 
-No gradient comes from the moments. So one that changes unseen spoils only its own replica's next step, which
-is then outvoted. `ReplicaMachine` says when that is not enough, and has them read all the same.
-"""
-
-import weakref
 from typing import Any, NamedTuple
 
 import torch
@@ -37,7 +32,6 @@ class MomentHashes:
     def __init__(self, stepping: Stepping) -> None:
         self._optimizer = stepping.optimizer
         self._of_model = {*map(id, stepping.tensors())}  # an optimizer may list these in its state too
-        self._last: list[tuple[weakref.ref[Tensor], Hashed]] = []
         self._weights = stepping.gradients.parameters
         self.checked: dict[int, int] = {}  # what the latest digest had for the weights and moments, by `id`
         self._stepped: list[tuple[Tensor, Hashed]] = []  # weights too
@@ -57,20 +51,11 @@ class MomentHashes:
         moments = self._moments()
         note_allocated(each for each in moments if id(each) not in known)
         self._read_the_rest(known, moments)
-        self._last = [(weakref.ref(each), Hashed.of(each, known[id(each)])) for each in moments]
-        return digest(state, known)
-
-    def quick_digest(self, state: Any) -> int:
-        """Reads all but the moments that PyTorch takes to be unchanged."""
-        self._stepped = []
-        alive = [(moment, hashed) for reference, hashed in self._last if (moment := reference()) is not None]
-        known = {id(moment): hashed.hash for moment, hashed in alive if hashed.seems_to_hold(moment)}
-        self._read_the_rest(known, [])
         return digest(state, known)
 
     def forget(self) -> None:
-        """Before the replica writes to them, as a fused step does without PyTorch counting it."""
-        self._last, self._stepped, self.checked = [], [], {}
+        """Whenever they may be written to without PyTorch counting it, as by a fused step or the script."""
+        self._stepped, self.checked = [], {}
 
     def _read_the_rest(self, known: dict[int, int], moments: list[Tensor]) -> None:
         dense = [each for each in self._weights if each.layout is torch.strided]

@@ -123,14 +123,11 @@ class TorchReplica:
         return self._named((self._moments or self.device).digest(self.state.digested()))
 
     def check_digest(self) -> int:
-        """Good enough to submit a gradient or to `apply`, but not to save.
-
-        It reads every weight. It may miss a change to the optimizer's moments.
-        """
+        """As `digest`, but it reads every byte, since the script may have run."""
         if self.early and self.early.has_undone_a_change():
             return self.digest() ^ 1 or 2  # any other digest has the change refused, if a version late
         if self._moments:
-            return self._named(self._moments.quick_digest(self.state.digested()))
+            self._moments.forget()
         return self.digest()
 
     def goes_by(self, digest: int) -> bool:
@@ -316,7 +313,7 @@ class TorchReplica:
             # I3: damage from before the copy was taken would confirm itself.
             if decision and decision.base_state and self.digest() != decision.base_state:
                 raise StateChanged
-            with optimizing.hooks_suspended(self._optimizer):
+            with optimizing.hooks_suspended(self._optimizer), self._settings.repeating():
                 self.apply(vector, loss, 0, decision)
         self.state.extras.revert()  # it may lie in attributes that went back with such a buffer
 

@@ -122,7 +122,7 @@ class WholeState:
         before_change()
         self.revert()
         self.contents.write({}, state.get("unlisted", {}))  # the model's load may work something out of them
-        self.structure.load(state["model"])
+        self.structure.load(self.contents.keeping_equal(state["model"]))
         self.contents.write(state["model"], state.get("unlisted", {}))
         for parameter, value in zip(self._outside, state["outside"], strict=True):
             parameter.detach().copy_(value)
@@ -145,7 +145,7 @@ class WholeState:
             places,
             *self._saved_layouts.values(),
             self._modules,  # replicas write shares of one file
-            *filter(None, [self.buffers.which_are_averaged]),
+            *filter(None, [self.buffers.which_are_averaged, self.stepping.gradients.flagged_rows]),
         ]
 
     def check_code(self) -> None:
