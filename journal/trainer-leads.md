@@ -11,6 +11,7 @@ Independent review and testing named these as likely faults, from reading the co
 | Over 16 names of metrics vanish | Open. If the trainers of one version give over 16 names between them, it has the first 16 by the alphabet. Their means are right, as each of those is among the first 16 at every level of pooling. |
 | int8 seeds its rounding by contents alone | None, by reading. A trainer rounds each gradient with a new seed, so a sum's contents change even if the gradients do not. The sum's own rounding must follow from its terms, for two stagers to get the same bits. |
 | A signal just before `evaluate` | None, by reading. That trainer's score is left out of the mean, as if the signal had come within the call. |
+| A gradient that is not finite was `missed` at the close | The way that was guessed is real: a gradient is looked at only as it is written into its slot, so one that is dismissed before its slot comes is `missed`, whatever it holds. It is in no version, and its samples go back unused. That run's own cause was not established. |
 | `restart_schedule` and `last_epoch` | Nothing found by reading. The scheduler gets the state that it was built with, `last_epoch` included, as documented. |
 
-The tests are in `tests/trainer/`: `test_foreign_parts.py`, `test_evaluation.py` and `test_contents.py`; and in `tests/system/test_loops.py`.
+The tests are in `tests/trainer/`: `test_foreign_parts.py`, `test_evaluation.py` and `test_contents.py`; and in `tests/system/test_loops.py` and `tests/protocol/test_meddling_loop.py`.

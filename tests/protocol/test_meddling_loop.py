@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.core.chunks import WHOLE
-from headrace.core.messages import Gradient, Reached, Save, Saved, Update, Withdrawn
+from headrace.core.messages import Dismiss, Gradient, Reached, Save, Saved, Update, Withdrawn
 from headrace.core.records import Decision
 from headrace.protocol.effects import Stream
 from headrace.protocol.replica import Outcome
@@ -64,6 +64,13 @@ def test_the_check_of_a_gradient_does_not_do_for_a_save():
     trainer.state += 100
     effects = trainer.step(save := Save(False, WHOLE, 0, 1000))
     assert effects[0] == ev.CheckReplica(save) and effects[-1] == ev.RaiseError("changed")
+
+
+def test_a_gradient_that_is_dismissed_before_its_slot_comes_is_missed_unread():
+    trainer = Trainer()
+    assert trainer.begins()
+    effects = trainer.step(ev.Stepped(1, loss=float("nan"))) + trainer.step(Dismiss())
+    assert ev.WriteGradient() not in effects and trainer.machine.outcome.status == "missed"
 
 
 def at_version(version, keeps_copy=False):

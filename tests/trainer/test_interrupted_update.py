@@ -23,6 +23,8 @@ class Replica:
     def digest(self):
         return self.state
 
+    check_digest = digest
+
     def load(self, data):
         self.state = GOOD
 
