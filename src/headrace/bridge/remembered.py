@@ -4,8 +4,8 @@ SST sends attributes only with a step in which one is defined or changed, and a 
 ask for them. So a bridge that has followed the stream from its first step notes them in the run directory.
 One that joins later and finds no note cannot tell which it has missed, and its samples say so.
 
-Nor can any bridge tell whether a unit changed while none was there. So a unit from before it joined is left
-out in the same way, unless the user has vouched for it with `fixed_units`.
+Nor can any bridge tell whether one changed while none was there. So those from before it joined are left
+out in the same way, unless the user has vouched for them with `fixed_units`.
 """
 
 import json
@@ -14,7 +14,6 @@ from contextlib import suppress
 from pathlib import Path
 
 from headrace.bridge.arrays import Attributes
-from headrace.bridge.intake import GIVES_MEANING
 from headrace.bridge.step import Step
 from headrace.core.checksums import seal_json, unseal_json
 
@@ -28,9 +27,9 @@ class RememberedAttributes:
         """A writer that `keeps_first_step` sends it to each reader, however old it is by then."""
         self._path, self._stream_id = path, stream_id
         self._fixed_units, self._keeps_first_step = fixed_units, keeps_first_step
-        self._has_all: bool | None = None  # in this bridge's first step, whose attributes its samples keep
+        self._has_all: bool | None = None  # in this bridge's first step
         self._inherited = self._read()
-        self._noted: dict[tuple[str, str], object] | None = None
+        self._noted: dict[str, Attributes] | None = None
         self._outdated: dict[str, Attributes] = {}
 
     def pass_over(self, step: Step) -> None:
@@ -49,36 +48,24 @@ class RememberedAttributes:
             self._outdated[owner] = {
                 name: value
                 for name, value in old.items()
-                if heard.get(name) == value and (name in noted.get(owner, {}) or self._is_in_doubt(name))
+                if heard.get(name) == value and (name in noted.get(owner, {}) or not self._fixed_units)
             }
         step.outdated = self._outdated
-        step.inherited = {
-            owner: {name: value for name, value in own.items() if not self._is_in_doubt(name)}
-            for owner, own in noted.items()
-        }
+        step.inherited = noted if self._fixed_units else {}
         if self._inherited is None:
             return False
         given = {owner: step.attributes(owner) for owner in step.owners.keys() | noted.keys()}
         owners = {owner: noted.get(owner, {}) | own for owner, own in given.items()}
         if self._has_all is None:
             self._has_all = given == owners
-        # Others, such as a time, may change in every step, and are not worth a write each.
-        gist = {
-            (owner, name): value if GIVES_MEANING.search(name) else None
-            for owner, own in owners.items()
-            for name, value in own.items()
-        }
-        if gist != self._noted:
-            self._noted = gist
+        if owners != self._noted:
+            self._noted = owners
             self._write(owners)
         return self._has_all
 
     def forget(self) -> None:
         with suppress(OSError):
             self._path.unlink()
-
-    def _is_in_doubt(self, name: str) -> bool:
-        return not self._fixed_units and bool(GIVES_MEANING.search(name))
 
     def _read(self) -> dict[str, Attributes] | None:
         with suppress(OSError, ValueError):
