@@ -447,6 +447,7 @@ class RetrainRequest(Struct, frozen=True, array_like=True):
 
     number: Int31 = 0  # counts the run's retrains
     source: Natural | Literal["latest", "scratch", "file"] = "latest"  # a number is a checkpoint's version
+    id: Int31 = 0  # drawn by its command, since a number is used again if its retrain did not land
 
     @property
     def is_of_a_checkpoint(self) -> bool:

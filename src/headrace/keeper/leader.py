@@ -302,6 +302,8 @@ class Leader:
             link.receiver = Receiver()  # each answer costs a swap in etcd, so a link gets only one
             if isinstance(message, Stop):
                 self._step_shutdown(StopAsked(message))
+            elif message.call_off:
+                self._checkpoints.commits.offers.call_off(message.call_off)
             elif message.keep_checkpoint is not None:
                 self.writer.step(KeepCheckpoint(message.keep_checkpoint))
             # A keeper that has been replaced without knowing it must not answer from the past.

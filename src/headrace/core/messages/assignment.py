@@ -68,6 +68,7 @@ class RunWeights(Struct, frozen=True, array_like=True):
     has_closed: bool = False  # the run has, since it took those
     is_held: bool | None = None  # some live trainer has the run's state; None while that is not known
     retraining: Retraining = Retraining()  # as in the latest commit
+    called_off: tuple[int, ...] = ()  # the ids of the latest retrains whose commands were interrupted
 
     @property
     def replacement(self) -> int:

@@ -75,6 +75,7 @@ class Ask(Message):
 
     metrics_history: bool = False
     keep_checkpoint: Natural | None = None  # a retrain is about to need it, so the next commit must leave it
+    call_off: Natural = 0  # the id of a retrain whose trainers are no longer to take over
 
 
 class Stop(Message):
