@@ -9,9 +9,11 @@
 **Fix.** An update no longer touches that generator. `optimizer/draws.py` sends what hooks, a scheduler or a foreign optimizer draw to a generator of the replica's, through a dispatch mode, which PyTorch keeps for each thread.
 The numbers are those of before. `torch.manual_seed` and `fork_rng` inside a hook reach that generator too. Waiting for the Loader's threads, as was already done with hooks, would have left a script's own threads out.
 
-An evaluation cannot be treated so: Python and NumPy have no such mode, and a compiled model would run uncompiled. It waits for the Loader's transforms, and puts the states back only if no other thread has used processor time meanwhile, or if it gave PyTorch another seed.
+An evaluation cannot be treated so: Python and NumPy have no such mode, and a compiled model would run uncompiled. It waits for the Loader's transforms, and puts the states back only if no other thread has used processor time meanwhile.
+If one has, a generator goes on if drawing alone leads from its old state to its new, and otherwise gets a seed that follows from the old state.
+The first fix looked only for a new seed of PyTorch's. Review showed that `np.random.seed(0)` in `evaluate`, beside a logger's thread, then gave every trainer the same noise.
 Asking only whether another thread exists would have ended the putting back for every script with a progress bar.
 
-**Cost.** With hooks or a foreign optimizer, each of a step's operations passes through Python once more. That was not measured. An evaluation that seeds only NumPy or Python, or gives PyTorch the seed that it had, is not undone while another thread runs, just as in plain PyTorch.
+**Cost.** With hooks or a foreign optimizer, each of a step's operations passes through Python once more. That was not measured. After over five million draws during one evaluation, a generator is taken for seeded.
 
 **Test.** `tests/trainer/test_draws.py`, and `tests/team/test_scripts_own.py` for a team.

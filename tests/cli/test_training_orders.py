@@ -69,6 +69,13 @@ def test_the_new_process_takes_the_old_ones_place_and_its_command_lasts_until_a_
     assert Machine(machine.run, None, None).first.argv == OLD
 
 
+def test_an_order_that_a_new_launch_has_deleted_has_failed(machine):
+    with order_training(machine.run, 1, NEW, {}) as order:
+        assert not order.failure()
+        begin_with_own_command(machine.run, OLD)
+        assert "launched again" in order.failure()
+
+
 @pytest.mark.parametrize(
     "argv, said", [(["sh", "-c", "echo typo; exit 3"], "typo"), (["no-such"], "no-such")]
 )

@@ -69,6 +69,23 @@ def test_weights_that_the_user_chose_stand_though_no_update_has_followed(first, 
         assert Newcomer(replace(attach, model=replace(MODEL, **model)), 0.0).choice(run) is choice
 
 
+@pytest.mark.parametrize(
+    ("landed", "is_replaced", "is_called_off"), [(0, False, True), (5, False, False), (6, True, False)]
+)
+def test_a_retrains_trainer_stays_only_if_its_own_request_has_landed_or_may_yet(
+    landed, is_replaced, is_called_off
+):
+    layout = Layout(model=MODEL)
+    commit_log = SimpleNamespace(
+        pointer=CommitPointer(), log_state=LogState(layout=layout), is_starting_afresh=False
+    )
+    (offers := Offers(commit_log, SimpleNamespace(layout=layout))).call_off(5)
+    retraining = Retraining(RetrainRequest(1, "file", landed), 8) if landed else Retraining()
+    run = run_with(Decision(8), replace(offers.weights, retraining=retraining))
+    newcomer = Newcomer(new_trainer(FirstWeights(11, request=RetrainRequest(1, "file", 5))), 0.0)
+    assert (newcomer.is_replaced(run, -1), newcomer.is_called_off(run)) == (is_replaced, is_called_off)
+
+
 def test_a_retrains_trainer_is_sent_no_snapshot_from_before_the_retrain():
     request = RetrainRequest(1)
     run = run_with(Decision(8, restores=8, replaces=True), RunWeights(retraining=Retraining(request, 8)))

@@ -67,7 +67,8 @@ def test_a_gradient_that_stops_by_the_clock_is_plain_pytorchs_on_the_parts_that_
     def of_part(part):
         clock[0] += len(part) / 4 * random.lognormvariate(0, 0.7)
         computed.extend(ids_in(part))
-        cut_to.update({len(part)} - {min(4, served)})
+        if len(computed) < served or len(part) != served % 4:  # or else it is the batch's rest
+            cut_to.update({len(part)} - {min(4, served)})
         return loss_of(model, part)
 
     with headrace.LocalRun(tmp_path, settings={"simulation": {"ranks": 1}}) as run:

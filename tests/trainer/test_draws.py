@@ -68,7 +68,9 @@ def test_another_thread_gets_the_sequence_of_its_seed(place):
     with ThreadPoolExecutor(1) as other:
 
         def meanwhile(where):
-            return lambda _: (where == place and drawn.append(other.submit(from_each).result())) or 1.0
+            return lambda _: (
+                (where == place and drawn.extend(other.map(lambda _: from_each(), range(700)))) or 1.0
+            )
 
         seed_all(1)
         scheduler = optim.lr_scheduler.LambdaLR(optimizer, meanwhile("scheduler"))
@@ -80,10 +82,19 @@ def test_another_thread_gets_the_sequence_of_its_seed(place):
     assert len(drawn) >= 3 and drawn == [from_each() for _ in drawn]
 
 
-def test_an_evaluations_own_seed_is_undone_though_another_thread_ran():
+@pytest.mark.parametrize("draws", [0, 1, 3000])
+def test_an_evaluations_own_seed_repeats_nothing_though_another_thread_ran(draws):
+    def evaluate(_):
+        seed_all(0)
+        for _ in range(draws):
+            from_each()
+        return other.submit(float).result()
+
+    drawn = []
     with ThreadPoolExecutor(1) as other:
-        seed_all(1)
-        score(nn.Identity(), lambda _: seed_all(0) or other.submit(float).result(), [0])
-    after = from_each()
-    seed_all(1)
-    assert after == from_each()
+        for trainer in range(2):
+            seed_all(trainer)
+            for _ in range(3):
+                drawn += [from_each() for _ in range(3)]
+                score(nn.Identity(), evaluate, [0])
+    assert [len(set(each)) for each in zip(*drawn, strict=True)] == [len(drawn)] * 3

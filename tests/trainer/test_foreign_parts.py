@@ -442,3 +442,12 @@ def test_a_sparse_optimizer_moves_a_row_that_was_looked_up_though_its_gradient_i
         plain.step()
         plain.zero_grad()
     assert torch.equal(tables[0].weight, tables[1].weight)
+
+
+@pytest.mark.parametrize("kind", [optim.NAdam, optim.ASGD])
+def test_a_wrapped_optimizers_state_keeps_its_own_dtypes(kind):
+    models = [nn.Linear(2, 2).double() for _ in range(2)]
+    first, joiner = (TorchReplica(m, Several(kind([m.weight]), optim.Adam([m.bias]))) for m in models)
+    update(first, 1)
+    joiner.load(first.save())
+    assert joiner.digest() == first.digest()

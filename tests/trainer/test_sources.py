@@ -171,3 +171,66 @@ def test_another_schedule_is_treated_alike_in_every_format(
     sources.load_checkpoint(new, saved, 2)
     new.apply(mean, 0.0)
     assert optimizer.param_groups[0]["lr"] == expected
+
+
+def changed(change):
+    model, _ = build(0)
+    model.to(torch.float64 if "double" in change else torch.float32)
+    model[0].weight.requires_grad_("frozen" not in change)
+    weights = [each for each in model.parameters() if each.requires_grad or "left out" not in change]
+    weights = weights[::-1] if "reversed" in change else weights
+    groups = [{"params": [each]} for each in weights] if "groups" in change else weights
+    optimizer = torch.optim.Adam(groups, 0.1, amsgrad="amsgrad" in change)
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+    return (
+        model,
+        optimizer,
+        TorchReplica(model, optimizer, scheduler, ema_decay=0.9 if "ema" in change else None),
+    )
+
+
+def update(replica, times=1):
+    for _ in range(times):
+        replica.apply(np.arange(1, replica.spec.elements + 1, dtype=replica.spec.dtype), 0.0)
+
+
+CHANGES = ["ema", "frozen", "double", "ema frozen double amsgrad"]
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "source"),
+    [
+        *(("", each, source) for each in CHANGES for source in ("checkpoint", "format 6", "file")),
+        *((each, "", "checkpoint") for each in (*CHANGES, "frozen, left out", "reversed")),
+        ("", "frozen, left out", "checkpoint"),
+        ("", "amsgrad", "file"),
+    ],
+)
+def test_the_same_kind_of_optimizer_goes_on_with_its_moments_and_schedule(before, after, source, tmp_path):
+    (old_model, old_optimizer, old), (model, optimizer, new) = changed(before), changed(after)
+    update(old, 3)
+    if source == "file":
+        torch.save(exported(old), tmp_path / "whole.pt")
+        sources.load_file(new, optimizer, tmp_path / "whole.pt")
+    else:
+        tree = {k: v for k, v in old.state.tree().items() if k != "optimized" or source == "checkpoint"}
+        sources.load_checkpoint(new, snapshot.dumps(tree), 3)
+    moments = (
+        o.state[m[1].weight]["exp_avg"].float() for o, m in [(optimizer, model), (old_optimizer, old_model)]
+    )
+    assert torch.equal(*moments)
+    update(new)
+    assert optimizer.state[model[1].weight]["step"] == 4
+    assert optimizer.param_groups[0]["lr"] == 0.1 / (2 if source == "file" else 16)
+    (joiner := changed(after)[2]).load(new.save())
+    assert joiner.digest() == new.digest()
+
+
+def test_moments_that_cannot_be_told_to_their_weights_are_refused(tmp_path):
+    update(old := changed("")[2])
+    with pytest.raises(HeadraceError, match="other groups"):
+        sources.load_checkpoint(changed("groups")[2], old.save(), 1)
+    torch.save(exported(old), tmp_path / "whole.pt")
+    _, optimizer, new = changed("reversed")
+    with pytest.raises(HeadraceError, match="do not fit"):
+        sources.load_file(new, optimizer, tmp_path / "whole.pt")

@@ -7,15 +7,18 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from random import SystemRandom
+
+from msgspec.structs import replace
 
 from headrace.client.client import GIVE_UP_S, reply_s
 from headrace.client.close_detector import latest_pointer
-from headrace.client.training_order import has_launcher, order_training, withdraw_orphan
+from headrace.client.training_order import has_launcher, note_called_off, order_training, withdraw_orphan
 from headrace.core.checkpoints import choose
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Answer, Ask
 from headrace.core.records import CommitPointer, Phase, RetrainRequest
-from headrace.core.retraining import as_variable
+from headrace.core.retraining import MOST_IDS, as_variable
 from headrace.core.run import Run
 from headrace.transport.keepers import ask
 
@@ -54,15 +57,24 @@ def retrain(
             _await_takeover(run, RetrainRequest(pointer.retrains + 1, "latest"), lambda: "killed")
         pointer = _ask_leader(run, Ask()).pointer
     request, file = _request(pointer, source)
+    request = replace(request, id=SystemRandom().randrange(1, MOST_IDS))
     env = as_variable(request, file)
-    if has_launcher(run):
-        try:
+    try:
+        if has_launcher(run):
             with order_training(run, request.number, argv, env) as order:
                 return _await_takeover(run, request, order.failure)
-        except KeyboardInterrupt:
-            with suppress(HeadraceError):  # the order is withdrawn, but perhaps too late
-                return _await_takeover(run, request, lambda: "interrupted")
-            raise
+        _say_how_to_start(argv, env)
+        return _await_takeover(run, request, lambda: "")
+    except KeyboardInterrupt:
+        note_called_off(run, request)
+        with suppress(OSError):  # after a hangup
+            print("Calling the retrain off.", file=sys.stderr, flush=True)
+        with suppress(HeadraceError):  # it may be too late for that
+            return _await_takeover(run, request, lambda: "interrupted")
+        raise
+
+
+def _say_how_to_start(argv: list[str] | None, env: dict[str, str]) -> None:
     words = [f"{name}={shlex.quote(value)}" for name, value in env.items()]
     print(
         "No launcher runs this run's trainers. Start the new ones beside the old, on each training node:\n"
@@ -70,7 +82,6 @@ def retrain(
         file=sys.stderr,
         flush=True,
     )
-    return _await_takeover(run, request, lambda: "")
 
 
 def _split(training: str | Sequence[str]) -> list[str]:
@@ -105,7 +116,8 @@ def _await_takeover(run: Run, request: RetrainRequest, failure: Callable[[], str
     question = Ask(keep_checkpoint=request.source if isinstance(request.source, int) else None)
     hopeless_from, tell_at = time.monotonic(), time.monotonic() + TELL_EVERY_S
     while True:
-        failed, answer = failure(), _ask_leader(run, question)
+        failed = failure()
+        answer = _ask_leader(run, Ask(call_off=request.id) if failed else question)
         if (commit := answer.pointer.commit) and answer.pointer.retrains >= request.number:
             if commit.retraining.request != request:
                 raise HeadraceError("Another retrain came first: see `headrace checkpoints`, and try again.")

@@ -15,6 +15,9 @@ from msgspec.structs import replace
 
 from headrace.client.exits import LAUNCHER_LOCK, last_launch, try_to_write
 from headrace.core.errors import HeadraceError
+from headrace.core.privacy import make_private
+from headrace.core.records import RetrainRequest
+from headrace.core.retraining import CALLED_OFF, requested
 from headrace.core.run import Run, is_held, locked
 
 ORDERS_DIRECTORY = "retraining"
@@ -32,12 +35,16 @@ class TrainingOrder(msgspec.Struct, frozen=True):
 
 class PlacedOrder:
     def __init__(self, run: Run, order: TrainingOrder) -> None:
+        self._run, self._id = run, order.id
         self._path = run.directory / ORDERS_DIRECTORY / f"{order.id}.failed"
 
     def failure(self) -> str:
         """How one of its trainers failed to start, with the end of its log. Empty if none has."""
         with suppress(OSError):
             return self._path.read_text(errors="replace")
+        with suppress(HeadraceError):  # the file system may be away for a while
+            if all(each.id != self._id for each in read_orders(self._run)):
+                return "The run was launched again meanwhile, with its own command: retrain once more."
         return ""
 
     def fail(self, why: str) -> None:
@@ -107,12 +114,21 @@ def read_orders(run: Run) -> list[TrainingOrder]:
         ) from None
 
 
+def note_called_off(run: Run, request: RetrainRequest) -> None:
+    """For trainers that were started by hand. The leader is told too, but the next one would not know."""
+    with suppress(OSError):
+        make_private(run.directory / ORDERS_DIRECTORY)
+        _called_off_path(run, request).touch()
+
+
 def refuse_called_off(run: Run) -> None:
     """For a trainer that is about to take the run over. Its launcher may be too slow to end it."""
+    if (request := requested()[0]) and _called_off_path(run, request).exists():
+        raise HeadraceError(CALLED_OFF)
     if own := os.environ.get(ORDER_VARIABLE):
         order = next((each for each in read_orders(run) if each.id == own), None)
         if not order or order.is_withdrawn or PlacedOrder(run, order).failure():
-            raise HeadraceError("This trainer's retrain has been called off: run `headrace retrain` again.")
+            raise HeadraceError(CALLED_OFF)
 
 
 def landed_order(orders: Sequence[TrainingOrder], retrains: int) -> TrainingOrder | None:
@@ -125,6 +141,10 @@ def forget_orders(run: Run) -> None:
 
 def _sole_command(run: Run) -> AbstractContextManager[object]:
     return locked(run.directory / ORDERS_DIRECTORY / "lock", "wait for the other `headrace retrain` to end")
+
+
+def _called_off_path(run: Run, request: RetrainRequest) -> Path:
+    return run.directory / ORDERS_DIRECTORY / f"{request.id}.called-off"
 
 
 def _path(run: Run) -> Path:

@@ -1,30 +1,35 @@
 """How `headrace retrain` tells new trainers what to begin from: see protocol/recovery/takeovers.py."""
 
 import os
+from functools import partial
 from pathlib import Path
 
 from headrace.core.errors import HeadraceError
 from headrace.core.records import RetrainRequest
 
 VARIABLE = "HEADRACE_RETRAIN"
+MOST_IDS = 10**9
+CALLED_OFF = "This trainer's retrain has been called off: run `headrace retrain` again."
 
 
 def as_variable(request: RetrainRequest, file: Path | None = None) -> dict[str, str]:
-    return {VARIABLE: f"{request.number}:{file or request.source}"}
+    return {VARIABLE: f"{request.number}.{request.id}:{file or request.source}"}
 
 
 def requested() -> tuple[RetrainRequest | None, Path | None]:
     """What this process was started with, and the file if that is its source."""
     if not (text := os.environ.get(VARIABLE, "")):
         return None, None
-    number, _, source = text.partition(":")
-    if _is_count(number) and int(number):
+    name, _, source = text.partition(":")
+    number, _, drawn = name.partition(".")
+    if _is_count(number) and int(number) and _is_count(drawn or "0"):
+        request = partial(RetrainRequest, int(number), id=int(drawn or 0))
         if _is_count(source):
-            return RetrainRequest(int(number), int(source)), None
+            return request(int(source)), None
         if source in ("latest", "scratch"):
-            return RetrainRequest(int(number), "latest" if source == "latest" else "scratch"), None
+            return request("latest" if source == "latest" else "scratch"), None
         if os.path.isabs(source):
-            return RetrainRequest(int(number), "file"), Path(source)
+            return request("file"), Path(source)
     raise HeadraceError(f"{VARIABLE} is {text!r}: set it to what `headrace retrain` prints.")
 
 

@@ -117,11 +117,16 @@ class Newcomer:
         return run.assignment is not None and takes_over(self._weights, run.assignment.joining.weights)
 
     def is_replaced(self, run: RunFacts, held: int) -> bool:
-        """Whether a retrain has come since the trainer had this version, or since the one that started it."""
+        """Whether a retrain has come since the trainer had this version, or in its own's place or since."""
         if run.assignment is None:
             return False
         own, latest = self._weights.request, run.assignment.joining.weights.retraining
-        return 0 <= held < latest.version or (own is not None and own.number < latest.request.number)
+        is_overtaken = own is not None and own.number <= latest.request.number and own != latest.request
+        return 0 <= held < latest.version or is_overtaken
+
+    def is_called_off(self, run: RunFacts) -> bool:
+        own, weights = self._weights.request, run.assignment and run.assignment.joining.weights
+        return bool(own and weights and own.id in weights.called_off) and self.takes_over(run)
 
     def fits(self, run: RunFacts) -> bool:
         return not (run.model and run.assignment) or fits(

@@ -46,6 +46,7 @@ from headrace.core.messages.assignment import FORGOTTEN
 from headrace.core.messages.status import Leaver
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Phase, TrainerEvent, TrainerNews
+from headrace.core.retraining import CALLED_OFF
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica import session_events as ev
 from headrace.protocol.replica.first_weights import REPLACED, WRONG_MODEL, Choice, Newcomer
@@ -419,6 +420,8 @@ class TrainerSession:
         # C6: a trainer of the old script never holds a retrain's version.
         if self._newcomer.is_replaced(run, max(self.replica.furthest, self.replica.sent)):
             return self._dismiss(REPLACED)
+        if self._newcomer.is_called_off(run):
+            return self._dismiss(CALLED_OFF)
         if self._is_new and (not assignment.joining.error or self._newcomer.takes_over(run)):
             if error := self._newcomer.review(run, now):
                 return self._refuse(error)

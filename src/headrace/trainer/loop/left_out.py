@@ -35,7 +35,9 @@ class _Made(IntEnum):
 def transformed(transform: Callable[[Batch], Any], batch: Batch) -> Any:
     with _RowWatcher(batch) as watcher:
         result = transform(batch)
-    watcher.refuse_left_out(result)
+    # Rows that have no target must be left out of a loss.
+    if not any(each._has_unmatched and each._was_mask_read for each in batch.kinds.values()):
+        watcher.refuse_left_out(result)
     return result
 
 

@@ -1,36 +1,85 @@
 """Puts the global random generators back after an evaluation, unless another thread may have drawn meanwhile.
 
 They belong to the whole process, so winding them back would give that thread the same numbers twice. Who drew
-cannot be seen, but a thread that has used no processor time has not. If one has, they go on from where they
-are, as in plain PyTorch. Only an evaluation that has seeded them is undone even then, or all trainers would
-go on from that one seed.
+cannot be seen, but a thread that has used no processor time has not. If one has, a generator that was only
+drawn from goes on, as in plain PyTorch. One that may have been seeded cannot be left so, or every trainer
+would repeat that seed's numbers. It moves to a new stream, which follows from its state before.
 """
 
 import random
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+
+from headrace.storage import snapshot
+
+TWISTER_WORDS, BLOCKS_PER_CHUNK, MOST_CHUNKS = 624, 256, 32  # about five million draws are followed
+
+
+class _GlobalGenerator(NamedTuple):
+    get: Callable[[], Any]
+    set: Callable[[Any], object]
+    seed: Callable[[int], object]
 
 
 @contextmanager
 def put_back(model: torch.nn.Module) -> Iterator[None]:
     gpus = {parameter.device.index for parameter in model.parameters() if parameter.is_cuda}
-    others, seed = _times_of_other_threads(), torch.initial_seed()
-    generators = [torch.default_generator, *(torch.cuda.default_generators[index] for index in gpus)]
-    python_state, numpy_state = random.getstate(), np.random.get_state(legacy=False)
-    states = [each.get_state() for each in generators]
+    others = _times_of_other_threads()
+    generators = [
+        _GlobalGenerator(random.getstate, random.setstate, random.seed),
+        _GlobalGenerator(partial(np.random.get_state, legacy=False), np.random.set_state, np.random.seed),
+        *(
+            _GlobalGenerator(each.get_state, each.set_state, each.manual_seed)
+            for each in (torch.default_generator, *(torch.cuda.default_generators[index] for index in gpus))
+        ),
+    ]
+    states = [each.get() for each in generators]
     try:
         yield
     finally:
-        if torch.initial_seed() != seed or _times_of_other_threads() == others:
-            random.setstate(python_state)
-            np.random.set_state(numpy_state)
-            for generator, state in zip(generators, states, strict=True):
-                generator.set_state(state)
+        is_safe = _times_of_other_threads() == others
+        for generator, state in zip(generators, states, strict=True):
+            if is_safe:
+                generator.set(state)
+            elif not _leads_to(state, generator.get()):
+                generator.seed(snapshot.digest(state) % (1 << 32))
+
+
+def _leads_to(before: Any, after: Any) -> bool:
+    """Whether drawing alone is known to get from one state to the other."""
+    (key, place), (last_key, last_place) = _key_and_place(before), _key_and_place(after)
+    if np.array_equal(key, last_key):
+        return place <= last_place
+    if len(key) != TWISTER_WORDS:
+        return False
+    twister, wanted = _twister_after(key), _twister_after(last_key).random_raw(2)
+    chunks = (twister.random_raw((BLOCKS_PER_CHUNK, TWISTER_WORDS)) for _ in range(MOST_CHUNKS))
+    return any((chunk[:, :2] == wanted).all(1).any() for chunk in chunks)
+
+
+def _key_and_place(state: Any) -> tuple[Any, int]:
+    """On the CPU each is a Mersenne Twister, whose key is a block of words. A GPU's is its seed."""
+    if isinstance(state, tuple):
+        return state[1][:-1], state[1][-1]
+    if isinstance(state, dict):
+        return state["state"].get("key", [snapshot.digest(state)]), state["state"].get("pos", 0)
+    words = state.numpy().view(np.uint64)
+    if len(words) < TWISTER_WORDS:
+        return words[:-1], int(words[-1])
+    return words[3 : 3 + TWISTER_WORDS], int(words[2])
+
+
+def _twister_after(key: Any) -> Any:
+    twister: Any = np.random.MT19937(0)
+    twister.state = {"bit_generator": "MT19937", "state": {"key": np.uint32(key), "pos": TWISTER_WORDS}}
+    return twister
 
 
 def _times_of_other_threads() -> dict[int, int]:

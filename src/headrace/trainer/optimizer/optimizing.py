@@ -265,21 +265,28 @@ def keeping_groups(optimizer: Optimizer) -> Iterator[None]:
 
 def load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:
     """As `load_state_dict`, which alone would round the state to its parameter's dtype."""
-    with keeping_groups(optimizer):
+    given = [(optimizer, saved)]  # only a wrapper knows where the others' states are, so those are overheard
+    with keeping_groups(optimizer), ExitStack() as hooks:
+        for inner in optimizers_in(optimizer)[1:]:
+            if "_optimizer_load_state_dict_pre_hooks" in getattr(inner, "__dict__", ()):
+                hooks.enter_context(
+                    inner.register_load_state_dict_pre_hook(lambda o, s: given.append((o, s)))
+                )
         optimizer.load_state_dict(saved)
     # A later PyTorch adds its new settings as it loads. They are adopted with the next update instead.
     for group, was in zip(optimizer.param_groups, saved.get("param_groups", ()), strict=False):
         for key in NEWER_SETTINGS - was.keys() if isinstance(was, dict) else ():
             group.pop(key, None)
-    for inner in optimizers_in(optimizer)[1:]:  # only the wrapper knows where their state is in `saved`
+    for inner in optimizers_in(optimizer)[1:]:  # a wrapper may have set its state directly
         for parameter in parameters_of(inner):
             if not parameter.is_contiguous() and (state := getattr(inner, "state", {}).get(parameter)):
                 state.update(_exact(dict(state), state, parameter))
-    for number, parameter in enumerate(parameters_of(optimizer)):
-        loaded = getattr(optimizer, "state", {}).get(parameter, {})
-        for key, value in saved.get("state", {}).get(number, {}).items():
-            if key in loaded:
-                loaded[key] = _exact(value, loaded[key], parameter)
+    for each, its in given:
+        for number, parameter in enumerate(parameters_of(each)):
+            loaded = getattr(each, "state", {}).get(parameter, {})
+            for key, value in its.get("state", {}).get(number, {}).items():
+                if key in loaded:
+                    loaded[key] = _exact(value, loaded[key], parameter)
 
 
 def _exact(saved: Any, loaded: Any, parameter: Tensor) -> Any:

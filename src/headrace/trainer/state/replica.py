@@ -358,6 +358,15 @@ class TorchReplica:
         """One from `state.tree`, with parts of a saved state in place of its own."""
         self.load(snapshot.dumps(tree))
 
+    def require_step(self) -> None:
+        """For moments that were fitted to this script: raises unless it can step from them."""
+        optimizing.add_missing_moments(self._optimizer)
+        saved = self.save()
+        try:
+            self._settings.try_adopting()
+        finally:
+            self.load(saved)
+
     def read_once(self, nbytes: int, read_into: Callable[[Bytes], None]) -> Bytes:
         """A file to load. A team has one copy of it, which its captain reads."""
         read_into(room := np.empty(nbytes, np.uint8))

@@ -2,6 +2,7 @@
 
 import logging
 import zipfile
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -30,17 +31,74 @@ def load_checkpoint(replica: TorchReplica, data: Bytes, version: int) -> None:
         return replica.load(data)
     except ValueError:
         own = replica.state.tree()
-    saved = snapshot.views(data, like={"scheduler": snapshot.Lenient(own["scheduler"])})
+    saved = snapshot.views(
+        data, like={"scheduler": snapshot.Lenient(own["scheduler"]), "optimizer": own["optimizer"]}
+    )
     parts = _weights(own, saved, f"Checkpoint {version}")
-    if "hyperparameters" in saved:
-        _refuse_stale_copies(own, parts, f"Checkpoint {version}, being of another optimizer,")
-        log.warning("Checkpoint %d is of another optimizer or average: only its weights are taken.", version)
-    else:
+    if "hyperparameters" not in saved:
         migration.require_same_groups(saved, own)
         stepping = replica.state.stepping
         parts |= stepping.hyperparameters.from_unnumbered(saved, stepping.scheduling, version)
-        del own["shared_settings"]
-    replica.load_tree(own | parts)
+        replica.load_tree(own | parts | {"shared_settings": None})
+    elif groups := _groups_of(saved, own, replica, version):
+        parts |= {part: saved.get(part) for part in ("scheduler", "hyperparameters", "shared_settings")}
+        parts["optimizer"] = _cast(_regrouped(saved["optimizer"], groups, own, version), own, parts)
+        if own["average"] and saved["average"] and own["average"]["places"] == saved["average"]["places"]:
+            parts["average"] = saved["average"]
+        replica.load_tree(own | parts)
+        replica.require_step()
+    else:
+        _refuse_stale_copies(own, parts, f"Checkpoint {version}, being of another optimizer,")
+        log.warning("Checkpoint %d is of another kind of optimizer: only its weights are taken.", version)
+        replica.load_tree(own | parts)
+
+
+def _groups_of(saved: dict[str, Any], own: dict[str, Any], replica: TorchReplica, version: int) -> Any:
+    """The weights' names in each of a checkpoint's groups. None if it is of another kind of optimizer."""
+    if optimized := saved.get("optimized"):
+        return optimized["groups"] if optimized["kind"] == own["optimized"]["kind"] else None
+    if replica.state.structure.optimizes_as(saved):  # up to format 6 there is only a digest of that
+        return own["optimized"]["groups"]
+    theirs, ours = (
+        [(set(each) - INCIDENTAL, each.get("decoupled_weight_decay")) for each in groups[:1]]
+        for groups in (side["optimizer"].get("param_groups", ()) for side in (saved, own))
+    )
+    if theirs == ours:
+        raise _other_groups(version)
+    return None
+
+
+def _regrouped(saved: dict[str, Any], groups: list[list[str]], own: dict[str, Any], version: int) -> Any:
+    """An optimizer's state, for the weights that this script gives it. A new one has no moments yet."""
+    if groups == (wanted := own["optimized"]["groups"]):
+        return saved
+    if len(groups) != len(wanted) or saved.keys() != {"state", "param_groups"}:
+        raise _other_groups(version)
+    moments = {name: saved["state"].get(number) for number, name in enumerate(chain(*groups))}
+    return {
+        "state": {number: moments[name] for number, name in enumerate(chain(*wanted)) if moments.get(name)},
+        "param_groups": [
+            theirs | {key: ours[key] for key in ("params", "param_names") if key in ours}
+            for theirs, ours in zip(saved["param_groups"], own["optimizer"]["param_groups"], strict=True)
+        ],
+    }
+
+
+def _other_groups(version: int) -> HeadraceError:
+    return HeadraceError(
+        f"This script's optimizer has other groups than checkpoint {version}'s, so it cannot go on with its "
+        "moments and schedule: keep the groups, or retrain from the file that `headrace export` writes."
+    )
+
+
+def _cast(moments: Any, own: dict[str, Any], parts: dict[str, Any]) -> Any:
+    """Where the script has a weight in another dtype, its moments follow, as in PyTorch's load."""
+    pairs = zip(*([*side["model"].values(), *side["outside"]] for side in (parts, own)), strict=True)
+    dtypes = {
+        (old.shape, old.dtype): new.dtype for old, new in pairs if isinstance(old, Tensor) and old.dim()
+    }
+    text, tensors = snapshot.flatten(moments, canonical=False, real=False)
+    return snapshot.unflatten(text, [t.to(dtypes.get((t.shape, t.dtype), t.dtype)) for t in tensors], moments)
 
 
 def load_file(replica: TorchReplica, optimizer: Optimizer, path: Path) -> None:
@@ -64,10 +122,28 @@ def load_file(replica: TorchReplica, optimizer: Optimizer, path: Path) -> None:
         innermost = [each for each in kinds if len(optimizing.optimizers_in(each)) == 1]
         is_stock = all(map(optimizing.is_pytorchs_own, innermost))
         settings = {key for each in innermost for key in each.defaults} if is_stock else {*SCHEDULED}
-        parts["optimizer"] = _with_moments(own["optimizer"], saved["optimizer"], settings, path)
+        moments = _with_moments(own["optimizer"], saved["optimizer"], settings, path)
+        replica.load_tree(own | parts | {"optimizer": _cast(moments, own, parts)})
+        _refuse_misfits(innermost, path)
+        replica.require_step()
     else:
         _refuse_stale_copies(own, parts, path)
-    replica.load_tree(own | parts)
+        replica.load_tree(own | parts)
+
+
+def _refuse_misfits(optimizers: list[Optimizer], path: Path) -> None:
+    """A file's moments go to the weights by position, as in PyTorch. A fused step would not look at them."""
+    if any(
+        isinstance(moment, Tensor) and moment.dim() and moment.shape != weight.shape
+        for each in optimizers
+        if type(each) in optimizing.READ_ONLY_OPTIMIZERS
+        for weight, state in each.state.items()
+        for moment in state.values()
+    ):
+        raise HeadraceError(
+            f"The moments in {path} do not fit this script's weights: give the optimizer those in the same "
+            "order as before, or retrain from the checkpoint's version."
+        )
 
 
 def _with_moments(own: Any, saved: Any, settings: set[str], path: Path) -> Any:

@@ -6,6 +6,7 @@ since they are part of its digest (P3).
 """
 
 import inspect
+from operator import eq
 from typing import Any
 
 import torch
@@ -17,7 +18,8 @@ from headrace.storage import snapshot
 class Structure:
     def __init__(self, model: nn.Module, outside: list[Tensor], optimizing: list[Any]) -> None:
         """`outside` are the optimizer's parameters that the model lacks, and `optimizing` describes it."""
-        self._model, self._rest = model, [[*map(_form, outside)], *optimizing]
+        self._model = model
+        self._rest: list[Any] = [[*map(_form, outside)], *optimizing]
         self._forms = {name: _form(value) for name, value in model.state_dict().items()}
         self._saved_names = {name: snapshot.plain_name(name) for name in self._forms}
         self.digest = self.saved_digest = self._digest_under(self._saved_names)
@@ -41,6 +43,17 @@ class Structure:
             raise ValueError("the saved state is of another model or optimizer")
         self._saved_names, self.saved_digest = names, state["structure"]
         return True
+
+    def optimizes_as(self, state: dict[str, Any]) -> bool:
+        """Whether a state is known to differ only in dtypes, in having an average, or in freezing nothing."""
+        _, grouped, (kind, _) = self._rest
+        forms = [[(name, _form(v)) for name, v in state["model"].items()], [*map(_form, state["outside"])]]
+        unfrozen = [[(place, True) for place, _ in group] for group in grouped]
+        ways = (
+            [*forms, each, [kind, averages]] for each in (grouped, unfrozen) for averages in (False, True)
+        )
+        names = ([*map(snapshot.plain_name, each)] for each in (state["model"], self._forms))
+        return eq(*names) and state["structure"] in map(snapshot.digest, ways)
 
     def load(self, saved: dict[str, Any]) -> None:
         """Not strictly, as a module may save an entry that only it takes back, as neuraloperator's do.

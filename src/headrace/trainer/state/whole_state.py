@@ -26,7 +26,7 @@ from headrace.trainer.state.model_checks import ModelForm
 from headrace.trainer.state.structure import Structure
 
 MOST_READS = 16
-OPTIONAL_PARTS = {"layouts", "modules", "unlisted", "shared_settings"}
+OPTIONAL_PARTS = {"layouts", "modules", "unlisted", "shared_settings", "optimized"}
 
 
 class WholeState:
@@ -58,6 +58,9 @@ class WholeState:
         place = {parameter: number for number, parameter in enumerate(self._parameters)}
         grouped = [[(place[p], p.requires_grad) for p in group["params"]] for group in optimizer.param_groups]
         kinds = [type(optimizer).__name__, ema_decay is not None]
+        names = {weight: snapshot.plain_name(name) for name, weight in model.named_parameters()}
+        groups = [[names.get(p, str(place[p])) for p in group["params"]] for group in optimizer.param_groups]
+        self._optimized = {"kind": kinds[0], "groups": groups}  # a retrain sorts the moments by it
         self.structure = Structure(model, self._outside, [grouped, kinds])
 
     def digested(self) -> list[Any]:
@@ -94,6 +97,7 @@ class WholeState:
             "model": self.structure.as_saved(model),
             "modules": self._modules,
             "outside": self._outside,
+            "optimized": self._optimized,
             "average": self.average and self.average.state(self.structure),
             **self.stepping.saved(),
             **self._saved_layouts,
