@@ -12,6 +12,8 @@ from msgspec.structs import replace
 
 from headrace.core.messages import Assignment, Attach, Collect, Dismiss, FileChunk, Save, Saved, Snapshot
 from headrace.core.metrics import MetricsHistory
+from headrace.core.records import RetrainRequest
+from headrace.core.retraining import CALLED_OFF
 from headrace.protocol.replica.first_weights import REPLACED
 from tests.protocol.script import KEEPERS, story
 from tests.protocol.test_remembering import share_from
@@ -116,6 +118,18 @@ STEPS = {
     "saving the new": (Saved, lambda saved: saved.version < 0),
     "describing it": (Snapshot, lambda snapshot: snapshot.version < 0),
 }
+
+
+def test_the_trainer_of_a_retrain_that_was_called_off_is_dismissed():
+    with trained() as run:
+        run.site.client.call_off = 5
+        run.wait(5)
+        run.site.client.call_off = 0
+        post = run.site.add_trainer("node-0", "retrainer", RetrainRequest(1, "scratch", 5))
+        run.until("it is dismissed", lambda: run.errors or run.pointer.retrains)
+        post.retired = True
+        assert not run.pointer.retrains and run.errors.pop() == CALLED_OFF
+        until_training(run, OLD)
 
 
 def reach(run, step):

@@ -223,6 +223,7 @@ class Client(Receiver):
     def __init__(self, process: Process, site: Site) -> None:
         self._process, self._site = process, site
         self.keep_checkpoint: int | None = None
+        self.call_off = 0
         self._links: dict[Link, int] = {}  # with the latest commit that anyone had seen when it was dialled
         self._ask()
 
@@ -233,7 +234,7 @@ class Client(Receiver):
             self.on_down(next(iter(self._links)))
         for address in site.scenario.config.run.keepers:
             link = self._process.dial(address, self)
-            link.send(Stop(PATIENCE_S) if site.stopping else Ask(keep_checkpoint=self.keep_checkpoint))
+            link.send(Stop(PATIENCE_S) if site.stopping else Ask(False, self.keep_checkpoint, self.call_off))
             self._links[link] = site.truth.seen_commit
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:

@@ -27,7 +27,8 @@ def keeps_its_own(script):
         torch.testing.assert_close([*map(whole, script.model.parameters())], [*weights], rtol=0, atol=0)
 
     def add_noise(_):
-        script.weight.data.add_(torch.randn_like(script.weight))
+        script.weight.data.add_(noise := torch.randn_like(script.weight))
+        assert len(whole(noise).unique()) == noise.numel()
         rate.mul_(0.5)
 
     first, state = [whole(each).clone() for each in script.model.parameters()], torch.get_rng_state()

@@ -169,3 +169,32 @@ def test_extra_state_that_the_script_holds_is_not_parted_from_it_in_silence():
     settings["heat"] = 0.5
     with pytest.raises(HeadraceError, match="extra state of a Holding changed"):
         replica.refuse_unshared_change()
+
+
+@pytest.mark.parametrize("transposed", [0, 1], ids=["at first", "in the resume"])
+def test_fused_moments_follow_their_weights_layout(transposed):
+    models = [nn.Linear(6, 4, bias=False) for _ in range(2)]
+    models[transposed].weight.data = torch.randn(6, 4).T
+    first, resumed = (TorchReplica(each, optim.Adam(each.parameters(), 0.1, fused=True)) for each in models)
+    update(first, 1, 2)
+    resumed.load(first.save())
+    for each in first, resumed:
+        update(each, 3)
+    torch.testing.assert_close(models[0].weight, models[1].weight)
+
+
+def test_the_average_follows_master_weights_also_after_a_checkpoint_whose_average_was_empty():
+    model = nn.Linear(2, 2, bias=False)
+    master = nn.Parameter(model.weight.detach().clone())
+    hooks = StepHooks(after=lambda _: model.weight.data.copy_(master.data))
+    replica, seen = TorchReplica(model, optim.SGD([master], 1.0), ema_decay=0.9, hooks=hooks), []
+    older = snapshot.dumps(replica.state.tree() | {"average": {"updates": 7, "places": {}, "means": []}})
+    replica.load(older)
+    replica.keep_copy()
+    update(replica, 1)
+    replica.put_back()
+    assert replica.save() == older
+    for version in 1, 2:
+        update(replica, version)
+        seen.append(master.detach().clone())
+    torch.testing.assert_close(replica.state.averaged()["weight"], sum(seen) / 2)

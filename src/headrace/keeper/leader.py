@@ -294,9 +294,8 @@ class Leader:
             link.send(self._guide.answer(message))
             link.finish()
         elif isinstance(message, StagerJoin):
-            self._carry_out(
-                self._membership.step(JoinAsked(message, self._rounds.needed), self._clock()), link
-            )
+            asked = JoinAsked(message, self._rounds.needed)
+            self._carry_out(self._membership.step(asked, self._clock()), link)
             link.finish()
         else:
             link.receiver = Receiver()  # each answer costs a swap in etcd, so a link gets only one

@@ -14,6 +14,9 @@ import torch
 from torch._subclasses import FakeTensor
 from torch.utils._python_dispatch import TorchDispatchMode
 
+from headrace.core.columns import checksum
+from headrace.trainer.team.tensors import is_distributed
+
 _CPU = torch._C.DispatchKeySet(torch._C.DispatchKey.CPU)
 _DEFAULT: Any = torch.default_generator
 _by_thread: dict[int, torch.Generator] = {}
@@ -44,14 +47,17 @@ class _ThreadsGenerator:
 class _Redirection(TorchDispatchMode):
     """PyTorch keeps such a mode for each thread apart."""
 
-    def __init__(self, generator: torch.Generator) -> None:
+    def __init__(self, generator: torch.Generator, is_for_a_shard: bool = False) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self._generator = generator
+        self._generator, self._is_for_a_shard = generator, is_for_a_shard
 
     def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
         if torch.Tag.nondeterministic_seeded not in operator.tags or not _is_on_cpu(args, kwargs):
             return operator(*args, **kwargs)
+        if not self._is_for_a_shard and (sharded := [*filter(is_distributed, args)]):
+            with _Redirection(self._generator_for(sharded[0]), is_for_a_shard=True):
+                return operator(*args, **kwargs)
         if types:  # such as a DTensor, which then makes the same call on its own part
             return NotImplemented
         names = [argument.name for argument in operator._schema.arguments]
@@ -63,6 +69,13 @@ class _Redirection(TorchDispatchMode):
             named["generator"] = self._generator
         args = [named.pop(name) for name in names[: len(args)]]
         return operator(*args, **named)
+
+    def _generator_for(self, tensor: Any) -> torch.Generator:
+        """Each shard of a DTensor gets other numbers, and each copy of a shard the same."""
+        places = zip(tensor.device_mesh.get_coordinate(), tensor.placements, strict=True)
+        shard = [place for place, placement in places if not placement.is_replicate()]
+        drawn = torch.randint(1 << 62, (), generator=self._generator, device="cpu").item()
+        return torch.Generator().manual_seed(checksum(repr([drawn, shard]).encode()))
 
 
 def _is_on_cpu(args: Any, kwargs: Any) -> bool:

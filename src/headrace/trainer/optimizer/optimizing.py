@@ -282,10 +282,20 @@ def load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:
             if not parameter.is_contiguous() and (state := getattr(inner, "state", {}).get(parameter)):
                 state.update(_exact(dict(state), state, parameter))
     for each, its in given:
+        # A fused step takes it on trust that moments lie as their weight does, which a resume may change.
+        may_fuse = isinstance(each, READ_ONLY_OPTIMIZERS) or "Fused" in type(each).__name__
+        may_fuse |= any(group.get("fused") for group in each.param_groups)
         for number, parameter in enumerate(parameters_of(each)):
             loaded = getattr(each, "state", {}).get(parameter, {})
             for key, value in its.get("state", {}).get(number, {}).items():
-                if key in loaded:
+                if (
+                    may_fuse
+                    and isinstance(value, Tensor)
+                    and _is_dense_like(value, parameter)
+                    and key in loaded
+                ):
+                    loaded[key] = _laid_out_as(parameter, value, loaded[key].device)
+                elif key in loaded:
                     loaded[key] = _exact(value, loaded[key], parameter)
 
 
@@ -297,10 +307,18 @@ def _exact(saved: Any, loaded: Any, parameter: Tensor) -> Any:
         return type(saved)(_exact(*pair, parameter) for pair in zip(saved, loaded, strict=True))
     if not isinstance(saved, Tensor):
         return saved
-    if saved.shape == parameter.shape and saved.layout is torch.strided and not parameter.is_contiguous():
+    if _is_dense_like(saved, parameter) and not parameter.is_contiguous():
         # Other strides would select other kernels, which round differently.
-        return torch.empty_like(parameter, dtype=saved.dtype, device=loaded.device).copy_(saved)
+        return _laid_out_as(parameter, saved, loaded.device)
     return saved.to(loaded.device, copy=True)  # aligned as a new tensor is, on which BLAS may depend
+
+
+def _is_dense_like(tensor: Tensor, parameter: Tensor) -> bool:
+    return tensor.shape == parameter.shape and tensor.layout is torch.strided and tensor.dim() > 0
+
+
+def _laid_out_as(parameter: Tensor, values: Tensor, device: torch.device) -> Tensor:
+    return torch.empty_like(parameter, dtype=values.dtype, device=device).copy_(values)
 
 
 def load_scheduler(scheduler: Any, saved: dict[str, Any]) -> None:

@@ -151,7 +151,7 @@ class AgreedCopy:
         self._buffers, self._extras, self._average = buffers, extras, average
         self._fixed: list[Tensor] = []  # a hook may put other tensors in these buffers' places
         self._settled_extras: list[Any] = []
-        self._averaged = 0
+        self._averaged: tuple[int, dict[str, Any] | None] = 0, None
         self.tensors = TensorCopies()
         self._in_place: list[Tensor] = []
         self._sparse: list[tuple[Tensor, Tensor]] = []  # each with its copy
@@ -165,7 +165,7 @@ class AgreedCopy:
         statistics = [statistic.settled for statistic in self._buffers.statistics]
         tensors = [*self._stepping.parameters, *self._fixed, *statistics]
         if self._average:
-            self._averaged = self._average.updates
+            self._averaged = self._average.updates, self._average.outdated
             tensors += self._average.means
         self._moments = self._plain_moments()
         moments = [moment for entries in (self._moments or {}).values() for moment in entries.values()]
@@ -185,7 +185,7 @@ class AgreedCopy:
             buffer.replace(tensor)
         self._extras.settled = self._settled_extras
         if self._average:
-            self._average.updates = self._averaged
+            self._average.updates, self._average.outdated = self._averaged
         with self._moments_aside():
             like = snapshot.Lenient(self._stepping.state())  # a resumed scheduler may be another script's
             self._stepping.load(snapshot.unflatten(self._rest, others, like))

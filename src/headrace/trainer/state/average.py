@@ -4,6 +4,7 @@ Every replica moves it on with each version, so it is checked, saved and restore
 of it travels with a gradient.
 """
 
+import copy
 from typing import Any
 
 import torch
@@ -20,11 +21,16 @@ class WeightAverage:
     def __init__(self, model: nn.Module, trained: list[Tensor], decay: float) -> None:
         if not 0 < decay < 1:
             raise ValueError("Pass an ema_decay between 0 and 1, such as 0.999, or None.")
-        named = _weights_by_entry(model, set(trained))
+        chosen = set(trained)
+        if chosen.difference(model.parameters()):  # those may be master copies of the model's weights
+            chosen.update(each for each in model.parameters() if each.requires_grad)
+        named = _weights_by_entry(model, chosen)
         self._weights = list(dict.fromkeys(named.values()))  # tied weights have several names
         places = {weight: place for place, weight in enumerate(self._weights)}
         self._places = {name: places[weight] for name, weight in named.items()}
         self._decay, self.updates = float(decay), 0
+        # Up to format 6 an average could lack some weights. It is its version's state until the next update.
+        self.outdated: dict[str, Any] | None = None
         # In half precision, a thousandth of a change would be rounded away.
         self.means = [
             torch.zeros_like(w, dtype=torch.promote_types(w.dtype, torch.float32)) for w in self._weights
@@ -33,19 +39,24 @@ class WeightAverage:
     @torch.no_grad()
     def update(self) -> None:
         """It is a plain mean until that would be slower, so the untrained weights leave no trace."""
-        self.updates += 1
+        self.updates, self.outdated = self.updates + 1, None
         share = max(1 - self._decay, 1 / self.updates)
         for weight, mean in zip(self._weights, self.means, strict=True):
             # `lerp_` may fuse the product with the sum in some elements only, depending on the threads (P3).
             as_real(mean).add_(torch.sub(as_real(weight), as_real(mean)).mul_(share))
 
     def state(self, structure: Structure) -> dict[str, Any]:
-        return {"updates": self.updates, "places": structure.as_saved(self._places), "means": self.means}
+        return self.outdated or {
+            "updates": self.updates,
+            "places": structure.as_saved(self._places),
+            "means": self.means,
+        }
 
     def load(self, state: dict[str, Any]) -> None:
-        self.updates = state["updates"]
-        for mean, saved in zip(self.means, state["means"], strict=True):
-            mean.copy_(saved)
+        self.outdated = None if len(state["means"]) == len(self.means) else copy.deepcopy(state)
+        self.updates = 0 if self.outdated else state["updates"]
+        for number, mean in enumerate(self.means):
+            mean.zero_() if self.outdated else mean.copy_(state["means"][number])
 
 
 def _weights_by_entry(model: nn.Module, trained: set[Tensor]) -> dict[str, Tensor]:
