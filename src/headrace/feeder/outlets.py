@@ -21,9 +21,11 @@ from headrace.core.attachments import (
     Endings,
     as_lines,
     check_alike,
+    is_attached_to,
     name_prefix,
     wanting_samples,
 )
+from headrace.core.ensemble import launched_ranks
 from headrace.core.errors import HeadraceError
 from headrace.core.records import Phase, RankClosed, Started
 from headrace.core.run import Run, node_name
@@ -70,6 +72,7 @@ class SharedRing:
 class Outlets:
     def __init__(self, host: RealHost, run: Run, node: str | None, ip: str, first: Feeder) -> None:
         self._host, self._run, self._node, self._ip, self._first = host, run, node, ip, first
+        self._ensemble_ranks = launched_ranks(run)
         self._outlets: dict[str, RunOutlet] = {}  # by the name of its link
         self._ended: set[str] = set()  # links that are not opened again
         self._rings: dict[RingSource, SharedRing] = {}
@@ -136,6 +139,8 @@ class Outlets:
         for name in sorted(names - known):
             try:
                 run = Run.beside((self._run.directory / ATTACHED_DIRECTORY / name).readlink())
+                if not is_attached_to(self._run.directory, run.directory):  # this run is a copy
+                    continue
                 check_alike(self._run, run)
                 if name.startswith(name_prefix(run)) and phase_on_disk(run) is not Phase.CLOSED:
                     new[name] = run
@@ -185,7 +190,7 @@ class Outlets:
                 append_line(run.directory / ENDED_LATELY_FILE, as_lines(endings))
 
         endings = self._ended_lately()
-        feeder = Feeder(host, run.config, node, on_closed)
+        feeder = Feeder(host, run.config, node, on_closed, self._ensemble_ranks)
         feeder.clock = self._first.clock
         with suppress(OSError):  # without a port, it only relays for nobody
             feeder.uplink.address = host.listen(f"{self._ip}:0", feeder.uplink, limit=FANOUT + SPARE_LINKS)
