@@ -13,7 +13,7 @@ Refusing all such models would have been shorter. But one that leaves out a froz
 
 The moving average had the same blind spot: with a hook that copies the entries it averaged nothing, and `ema_state_dict` gave the plain weights. It now follows a copy to its weight, and is refused for any other conversion.
 
-**Cost.** Such a model's checkpoints are larger by what is unlisted, frozen layers included. Every load copies the trained weights once more, and hashes the other tensors. A checkpoint of format 6 has no such part, and loads as before.
+**Cost.** Such a model's checkpoints are larger by what is unlisted, frozen layers included, and a retrain from one brings those back too. A file of weights is left to the model's own load, which the first fix overrode. Every load copies the trained weights once more, and hashes the other tensors. A checkpoint of format 6 has no such part, and loads as before.
 One whose average was empty for the reason above begins it afresh with the next update.
 
 **Test.** `tests/trainer/test_contents.py`, with fifteen ways to alter a save or a load.

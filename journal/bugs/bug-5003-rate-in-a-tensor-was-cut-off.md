@@ -10,6 +10,6 @@
 
 Writing into whatever the group holds would be wrong. A script may set `group["lr"] = base * factor`, and a resume would then overwrite `base`. So a saved state notes which of the script's objects were still in their places.
 
-**Cost.** A checkpoint has the part `shared_settings`, which is in no digest. One of format 6 lacks it, and there an object is rejoined only if its value is the saved one. A script that changes such an object in its loop now gets the error for any change outside `step`.
+**Cost.** A checkpoint has the part `shared_settings`, which is in no digest. One of format 6 lacks it, and there an object is rejoined if its value is the saved one. A second tester showed that a scheduled rate then stayed cut off for good, so a tensor is also rejoined after an update in which a hook wrote to it. A script that changes such an object in its loop now gets the error for any change outside `step`.
 
 **Test.** `tests/trainer/test_shared_settings.py`, and the table of `tests/system/test_plain_twin.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** The loop ended when the next whole part did not fit.
 
-**Fix.** The last part has the rest, with or without `seconds`. A rest of one sample would make batch norm raise in scripts that ran before, so the part before gives up a sample, unless it has only two.
+**Fix.** The last part has the rest, with or without `seconds`. A rest of one sample would make batch norm raise in scripts that ran before, so the part before gives up a sample. If that has only two, it takes the third in, provided that three are allowed or the model has batch norm: a second tester found that case.
 
 **Cost.** A compiled model sees one more shape, unless the part's size divides an exact batch's.
 

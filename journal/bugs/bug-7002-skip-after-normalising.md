@@ -9,6 +9,7 @@
 **Fix.** Inside a loop, `skip` takes a changed statistic as its batch's, as `step` does. When the loop is left, or fetches ahead, with no step since it got a batch, what has changed by then is that batch's too.
 Taking any change for an outstanding batch's would have silently undone one that the script makes after a `break`. That still raises.
 The first fix let every `skip` through, and a test of statistics that are fitted to a first look at the data failed.
+A second tester then lost such a fit in silence, made before a `break`. So a loop that is left before the trainer's first step still raises.
 
 **Cost.** None.
 

@@ -68,6 +68,15 @@ def test_a_statistic_belongs_to_the_batch_that_the_loop_was_on_and_a_scaled_grad
     model = torch.nn.Sequential(norm := headrace.RunningNorm(2), torch.nn.Linear(2, 1))
     with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", SIMULATION]):
         trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters()), run=tmp_path, node="stager-0")
+        for batch in trainer.batches(4):  # a fit to a look at the data
+            norm(batch["x"])
+            break
+        with pytest.raises(headrace.HeadraceError, match="no step to share"):
+            next(trainer.batches(4))
+        for batch in trainer.batches(4):
+            model[1](batch["x"]).mean().backward()
+            trainer.step(1.0)
+            break
         for batches in (
             trainer.batches,
             lambda size: headrace.Loader(size, lambda b: b, trainer=trainer),

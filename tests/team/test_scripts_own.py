@@ -46,7 +46,7 @@ def keeps_its_own(script):
 
     torch.amp.GradScaler("cpu").scale(loss_of(script.model, torch.ones(1, POINTS, WIDTH).double())).backward()
     with pytest.raises(HeadraceError, match="still scaled"):
-        trainer._stray_scalers.refuse()
+        replica.require_gradient()
 
 
 def test_a_sharded_model(tmp_path):

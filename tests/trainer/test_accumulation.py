@@ -93,3 +93,10 @@ def test_with_time_to_spare_every_sample_is_computed(size, expected, seconds, ex
     )
     assert sizes == expected
     torch.testing.assert_close(weight.grad, values.mean())
+
+
+def test_batch_norm_gets_no_single_sample_even_in_parts_of_two():
+    model = torch.nn.BatchNorm1d(1)
+    accumulator = accumulation.Accumulator(Mock(), torch.optim.SGD(model.parameters()), None, model.modules())
+    accumulator.run(batch := Rows(torch.randn(5, 1)), lambda part: model(part.values).mean(), 2, None)
+    assert len(batch) == 5

@@ -90,7 +90,7 @@ def test_a_joiner_and_a_retrain_get_every_value_and_an_export_has_the_scripts_st
     )
 
 
-@pytest.mark.parametrize("way", ["no 0.", "half", "copies", "other units"])
+@pytest.mark.parametrize("way", ["no 0.", "half", "copies", "other units", "loads no grid"])
 def test_a_file_of_weights_is_loaded_as_pytorch_would(way, tmp_path):
     (model, replica), (plain, _) = build(way, 0), build(way, 0)
     torch.save(weights := build(way, 1)[0].state_dict(), tmp_path / "good.pt")
@@ -198,3 +198,13 @@ def test_the_average_follows_master_weights_also_after_a_checkpoint_whose_averag
         update(replica, version)
         seen.append(master.detach().clone())
     torch.testing.assert_close(replica.state.averaged()["weight"], sum(seen) / 2)
+
+
+def test_an_unlisted_layer_of_another_shape_is_refused_by_name():
+    replicas = []
+    for width in 2, 3:
+        model = nn.ModuleList([nn.Linear(2, 2), nn.Linear(2, width).requires_grad_(False)])
+        model.register_state_dict_post_hook(each_entry(without("1.")))
+        replicas.append(TorchReplica(model, optim.SGD(model.parameters())))
+    with pytest.raises(HeadraceError, match=r"1.bias is \[2\] there and \[3\] here"):
+        sources.load_checkpoint(replicas[1], replicas[0].save(), 0)

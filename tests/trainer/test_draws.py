@@ -36,6 +36,11 @@ DRAWS = {
     "normal": lambda: torch.normal(X, 1.0),
     "beta": lambda: torch.distributions.Beta(X, X).sample(),
     "an initializer": lambda: nn.init.orthogonal_(X.clone()),
+    "another initializer": lambda: nn.init.kaiming_uniform_(X.clone()),
+    "gumbel": lambda: functional.gumbel_softmax(X),
+    "a low rank": lambda: torch.svd_lowrank(X, 2)[0],
+    "the default, seeded": lambda: torch.default_generator.manual_seed(3) and torch.rand(3),
+    "the default by its other name": lambda: torch.rand(3, generator=torch.random.default_generator),
     "its own seed": seeded_twice,
     "its own generator": lambda: torch.rand(3, generator=torch.Generator().manual_seed(1)),
     "the default by name": lambda: torch.rand(3, generator=torch.default_generator),
@@ -50,6 +55,17 @@ def test_an_update_draws_what_pytorch_would_from_that_seed(draw):
         drawn = draw()
     assert torch.equal(drawn, expected) and torch.equal(torch.get_rng_state(), state)
     assert torch.random.default_generator is torch.default_generator
+
+
+def test_what_draws_nothing_is_as_in_plain_pytorch():
+    def compute():
+        torch._foreach_mul_([square := (X.T @ X + torch.eye(3)).repeat(9, 9).sin()], 2)
+        chosen = torch.cond(X.sum() > 0, lambda x: x.sin(), lambda x: x.cos(), (X,))
+        return [square._version, torch.linalg.svdvals(square), torch.linalg.eigvalsh(square), chosen]
+
+    with drawing_from(torch.Generator()):
+        computed = compute()
+    torch.testing.assert_close(computed, compute(), rtol=0, atol=0)
 
 
 def seed_all(seed):

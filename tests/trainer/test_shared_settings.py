@@ -86,3 +86,13 @@ def test_a_checkpoint_of_format_6_goes_on_with_the_scripts_schedule(habit):
     del older["shared_settings"]
     (resumed := Script(habit)).replica.load(snapshot.dumps(older))
     assert resumed.train([4]).optimizer.param_groups[0]["lr"].item() == pytest.approx(0.1 * 0.9**4)
+
+
+def test_a_rate_that_had_moved_on_in_format_6_is_rejoined_once_the_script_writes_to_it():
+    older = Script("fills the group's").train(range(4)).replica.state.tree()
+    del older["shared_settings"]
+    resumed, joiner = Script("fills its rate"), Script("fills its rate")
+    resumed.replica.load(snapshot.dumps(older))
+    joiner.replica.load(resumed.replica.save())
+    for each in resumed, joiner:
+        assert each.train([4, 5]).optimizer.param_groups[0]["lr"].item() == pytest.approx(0.1 * 0.9**5)

@@ -20,7 +20,9 @@ LOOPS = {
     "passed scaled": False,
     "scaled unscale": False,
     "scaled unscale update": False,
-    "scaled clear plain": False,
+    "scaled replace": True,
+    "by_hand": True,
+    "by_hand unscale": False,
     "other plain other": False,
     "disabled": False,
 }
@@ -42,7 +44,10 @@ def test_a_loop(loop):
         "unscale": lambda: scaler.unscale_(optimizer),
         "unscale_other": lambda: scaler.unscale_(optim.SGD(other.parameters())),
         "update": scaler.update,
-        "clear": model.zero_grad,
+        "replace": lambda: [setattr(each, "grad", each.grad.nan_to_num()) for each in model.parameters()],
+        "by_hand": lambda: setattr(
+            model.bias, "grad", *torch.autograd.grad(scaler.scale(model(x)), model.bias)
+        ),
     }
     for line in loop.split():
         lines[line]()

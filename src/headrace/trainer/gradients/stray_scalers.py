@@ -26,29 +26,36 @@ NOT_PASSED = (
 class StrayScalers:
     def __init__(self, trained: list[Tensor]) -> None:
         self._trained = trained
-        self._scaled: dict[Tensor, weakref.ref[Tensor]] = {}  # each weight's gradient, while it is scaled
+        self.scaled: set[Tensor] = set()  # the weights, until they are unscaled or the batch is over
         _wrap(GradScaler)
         _watchers.add(self)
 
     def refuse(self) -> None:
-        if any(weight.grad is grad() is not None for weight, grad in self._scaled.items()):
+        if self.scaled:
             raise HeadraceError(NOT_PASSED)
 
     def pass_begins(self, _: Tensor) -> None:
         before = [*map(_stamp, self._trained)]
+        # `autograd.grad` leaves `.grad` to the loop, and FSDP computes on other tensors, which have no hook.
+        hooks = [
+            weight.register_hook(lambda _, weight=weight: self.scaled.add(weight))  # type: ignore[no-untyped-call]
+            for weight in self._trained
+            if weight.requires_grad
+        ]
 
         def note() -> None:
-            for weight, stamp in zip(self._trained, before, strict=True):
-                if weight.grad is not None and _stamp(weight) != stamp:
-                    self._scaled[weight] = weakref.ref(weight.grad)
+            for hook in hooks:
+                hook.remove()
+            self.scaled.update(
+                w for w, stamp in zip(self._trained, before, strict=True) if _stamp(w) != stamp
+            )
 
         # Last of all, since FSDP and DDP hand their gradients over in such a callback too.
         at_the_end = torch.autograd.Variable._execution_engine.queue_callback
         at_the_end(lambda: at_the_end(note))
 
     def unscaled(self, optimizer: Any) -> None:
-        for weight in parameters_of(optimizer):
-            self._scaled.pop(weight, None)
+        self.scaled.difference_update(parameters_of(optimizer))
 
 
 _watchers: weakref.WeakSet[StrayScalers] = weakref.WeakSet()

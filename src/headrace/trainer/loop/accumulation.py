@@ -10,7 +10,7 @@ pass, so its backward pass completes the mean, which leaves as that pass goes.
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from math import inf
 from numbers import Integral, Real
 from statistics import median_low
@@ -19,6 +19,7 @@ from typing import Any
 
 import torch
 from torch import Tensor
+from torch.nn.modules.batchnorm import _BatchNorm
 
 from headrace.core.errors import HeadraceError
 from headrace.protocol.replica.speed import FEWEST_SAMPLES, Cost
@@ -32,7 +33,8 @@ LEAST_PART = 0.25  # of a whole one
 
 
 class Accumulator:
-    def __init__(self, parts: Parts, optimizer: Any, scaler: Any) -> None:
+    def __init__(self, parts: Parts, optimizer: Any, scaler: Any, layers: Iterable[Any] = ()) -> None:
+        self._has_batch_norm = any(isinstance(each, _BatchNorm) for each in layers)
         self._driver, self._access, self._optimizer = parts.driver, parts.access, optimizer
         self._scale: Callable[[Tensor], Any] = (lambda loss: loss) if scaler is None else scaler.scale
         self._times_s: deque[float] = deque(maxlen=REMEMBERED)  # for a sample, as are the next
@@ -53,7 +55,7 @@ class Accumulator:
             raise
 
     def _go_through(self, batch: Batch, loss_of: Callable[[Batch], Tensor], size: int, until: float) -> float:
-        whole, done, samples, total = len(batch), 0, _within(size, len(batch)), 0.0
+        whole, done, samples, total = len(batch), 0, self._within(size, len(batch), size), 0.0
         self._driver.hold_gradient()
         while samples:
             began_at, done = monotonic(), done + samples
@@ -63,7 +65,7 @@ class Accumulator:
             total += samples * number_in(loss)  # this waits for a GPU, so that the clock follows it
             forward_at = monotonic()
             left_s = until - forward_at - samples * median_low(self._backward_times_s or [0])
-            if not (following := _within(self._next_size(size, left_s), whole - done)):
+            if not (following := self._within(self._next_size(size, left_s), whole - done, size)):
                 self._end_with(batch, done)
             self._scale(loss * (samples / len(batch))).backward()
             ended_at = monotonic()
@@ -80,6 +82,14 @@ class Accumulator:
         may_cut = self._cost.can_shrink and not self._driver.machine.wants_exact
         least = max(FEWEST_SAMPLES, round(LEAST_PART * size)) if may_cut else size
         return round(min(size, max(least, fitting))) if 2 * fitting >= min(size, least) else 0
+
+    def _within(self, samples: int, left: int, size: int) -> int:
+        """A part's size. It leaves no single sample for the last, which batch norm would refuse."""
+        if left != samples + 1 or samples < FEWEST_SAMPLES:
+            return min(samples, left)
+        if samples > FEWEST_SAMPLES:
+            return samples - 1
+        return left if left <= size or self._has_batch_norm else samples
 
     def _end_with(self, batch: Batch, samples: int) -> None:
         """The parts so far were weighted as if the whole batch would be computed."""
@@ -104,8 +114,3 @@ class Accumulator:
                 "The model has a gradient already: call trainer.accumulate once for each batch, and have its "
                 "function return the whole loss without calling backward."
             )
-
-
-def _within(samples: int, left: int) -> int:
-    """A part's size. It leaves no single sample for the last, which batch norm would refuse."""
-    return samples - 1 if left - 1 == samples > FEWEST_SAMPLES else min(samples, left)

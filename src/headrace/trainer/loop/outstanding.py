@@ -20,6 +20,7 @@ class Outstanding:
         # Those of them that a Loader has not handed to the loop yet, with their transforms.
         self.prefetched: dict[Batch, Future[Any]] = {}
         self.loops_at_work = 0  # those that have been given a batch, and were not left
+        self._has_stepped = False
         self._ended = 0  # counts those that were stepped or put down
         self._passed_over: list[Batch] = []  # those that are older than the last one that was stepped
 
@@ -31,14 +32,18 @@ class Outstanding:
 
     @contextmanager
     def working_on(self, batch: Batch) -> Iterator[None]:
-        """From handing a batch out until the loop comes back, or is left. What changes meanwhile is its."""
-        ended = self._ended
+        """From handing a batch out until the loop comes back, or is left. What changes meanwhile is its.
+
+        But a loop that is left before any step was more likely a look at the data, to fit statistics to.
+        """
+        ended, is_left = self._ended, True
         try:
             self.loops_at_work += 1
             yield
+            is_left = False
         finally:
             self.loops_at_work -= 1
-            if self._ended == ended and batch in self.batches:
+            if self._ended == ended and batch in self.batches and (self._has_stepped or not is_left):
                 self._replica.note_pass()
 
     def sparing_graphs(self) -> AbstractContextManager[None]:
@@ -67,7 +72,7 @@ class Outstanding:
         driver, scaling = self._driver, self._scaling
         self._passed_over = self.batches[: self.batches.index(batch)]
         self.batches.remove(batch)
-        self._ended += 1
+        self._ended, self._has_stepped = self._ended + 1, True
         if scaling and not could_count:
             scaling.forget()
         if scaling and could_count and not scaling.unscale(loss, driver.number_of(batch)):

@@ -24,7 +24,6 @@ from headrace.core.run import Run, check_settled, node_name
 from headrace.protocol.replica import Outcome
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.gradients.scaling import Scaling
-from headrace.trainer.gradients.stray_scalers import StrayScalers
 from headrace.trainer.loop import ending, signals
 from headrace.trainer.loop.access import OTHER_PROCESS
 from headrace.trainer.loop.accumulation import Accumulator
@@ -143,7 +142,6 @@ class Trainer:
             StepHooks(before_step, after_step),
         )
         scaling = None if scaler is None else Scaling(scaler, optimizer, team.any)
-        self._stray_scalers = StrayScalers(replica.trained_parameters)
         placement = replica.device.placement if fetch_to_device else Placement
         name = str(name or os.environ.get("HEADRACE_NAME") or f"{node}/{os.getpid()}")[:LONGEST_NAME]
         tell_launcher_of_name(name)
@@ -179,7 +177,9 @@ class Trainer:
         self._link = StagerLink(parts)
         self._leaving = Closer(parts, self._link, optimizer)
         self._supply = BatchSupply(parts, self._link, self._leaving)
-        self._accumulator = None if mesh is not None else Accumulator(parts, optimizer, scaler)
+        self._accumulator = (
+            None if mesh is not None else Accumulator(parts, optimizer, scaler, model.modules())
+        )
 
     @property
     def version(self) -> int:
@@ -288,7 +288,6 @@ class Trainer:
         recorder.enter("step")
         if could_count := self._driver.could_count(batch):
             replica.require_gradient()
-            self._stray_scalers.refuse()
             replica.state.extras.refuse_change()
             batch._require_mask()
             self._team.complete_gradient(batch)

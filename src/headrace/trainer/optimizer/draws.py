@@ -3,15 +3,21 @@
 What a step hook draws must be alike on every replica (P3). But PyTorch's CPU generator belongs to the whole
 process, and any other thread may be drawing from it. Seeding it for the update, and winding it back, would
 give that thread the same numbers twice. So it is never touched: the update's draws are sent elsewhere.
+
+That takes a dispatch mode, under which PyTorch rounds some results otherwise, and does not count some writes.
+So only the calls that may draw are made under it.
 """
 
+import re
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import cache
 from typing import Any
 
 import torch
 from torch._subclasses import FakeTensor
+from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from headrace.core.columns import checksum
@@ -19,6 +25,10 @@ from headrace.trainer.team.tensors import is_distributed
 
 _CPU = torch._C.DispatchKeySet(torch._C.DispatchKey.CPU)
 _DEFAULT: Any = torch.default_generator
+# In the names of PyTorch's Python functions that draw. Its operators have a tag for that.
+_DRAWING = re.compile(
+    "rand|normal_|uniform|dropout|rrelu|gumbel|attention|fractional|orthogonal_|lowrank|lobpcg"
+)
 _by_thread: dict[int, torch.Generator] = {}
 _lock = threading.RLock()
 
@@ -30,18 +40,55 @@ def drawing_from(generator: torch.Generator) -> Iterator[None]:
         with _lock:
             _by_thread[threading.get_ident()] = generator
             vars(torch.random)["default_generator"] = _ThreadsGenerator()
-        with _Redirection(generator):
+            for module, (_, kind) in _MODULE_KINDS.items():
+                module.__class__ = kind
+        with _DrawingCalls(generator):
             yield
     finally:
         with _lock:
             _by_thread.pop(threading.get_ident(), None)
             if not _by_thread:
                 vars(torch.random)["default_generator"] = _DEFAULT
+                for module, (kind, _) in _MODULE_KINDS.items():
+                    module.__class__ = kind
+
+
+def _threads_generator(_: object) -> Any:
+    return _by_thread.get(threading.get_ident(), _DEFAULT)
+
+
+# Each module's own class, and one in which a script that asks for the generator gets its thread's.
+_MODULE_KINDS = {
+    each: (type(each), type("module", (type(each),), {"default_generator": property(_threads_generator)}))
+    for each in (torch, torch.random)
+}
 
 
 class _ThreadsGenerator:
+    """For PyTorch's own functions, which have it as a global."""
+
     def __getattr__(self, name: str) -> Any:
-        return getattr(_by_thread.get(threading.get_ident(), _DEFAULT), name)
+        return getattr(_threads_generator(self), name)
+
+
+class _DrawingCalls(TorchFunctionMode):
+    def __init__(self, generator: torch.Generator) -> None:
+        self._generator = generator
+
+    def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if torch.compiler.is_compiling() or not _may_draw(getattr(function, "__name__", "")):
+            return function(*args, **kwargs or {})
+        with _Redirection(self._generator):
+            return function(*args, **kwargs or {})
+
+
+@cache
+def _may_draw(name: str) -> bool:
+    operator = getattr(torch.ops.aten, name.partition(".")[0], None)
+    overloads = [getattr(operator, each) for each in getattr(operator, "overloads", list)()]
+    return any(torch.Tag.nondeterministic_seeded in each.tags for each in overloads) or bool(
+        _DRAWING.search(name)
+    )
 
 
 class _Redirection(TorchDispatchMode):

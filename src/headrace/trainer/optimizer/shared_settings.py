@@ -6,9 +6,11 @@ value, and goes back in the group.
 
 Unless the script has itself put another object there. The first may then still be of use to it, as the rate
 that it scales, and must keep its value. So a saved state says which objects were still in their places.
+One of format 6 does not. There an object with another value is *in doubt*, until an update shows its use.
 """
 
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
@@ -19,26 +21,45 @@ from headrace.storage import snapshot
 from headrace.trainer.team.tensors import local
 
 SettingPath = tuple[Any, ...]  # a group's number, a setting's name, and any keys within that setting
+IN_DOUBT = "?"  # before a path
 
 
 class SharedSettings:
     def __init__(self, optimizer: Optimizer) -> None:
         self._optimizer = optimizer
         self._scripts = dict(self._present())
+        self._in_doubt: set[SettingPath] = set()
 
     def in_place(self) -> list[SettingPath]:
-        return sorted((path for path, each in self._present() if self._scripts.get(path) is each), key=repr)
+        paths = [path for path, each in self._present() if self._scripts.get(path) is each]
+        return sorted([*paths, *((IN_DOUBT, *path) for path in self._in_doubt)], key=repr)
 
     def rejoin(self, paths: list[SettingPath] | None) -> None:
-        """After a load. One of format 6 has no paths, so only what has kept its value is known to be safe."""
+        """After a load. `paths` are from `in_place`, or None for format 6."""
         if paths is None:
-            present = self._present()
-            paths = [path for path, each in present if _are_equal(self._scripts.get(path), each)]
+            both = (
+                (path, self._scripts[path], each) for path, each in self._present() if path in self._scripts
+            )
+            paths = [path if _are_equal(own, each) else (IN_DOUBT, *path) for path, own, each in both]
+        self._in_doubt = {path[1:] for path in paths if path[0] == IN_DOUBT}
         self._rejoin(set(paths).__contains__)
 
     def rejoin_settings(self, names: set[SettingPath]) -> None:
         """After these settings were given copies of what the script built."""
         self._rejoin(lambda path: path[:2] in names)
+
+    @contextmanager
+    def settling_doubts(self) -> Iterator[None]:
+        """Around a step. A script that writes to its tensor, and keeps the group's, takes them for one."""
+        doubted = [(path, each) for path, each in self._present() if path in self._in_doubt]
+        writes = {path: getattr(self._scripts.get(path), "_version", 0) for path, _ in doubted}
+        yield
+        for path, each in doubted:
+            if dict(self._present()).get(path) is not each:
+                self._in_doubt.discard(path)
+            elif getattr(self._scripts.get(path), "_version", 0) != writes[path]:
+                self._in_doubt.discard(path)
+                self._rejoin({path}.__contains__)
 
     def _rejoin(self, is_wanted: Callable[[SettingPath], bool]) -> None:
         written: set[int] = set()  # groups may share one object here, though they did not in the saved run

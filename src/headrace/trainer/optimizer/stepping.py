@@ -73,7 +73,10 @@ class Stepping:
                     gradients.install(vector, self._clip_norm, read_only)
                     has_hooks = hooks or optimizing.has_step_hooks(optimizer)
                     may_draw = has_hooks or not optimizing.is_pytorchs_own(optimizer)
-                    with drawing_from(self.generator) if may_draw else nullcontext():
+                    with (
+                        drawing_from(self.generator) if may_draw else nullcontext(),
+                        self._shared.settling_doubts(),
+                    ):
                         hooks.step(optimizer)
             return []
         finally:

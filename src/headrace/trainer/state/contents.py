@@ -46,6 +46,11 @@ class ModelContents:
     def unlisted(self) -> dict[str, Any]:
         return {name: value.read() for name, value in self._values.items() if name not in self._listed}
 
+    def fit(self, unlisted: dict[str, Any]) -> bool:
+        own = {name: value for name, value in self.unlisted().items() if name in unlisted}
+        tensors = (name for name in own if not name.endswith(EXTRA_STATE))
+        return all(own[name].shape == unlisted[name].shape for name in tensors)
+
     def keeping_equal(self, entries: dict[str, Any]) -> dict[str, Any]:
         """With the model's own extra state where the saved one equals it, as the script may hold that."""
         own = {name: value.read() for name, value in self._values.items() if name.endswith(EXTRA_STATE)}

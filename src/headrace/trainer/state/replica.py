@@ -30,6 +30,7 @@ from headrace.storage import snapshot
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.device import Device
 from headrace.trainer.gradients.gradients import MeanReader
+from headrace.trainer.gradients.stray_scalers import StrayScalers
 from headrace.trainer.gradients.streaming import GradientStream
 from headrace.trainer.interfaces import GradientSink, Saving, StateChanged
 from headrace.trainer.optimizer import optimizing, sweep
@@ -81,6 +82,7 @@ class TorchReplica:
         self._parameters = [*inside, *(p for p in optimized if p not in inside)]
         self.device = self._find_device()
         trained = list(dict.fromkeys(p for p in optimized if p.requires_grad))
+        self._stray_scalers = StrayScalers(trained)
         sparse = optimizing.wanting_sparse(optimizer)
         self._gradients = gradients = self.device.gradients(trained, sparse, wire_dtype)
         if gradients.blocks and not int8.NATIVE:
@@ -152,6 +154,7 @@ class TorchReplica:
 
     def require_gradient(self) -> None:
         """Raises unless a trained parameter has a gradient, whether from `backward` or set by hand."""
+        self._stray_scalers.refuse()
         if not self._has_gradient():
             self.state.form.check_trained()  # these two name likelier causes
             self.state.form.check_entries()
@@ -390,6 +393,7 @@ class TorchReplica:
 
     def _clear_gradients(self) -> None:
         self._stepping.clear_gradients()
+        self._stray_scalers.scaled.clear()
         self._cleared_at = _autograd_position()
 
 

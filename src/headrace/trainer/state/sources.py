@@ -116,7 +116,7 @@ def load_file(replica: TorchReplica, optimizer: Optimizer, path: Path) -> None:
     if not isinstance(saved, dict):
         raise HeadraceError(f"{path} holds a {type(saved).__name__}: save the model's state_dict in it.")
     own, saved = replica.state.tree(), saved if isinstance(saved.get("model"), dict) else {"model": saved}
-    parts = _weights(own, saved, str(path))
+    parts = _weights(own, saved, str(path)) | {"is_from_a_file": True}
     if "optimizer" in saved:
         kinds = optimizing.optimizers_in(optimizer)
         innermost = [each for each in kinds if len(optimizing.optimizers_in(each)) == 1]
@@ -202,6 +202,9 @@ def _weights(own: dict[str, Any], saved: dict[str, Any], source: str) -> dict[st
     model = {snapshot.plain_name(str(name)): value for name, value in saved["model"].items()}
     outside = saved.get("outside", own["outside"])
     given, wanted = _shapes(model, outside), _shapes(own["model"], own["outside"])
+    theirs, ours = (_shapes(side.get("unlisted", {}), []) for side in (saved, own))
+    for name in theirs.keys() & ours.keys():
+        given[name], wanted[name] = theirs[name], ours[name]
     if misfits := sorted(
         name for name in given.keys() | wanted.keys() if given.get(name) != wanted.get(name)
     ):
@@ -211,11 +214,7 @@ def _weights(own: dict[str, Any], saved: dict[str, Any], source: str) -> dict[st
             f"{wanted.get(name, 'absent')} here: for another model, use `headrace retrain --from scratch`."
         )
     entries = {name: model.get(snapshot.plain_name(name), value) for name, value in own["model"].items()}
-    theirs, ours = (_shapes(side.get("unlisted", {}), []) for side in (saved, own))
-    unlisted = {
-        name: v for name, v in saved.get("unlisted", {}).items() if theirs.get(name) == ours.get(name)
-    }
-    return {"model": entries, "outside": outside, "unlisted": unlisted}
+    return {"model": entries, "outside": outside, "unlisted": saved.get("unlisted", {})}
 
 
 def _shapes(model: dict[str, Any], outside: list[Tensor]) -> dict[str, list[int]]:

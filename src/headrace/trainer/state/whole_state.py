@@ -26,7 +26,7 @@ from headrace.trainer.state.model_checks import ModelForm
 from headrace.trainer.state.structure import Structure
 
 MOST_READS = 16
-OPTIONAL_PARTS = {"layouts", "modules", "unlisted", "shared_settings", "optimized"}
+OPTIONAL_PARTS = {"layouts", "modules", "unlisted", "shared_settings", "optimized", "is_from_a_file"}
 
 
 class WholeState:
@@ -117,7 +117,7 @@ class WholeState:
         own["scheduler"] = snapshot.Lenient(None if self._scheduler is None else self._scheduler.state_dict())
         state = read(data, own)
         is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= OPTIONAL_PARTS
-        if not is_alike:
+        if not (is_alike and self.contents.fit(state.get("unlisted", {}))):
             raise ValueError("the saved state is of another model or optimizer")
         if self.structure.follow(state):  # `like` is looked up by the saved names
             return self.load(data, read, before_change)
@@ -127,7 +127,8 @@ class WholeState:
         self.revert()
         self.contents.write({}, state.get("unlisted", {}))  # the model's load may work something out of them
         self.structure.load(self.contents.keeping_equal(state["model"]))
-        self.contents.write(state["model"], state.get("unlisted", {}))
+        if "is_from_a_file" not in state:  # that is no version, so the model's own load has the last word
+            self.contents.write(state["model"], state.get("unlisted", {}))
         for parameter, value in zip(self._outside, state["outside"], strict=True):
             parameter.detach().copy_(value)
         self.stepping.load(state)
