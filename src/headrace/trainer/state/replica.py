@@ -116,6 +116,7 @@ class TorchReplica:
             self.state.structure.digest,
             self._settings.description,
             gradients.blocks,
+            self.state.structure.former_digest,
         )
         self._gradients.release_copy()
         _return_freed_memory()

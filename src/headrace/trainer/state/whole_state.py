@@ -62,6 +62,7 @@ class WholeState:
         groups = [[names.get(p, str(place[p])) for p in group["params"]] for group in optimizer.param_groups]
         self._optimized = {"kind": kinds[0], "groups": groups}  # a retrain sorts the moments by it
         self.structure = Structure(model, self._outside, [grouped, kinds])
+        self._modules = {self.structure.unwrapped(name): each for name, each in self._modules.items()}
 
     def digested(self) -> list[Any]:
         model = [*self._parameters, *self.buffers.digested(), *self.extras.settled]
