@@ -29,15 +29,16 @@ class _ModelValue(NamedTuple):
 
 
 class ModelContents:
-    def __init__(self, model: nn.Module) -> None:
-        self._values = dict(_values_of(model))
-        entries = {snapshot.plain_name(k): v for k, v in model.state_dict(keep_vars=True).items()}
+    def __init__(self, model: nn.Module, unwrapped: Callable[[str], str]) -> None:
+        self._unwrapped = unwrapped
+        self._values = {unwrapped(name): value for name, value in _values_of(model)}
+        entries = {unwrapped(k): v for k, v in model.state_dict(keep_vars=True).items()}
         by_identity = {id(value): name for name, value in entries.items()}
         self._listed: dict[str, str] = {}  # the name of each one's entry in the `state_dict`
         for name, value in self.present().items():
             if not name.endswith(EXTRA_STATE):
                 self._listed |= {name: by_identity[id(value)]} if id(value) in by_identity else {}
-            elif name in entries and _is_as_pytorch_saves(model, name):
+            elif name in entries and _is_as_pytorch_saves(model, name, unwrapped):
                 self._listed[name] = name
 
     def present(self) -> dict[str, Any]:
@@ -57,12 +58,12 @@ class ModelContents:
         return entries | {
             entry: own[name]
             for entry, saved in entries.items()
-            if (name := snapshot.plain_name(entry)) in own and _digest(own[name]) == _digest(saved)
+            if (name := self._unwrapped(entry)) in own and _digest(own[name]) == _digest(saved)
         }
 
     def write(self, entries: dict[str, Any], unlisted: dict[str, Any]) -> None:
         """What neither has stays as it is: a file of weights has none unlisted, nor has a run of format 6."""
-        plain = {snapshot.plain_name(name): value for name, value in entries.items()}
+        plain = {self._unwrapped(name): value for name, value in entries.items()}
         saved = unlisted | {name: plain[entry] for name, entry in self._listed.items() if entry in plain}
         for name, value in self._values.items():
             if name in saved:
@@ -82,7 +83,7 @@ class ModelContents:
 
 def _values_of(model: nn.Module) -> Iterator[tuple[str, _ModelValue]]:
     for name, weight in model.named_parameters():
-        yield snapshot.plain_name(name), _tensor_in({name: weight}, name)
+        yield name, _tensor_in({name: weight}, name)
     for prefix, module in model.named_modules():
         own = {}
         for key, buffer in module.named_buffers(recurse=False, remove_duplicate=False):
@@ -92,7 +93,7 @@ def _values_of(model: nn.Module) -> Iterator[tuple[str, _ModelValue]]:
                 own[key] = _tensor_in({key: buffer}, key)
         if has_extra_state(module):
             own[EXTRA_STATE] = _ModelValue(module.get_extra_state, partial(_write_extra_state, module))
-        yield from ((snapshot.plain_name(f"{prefix}.{key}".lstrip(".")), each) for key, each in own.items())
+        yield from ((f"{prefix}.{key}".lstrip("."), each) for key, each in own.items())
 
 
 def _tensor_in(table: dict[str, Any], key: str) -> _ModelValue:
@@ -112,12 +113,12 @@ def _write_extra_state(module: nn.Module, saved: Any) -> None:
         module.set_extra_state(copy.deepcopy(saved))
 
 
-def _is_as_pytorch_saves(model: nn.Module, name: str) -> bool:
+def _is_as_pytorch_saves(model: nn.Module, name: str, unwrapped: Callable[[str], str]) -> bool:
     """Extra state may be made anew at each call. So it is only known to be itself if nothing can alter it."""
     return not any(
         module._state_dict_hooks or getattr(module.state_dict, "__func__", None) is not nn.Module.state_dict
         for prefix, module in model.named_modules()
-        if name.startswith(snapshot.plain_name(prefix))
+        if name.startswith(unwrapped(prefix))
     )
 
 

@@ -69,7 +69,7 @@ class Structure:
         ways = (
             [*forms, each, [kind, averages]] for each in (grouped, unfrozen) for averages in (False, True)
         )
-        names = ([*map(snapshot.plain_name, each)] for each in (state["model"], self._forms))
+        names = ([*map(self.unwrapped, each)] for each in (state["model"], self._forms))
         return eq(*names) and state["structure"] in map(snapshot.digest, ways)
 
     def load(self, saved: dict[str, Any]) -> None:

@@ -51,17 +51,17 @@ class WholeState:
             model, averaged_buffers, gradients.elements, gradients.dtype == np.float32
         )
         self.average = None if ema_decay is None else WeightAverage(model, gradients.parameters, ema_decay)
-        self.contents = ModelContents(model)
         self.extras, self.form = ExtraStates(model), ModelForm(model, optimizer)
         self._modules = snapshot.module_metadata(model.state_dict())
         self._code = self._unsaved_code(saved={*self._parameters, *model.buffers()})
         place = {parameter: number for number, parameter in enumerate(self._parameters)}
         grouped = [[(place[p], p.requires_grad) for p in group["params"]] for group in optimizer.param_groups]
         kinds = [type(optimizer).__name__, ema_decay is not None]
-        names = {weight: snapshot.plain_name(name) for name, weight in model.named_parameters()}
+        self.structure = Structure(model, self._outside, [grouped, kinds])
+        self.contents = ModelContents(model, self.structure.unwrapped)
+        names = {weight: self.structure.unwrapped(name) for name, weight in model.named_parameters()}
         groups = [[names.get(p, str(place[p])) for p in group["params"]] for group in optimizer.param_groups]
         self._optimized = {"kind": kinds[0], "groups": groups}  # a retrain sorts the moments by it
-        self.structure = Structure(model, self._outside, [grouped, kinds])
         self._modules = {self.structure.unwrapped(name): each for name, each in self._modules.items()}
 
     def digested(self) -> list[Any]:
