@@ -90,7 +90,7 @@ def test_a_joiner_and_a_retrain_get_every_value_and_an_export_has_the_scripts_st
     )
 
 
-@pytest.mark.parametrize("way", ["no 0.", "half", "copies", "other units"])
+@pytest.mark.parametrize("way", ["no 0.", "half", "copies", "other units", "loads no grid"])
 def test_a_file_of_weights_is_loaded_as_pytorch_would(way, tmp_path):
     (model, replica), (plain, _) = build(way, 0), build(way, 0)
     torch.save(weights := build(way, 1)[0].state_dict(), tmp_path / "good.pt")
@@ -153,3 +153,58 @@ def test_the_trial_leaves_what_the_optimizer_and_scheduler_share_with_the_script
     before = copy.deepcopy([anchor, model.cache, model.plain, model[1].p])
     TorchReplica(model, optimizer, scheduler)
     torch.testing.assert_close([anchor, model.cache, model.plain, model[1].p], before, rtol=0, atol=0)
+
+
+def test_extra_state_that_the_script_holds_is_not_parted_from_it_in_silence():
+    class Holding(nn.Linear):
+        def get_extra_state(self):
+            return self.settings
+
+        def set_extra_state(self, state):
+            self.settings = state
+
+    (model := Holding(2, 2)).settings = settings = {"heat": 1.0}
+    replica = TorchReplica(model, optim.SGD(model.parameters()))
+    update(replica, 1)
+    settings["heat"] = 0.5
+    with pytest.raises(HeadraceError, match="extra state of a Holding changed"):
+        replica.refuse_unshared_change()
+
+
+@pytest.mark.parametrize("transposed", [0, 1], ids=["at first", "in the resume"])
+def test_fused_moments_follow_their_weights_layout(transposed):
+    models = [nn.Linear(6, 4, bias=False) for _ in range(2)]
+    models[transposed].weight.data = torch.randn(6, 4).T
+    first, resumed = (TorchReplica(each, optim.Adam(each.parameters(), 0.1, fused=True)) for each in models)
+    update(first, 1, 2)
+    resumed.load(first.save())
+    for each in first, resumed:
+        update(each, 3)
+    torch.testing.assert_close(models[0].weight, models[1].weight)
+
+
+def test_the_average_follows_master_weights_also_after_a_checkpoint_whose_average_was_empty():
+    model = nn.Linear(2, 2, bias=False)
+    master = nn.Parameter(model.weight.detach().clone())
+    hooks = StepHooks(after=lambda _: model.weight.data.copy_(master.data))
+    replica, seen = TorchReplica(model, optim.SGD([master], 1.0), ema_decay=0.9, hooks=hooks), []
+    older = snapshot.dumps(replica.state.tree() | {"average": {"updates": 7, "places": {}, "means": []}})
+    replica.load(older)
+    replica.keep_copy()
+    update(replica, 1)
+    replica.put_back()
+    assert replica.save() == older
+    for version in 1, 2:
+        update(replica, version)
+        seen.append(master.detach().clone())
+    torch.testing.assert_close(replica.state.averaged()["weight"], sum(seen) / 2)
+
+
+def test_an_unlisted_layer_of_another_shape_is_refused_by_name():
+    replicas = []
+    for width in 2, 3:
+        model = nn.ModuleList([nn.Linear(2, 2), nn.Linear(2, width).requires_grad_(False)])
+        model.register_state_dict_post_hook(each_entry(without("1.")))
+        replicas.append(TorchReplica(model, optim.SGD(model.parameters())))
+    with pytest.raises(HeadraceError, match=r"1.bias is \[2\] there and \[3\] here"):
+        sources.load_checkpoint(replicas[1], replicas[0].save(), 0)

@@ -36,6 +36,11 @@ DRAWS = {
     "normal": lambda: torch.normal(X, 1.0),
     "beta": lambda: torch.distributions.Beta(X, X).sample(),
     "an initializer": lambda: nn.init.orthogonal_(X.clone()),
+    "another initializer": lambda: nn.init.kaiming_uniform_(X.clone()),
+    "gumbel": lambda: functional.gumbel_softmax(X),
+    "a low rank": lambda: torch.svd_lowrank(X, 2)[0],
+    "the default, seeded": lambda: torch.default_generator.manual_seed(3) and torch.rand(3),
+    "the default by its other name": lambda: torch.rand(3, generator=torch.random.default_generator),
     "its own seed": seeded_twice,
     "its own generator": lambda: torch.rand(3, generator=torch.Generator().manual_seed(1)),
     "the default by name": lambda: torch.rand(3, generator=torch.default_generator),
@@ -50,6 +55,17 @@ def test_an_update_draws_what_pytorch_would_from_that_seed(draw):
         drawn = draw()
     assert torch.equal(drawn, expected) and torch.equal(torch.get_rng_state(), state)
     assert torch.random.default_generator is torch.default_generator
+
+
+def test_what_draws_nothing_is_as_in_plain_pytorch():
+    def compute():
+        torch._foreach_mul_([square := (X.T @ X + torch.eye(3)).repeat(9, 9).sin()], 2)
+        chosen = torch.cond(X.sum() > 0, lambda x: x.sin(), lambda x: x.cos(), (X,))
+        return [square._version, torch.linalg.svdvals(square), torch.linalg.eigvalsh(square), chosen]
+
+    with drawing_from(torch.Generator()):
+        computed = compute()
+    torch.testing.assert_close(computed, compute(), rtol=0, atol=0)
 
 
 def seed_all(seed):
@@ -68,7 +84,9 @@ def test_another_thread_gets_the_sequence_of_its_seed(place):
     with ThreadPoolExecutor(1) as other:
 
         def meanwhile(where):
-            return lambda _: (where == place and drawn.append(other.submit(from_each).result())) or 1.0
+            return lambda _: (
+                (where == place and drawn.extend(other.map(lambda _: from_each(), range(700)))) or 1.0
+            )
 
         seed_all(1)
         scheduler = optim.lr_scheduler.LambdaLR(optimizer, meanwhile("scheduler"))
@@ -80,10 +98,19 @@ def test_another_thread_gets_the_sequence_of_its_seed(place):
     assert len(drawn) >= 3 and drawn == [from_each() for _ in drawn]
 
 
-def test_an_evaluations_own_seed_is_undone_though_another_thread_ran():
+@pytest.mark.parametrize("draws", [0, 1, 3000])
+def test_an_evaluations_own_seed_repeats_nothing_though_another_thread_ran(draws):
+    def evaluate(_):
+        seed_all(0)
+        for _ in range(draws):
+            from_each()
+        return other.submit(float).result()
+
+    drawn = []
     with ThreadPoolExecutor(1) as other:
-        seed_all(1)
-        score(nn.Identity(), lambda _: seed_all(0) or other.submit(float).result(), [0])
-    after = from_each()
-    seed_all(1)
-    assert after == from_each()
+        for trainer in range(2):
+            seed_all(trainer)
+            for _ in range(3):
+                drawn += [from_each() for _ in range(3)]
+                score(nn.Identity(), evaluate, [0])
+    assert [len(set(each)) for each in zip(*drawn, strict=True)] == [len(drawn)] * 3

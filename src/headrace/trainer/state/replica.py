@@ -30,6 +30,7 @@ from headrace.storage import snapshot
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.device import Device
 from headrace.trainer.gradients.gradients import MeanReader
+from headrace.trainer.gradients.stray_scalers import StrayScalers
 from headrace.trainer.gradients.streaming import GradientStream
 from headrace.trainer.interfaces import GradientSink, Saving, StateChanged
 from headrace.trainer.optimizer import optimizing, sweep
@@ -81,6 +82,7 @@ class TorchReplica:
         self._parameters = [*inside, *(p for p in optimized if p not in inside)]
         self.device = self._find_device()
         trained = list(dict.fromkeys(p for p in optimized if p.requires_grad))
+        self._stray_scalers = StrayScalers(trained)
         sparse = optimizing.wanting_sparse(optimizer)
         self._gradients = gradients = self.device.gradients(trained, sparse, wire_dtype)
         if gradients.blocks and not int8.NATIVE:
@@ -124,14 +126,11 @@ class TorchReplica:
         return self._named((self._moments or self.device).digest(self.state.digested()))
 
     def check_digest(self) -> int:
-        """Good enough to submit a gradient or to `apply`, but not to save.
-
-        It reads every weight. It may miss a change to the optimizer's moments.
-        """
+        """As `digest`, but it reads every byte, since the script may have run."""
         if self.early and self.early.has_undone_a_change():
             return self.digest() ^ 1 or 2  # any other digest has the change refused, if a version late
         if self._moments:
-            return self._named(self._moments.quick_digest(self.state.digested()))
+            self._moments.forget()
         return self.digest()
 
     def goes_by(self, digest: int) -> bool:
@@ -156,6 +155,7 @@ class TorchReplica:
 
     def require_gradient(self) -> None:
         """Raises unless a trained parameter has a gradient, whether from `backward` or set by hand."""
+        self._stray_scalers.refuse()
         if not self._has_gradient():
             self.state.form.check_trained()  # these two name likelier causes
             self.state.form.check_entries()
@@ -317,7 +317,7 @@ class TorchReplica:
             # I3: damage from before the copy was taken would confirm itself.
             if decision and decision.base_state and self.digest() != decision.base_state:
                 raise StateChanged
-            with optimizing.hooks_suspended(self._optimizer):
+            with optimizing.hooks_suspended(self._optimizer), self._settings.repeating():
                 self.apply(vector, loss, 0, decision)
         self.state.extras.revert()  # it may lie in attributes that went back with such a buffer
 
@@ -362,6 +362,15 @@ class TorchReplica:
         """One from `state.tree`, with parts of a saved state in place of its own."""
         self.load(snapshot.dumps(tree))
 
+    def require_step(self) -> None:
+        """For moments that were fitted to this script: raises unless it can step from them."""
+        optimizing.add_missing_moments(self._optimizer)
+        saved = self.save()
+        try:
+            self._settings.try_adopting()
+        finally:
+            self.load(saved)
+
     def read_once(self, nbytes: int, read_into: Callable[[Bytes], None]) -> Bytes:
         """A file to load. A team has one copy of it, which its captain reads."""
         read_into(room := np.empty(nbytes, np.uint8))
@@ -385,6 +394,7 @@ class TorchReplica:
 
     def _clear_gradients(self) -> None:
         self._stepping.clear_gradients()
+        self._stray_scalers.scaled.clear()
         self._cleared_at = _autograd_position()
 
 
