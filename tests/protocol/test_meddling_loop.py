@@ -73,17 +73,11 @@ def test_a_gradient_that_is_dismissed_before_its_slot_comes_is_missed_unread():
     assert ev.WriteGradient() not in effects and trainer.machine.outcome.status == "missed"
 
 
-def at_version(version, keeps_copy=False):
-    """Past its first update, which is always copied."""
-    trainer = Trainer(version - 2)
-    for each in (version - 1, version):
-        trainer.step(Update(Decision(each, trainer.state), 0, each, keeps_copy=keeps_copy))
-    return trainer
-
-
 @pytest.mark.parametrize(("version", "has_copy"), [(5, False), (5, True), (64, False)])
 def test_a_change_is_refused_at_any_version_with_or_without_a_copy(version, has_copy):
-    trainer = at_version(version, has_copy)
+    trainer = Trainer(version - has_copy)
+    if has_copy:
+        trainer.step(Update(Decision(version, trainer.state), 0, version))
     update = Update(Decision(version + 1, trainer.state), 0, version + 1)
     trainer.step(ev.UserCodeRan())
     trainer.state += 100

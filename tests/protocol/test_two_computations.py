@@ -5,9 +5,10 @@ The simulator fails any story in which a wrong step goes on record.
 
 import pytest
 
-from headrace.core.messages import Answer, Assignment, Repeat
+from headrace.core.messages import Answer, Assignment, Repeat, Slice
 from headrace.core.records import Phase
 from headrace.protocol.recovery.restores import EVENLY_SPLIT
+from headrace.protocol.round.attempt import MEAN
 from tests.protocol.script import KEEPERS, Run, story
 from tests.simulator.model import CHANGED, NOT_REPRODUCIBLE
 
@@ -36,15 +37,12 @@ def repeats_in(run: Run, versions: int) -> int:
     return run.site.truth.counts["repeated steps"] - before
 
 
-@pytest.mark.parametrize(
-    ("homes", "repeats", "has_copy"),
-    [((0,), 10, True), ((0, 0), 0, True), ((0, 1), 0, True), (LARGE, 0, False)],
-)
-def test_what_a_calm_run_pays(homes, repeats, has_copy):
+@pytest.mark.parametrize(("homes", "repeats"), [((0,), 10), ((0, 0), 0), ((0, 1), 0), (LARGE, 0)])
+def test_what_a_calm_run_pays(homes, repeats):
     with story(homes=homes) as run:
         run.train(3)
         assert repeats_in(run, 10) == repeats
-        assert (run.loop("trainer-0").replica.copy is not None) == has_copy
+        assert run.loop("trainer-0").replica.copy is not None
 
 
 def test_a_lone_trainer_that_steps_wrongly_fails_and_the_version_before_is_saved():
@@ -129,7 +127,7 @@ def test_trainers_that_share_a_faulty_node_do_not_confirm_each_other():
         run.train(3)
 
 
-@pytest.mark.parametrize("homes", [(0, 1), (0, 1, 1, 1), (0, 0, 0)])
+@pytest.mark.parametrize("homes", [(0, 1), (0, 1, 1, 1), (0, 0, 0), LARGE])
 def test_a_pause_of_most_trainers_does_not_hold_up_the_rest(homes):
     with story(homes=homes) as run:
         freeze_the_peers_before_an_update(run)
@@ -138,8 +136,9 @@ def test_a_pause_of_most_trainers_does_not_hold_up_the_rest(homes):
 
 
 @pytest.mark.parametrize("meanwhile", ["nothing", "leader"])
-def test_a_deadline_that_finds_the_peers_frozen_undoes_nothing(meanwhile):
-    with story(lost_after_s=1.0) as run:
+@pytest.mark.parametrize("homes", [(0, 1, 2), LARGE])
+def test_a_deadline_that_finds_the_peers_frozen_undoes_nothing(homes, meanwhile):
+    with story(homes=homes, lost_after_s=1.0) as run:
         version = freeze_the_peers_before_an_update(run)
         if meanwhile == "leader":
             run.restart(run.leader)
@@ -164,23 +163,58 @@ def test_the_copy_is_saved_if_the_update_that_it_would_repeat_is_lost():
         run.close_and_audit()
 
 
-def test_a_large_run_waits_for_a_second_digest_and_says_so():
-    with story(homes=LARGE, lost_after_s=1.0) as run:
+def test_a_run_that_cannot_repeat_waits_for_a_second_digest_and_says_so():
+    with story(homes=(0, 0), lost_after_s=1.0) as run:
         version = freeze_the_peers_before_an_update(run)
+        run.restart("stager-0")
         run.wait(6)
         assert run.version == version and not run.pointer.state and "is not answering" in run.waiting_for
-        run.resume("trainer-3")
-        run.train(3)
-        assert run.restores == []
 
 
-def test_a_state_that_nobody_can_confirm_is_not_saved():
-    with story(homes=LARGE, lost_after_s=1.0) as run:
+@pytest.mark.parametrize("nodes", [5, 12])
+def test_peers_that_die_before_they_confirm_a_version_undo_nothing(nodes):
+    with story(homes=tuple(range(nodes)), lost_after_s=1.0, put_samples=240) as run:
         freeze_the_peers_before_an_update(run)
         run.kill(*peers(run))
         run.train(3, within_s=10)
-        assert run.restores == [0]
+        assert run.restores == []
         run.close_and_audit()
+
+
+def test_a_confirmed_version_outlives_its_leader_and_all_nodes_but_one():
+    with story(homes=LARGE, lost_after_s=1.0) as run:
+        run.train(1)
+        run.wait(0.05)
+        assert not run.pointer.state and run.loop("trainer-4").driver.version == run.version
+        run.kill(run.leader, *peers(run), *(f"stager-{home}" for home in LARGE[1:]))
+        run.train(3, within_s=10)
+        assert run.restores == []
+
+
+def test_the_only_node_that_has_an_update_goes_on_when_the_stagers_are_cut_from_each_other():
+    with story(homes=LARGE) as run:
+        run.until("all take part", lambda: len(run.contributors(run.version)) == len(LARGE))
+        for home in LARGE[2:]:
+            run.hold(Slice, lambda each: each.stage == MEAN, to=f"stager-{home}")
+        swap = run.catch_decision()
+        run.kill("trainer-1")
+        for home in LARGE:
+            run.cut(f"node-{home}", [f"node-{other}" for other in LARGE if other != home])
+        swap.release()
+        run.train(3, within_s=16)
+        assert run.restores == []
+
+
+def test_a_step_that_differs_on_every_trainer_is_refused_and_costs_only_itself():
+    with story(homes=LARGE) as run:
+        run.train(2)
+        swap, wrong = run.catch_decision(), run.version + 1
+        loops = [run.loop(post.name) for post in run.site.of("trainer")]
+        for loop in loops:
+            loop.replica.glitch = True
+        swap.release()
+        run.until("it is undone", lambda: run.restores, 10)
+        assert run.restores == [wrong - 1] and all(loop.failures == [NOT_REPRODUCIBLE] for loop in loops)
 
 
 def test_an_even_split_suspends_training_at_the_version_before():

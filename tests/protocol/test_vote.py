@@ -94,17 +94,15 @@ def test_a_new_leader_takes_one_nodes_word_only_after_a_moment():
 
 
 @pytest.mark.parametrize(
-    ("turnout", "keeps_copy", "is_lone_step"),
+    ("turnout", "is_lone_step"),
     [
-        (Turnout(1, 1, 1), True, True),
-        (Turnout(2, 1, 1), True, False),
-        (Turnout(8, 1, 2), True, True),
-        (Turnout(4, 4, 4), True, False),
-        (Turnout(2, 2, 512), True, False),
-        (Turnout(3, 3, 5), False, False),
-        (None, True, False),
+        (Turnout(1, 1, 1), True),
+        (Turnout(2, 1, 1), False),
+        (Turnout(8, 1, 2), True),
+        (Turnout(4, 4, 4), False),
+        (Turnout(2, 2, 512), False),
+        (None, False),
     ],
 )
-def test_only_small_runs_and_thin_rounds_pay(turnout, keeps_copy, is_lone_step):
-    terms = Vote(1, turnout).terms
-    assert (terms.keeps_copy, terms.is_lone_step) == (keeps_copy, is_lone_step)
+def test_a_step_is_repeated_at_once_if_its_trainers_cannot_check_each_other(turnout, is_lone_step):
+    assert Vote(1, turnout).terms.is_lone_step == is_lone_step

@@ -41,6 +41,7 @@ REGRESSIONS = {
     2050264: "a second start before a resumed run's feeder",
     2050429: "a third start before a resumed run's feeder",
     2500177: "a dead stager that the monitor counted as answering",
+    2676396: "a restore that waited for a failed trainer, as a new one shared its node",
     3014622: "a loop that fetches ahead and has missed, holding the last fresh samples of a drain",
     3122400: "loops that fetch ahead, timed at nothing, whose peers' batches were cut to match",
     3500143: "a mean that was decided with one copy, as the other stagers were suspected in haste",

@@ -186,7 +186,7 @@ def test_damage_between_the_last_check_and_the_copy_does_not_confirm_itself(dama
 
     replica.keep_copy = damage_and_copy
     with pytest.raises(HeadraceError, match="memory is faulty"):
-        driver.on_message(Update(Decision(2, base), 0, 2, keeps_copy=True, is_lone_step=True), b"")
+        driver.on_message(Update(Decision(2, base), 0, 2, is_lone_step=True), b"")
     assert [message.version for message in sent if isinstance(message, Reached)][-2:] == [1, -1]
 
 

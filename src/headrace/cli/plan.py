@@ -269,8 +269,8 @@ def _saved_bytes(config: Config, budget: Budget) -> float:
 
 
 def _calm_bytes(job: Job, models: Models) -> float:
-    """A small run's copy of the state counts on the host even with GPUs, which may have no room for it."""
-    states = models.stepping_ahead + job.keeps_copy * models.trainers
+    """The copy of the state counts on the host even with GPUs, which may have no room for it."""
+    states = models.stepping_ahead + models.trainers
     return (CALM_VECTORS + models.trainers) * models.vector_bytes + states * models.state_bytes
 
 
@@ -283,7 +283,7 @@ def _snapshot_bytes(job: Job, network: Network) -> float:
     """The stager has one, which a lone trainer copies. A team has done with it before it keeps a copy."""
     if job.team == 1:
         return job.state_bytes * (1 + job.on_a_node)
-    return unread_bytes(job, network) if job.keeps_copy else job.state_bytes
+    return unread_bytes(job, network)
 
 
 def _memory_mb(config: Config, job: Job, models: Models, budget: Budget, ring: float) -> dict[str, int]:

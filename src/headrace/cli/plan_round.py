@@ -15,7 +15,6 @@ from headrace.core.chunks import MOST_SHARES
 from headrace.core.config import Config
 from headrace.core.layout import MAX_SLICE_BYTES, Routes
 from headrace.protocol.recovery.commits import LEAST_SHARE_BYTES
-from headrace.protocol.round.vote import SMALL_RUN_NODES
 
 # Costs on one core, as measured on loopback.
 MESSAGE_S = 0.0002
@@ -94,10 +93,6 @@ class Job(Struct, frozen=True):
         return STATE_COPIES * self.model_bytes
 
     @property
-    def keeps_copy(self) -> bool:
-        return self.nodes <= SMALL_RUN_NODES
-
-    @property
     def waiting_steps(self) -> int:
         """In a ring, beside the latest. Ids are matched only once the step after the target has begun."""
         return self.targets * self.target_after + self.matches_ids
@@ -119,7 +114,7 @@ def tail_s(job: Job, wire_bytes: int, exchange_s: float, stages: int, network: N
     is_narrow = wire_bytes < job.model_bytes
     optimizer_s = wire_bytes / job.team / rates.upload + is_narrow * shard / rates.widen
     optimizer_s += shard / rates.adam + digest_s
-    copy_s = job.keeps_copy * STATE_COPIES * shard / rates.copy
+    copy_s = STATE_COPIES * shard / rates.copy
     repeat_s = (job.trainers == 1) * (copy_s + digest_s + optimizer_s)  # nobody else confirms its step
     stage_s = hop_s + STAGE_S + min(wire_bytes / job.layers, MAX_SLICE_BYTES) / STAGE_BYTES_S
 

@@ -42,7 +42,6 @@ class RoundOrders(Struct, array_like=True):
 class VoteTerms(Struct, frozen=True, array_like=True):
     """What the vote on the latest version asks of replicas: see protocol/round/vote.py."""
 
-    keeps_copy: bool = False  # they copy their state before they apply its update
     is_lone_step: bool = False  # those with a gradient in it cannot check each other, so they repeat at once
     wants_repeats: bool = False  # no second digest has come, so any that has a copy repeats
     is_abandoned: bool = False  # they put their copies back

@@ -167,7 +167,6 @@ class Update(Message):
     offset: int
     newest: int  # the latest version decided
     token: int = 0  # see MeanArrived
-    keeps_copy: bool = False  # see VoteTerms
     is_lone_step: bool = False  # repeat it at once
 
 

@@ -156,11 +156,11 @@ class Restores:
 
     def _may_revive(self, status: Status) -> bool:
         """Whether a trainer on this node may yet reach the current version."""
-        if 0 < len(status.node.leavers) == status.node.trainers:  # they go no further than they leave with
-            return bool(status.catch_up.lacks) or status.node.leaving >= self._commit_log.version
-        return status.catch_up.blank != status.node.trainers or bool(
-            status.catch_up.lacks or status.catch_up.behind
-        )
+        node, catch_up = status.node, status.catch_up
+        if catch_up.lacks or node.leaving >= self._commit_log.version:
+            return True
+        # Those that leave go no further than the version that they leave with.
+        return max(node.trainers - catch_up.blank, len(catch_up.behind)) > len(node.leavers)
 
     def _worth_salvaging(self, statuses: list[Status]) -> tuple[int, Status] | None:
         """The latest version that an active trainer or a stager still holds, if it is not saved, and where.

@@ -101,7 +101,7 @@ class RemoteReplica:
         """`applied_in` is the latest version that has one of this trainer's gradients."""
         decision, terms = at_hand.decision, _vote_terms(run)
         is_lone_step = terms.is_lone_step and applied_in == decision.version == run.version
-        update = Update(decision, at_hand.offset, run.version, at_hand.token, terms.keeps_copy, is_lone_step)
+        update = Update(decision, at_hand.offset, run.version, at_hand.token, is_lone_step)
         message = Repeat(update) if decision.version == self.sent else update
         return self._move(decision.version, message, at_hand.vector)
 

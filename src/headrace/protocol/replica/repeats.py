@@ -1,8 +1,9 @@
 """What a replica knows of its copy of an earlier version, from which it can compute a step a second time.
 
-A digest goes on record only when two computations agree (protocol/round/vote.py). Where no peer may be at
-hand, a replica copies its state just before it applies an update. That state is on record, as the update's
-base. With the copy it can repeat the step, or go back if the step, or the state since, has gone wrong.
+A digest goes on record only when two computations agree (protocol/round/vote.py). So a replica copies its
+state just before each update, in a run of any size. That state is on record, as the update's base. With the
+copy it can repeat the step, or go back if the step, or the state since, has gone wrong. Peers cannot stand in
+for it: they may all die together, and an update that raises does so on every one.
 """
 
 from typing import NamedTuple
@@ -25,15 +26,8 @@ class Repeats:
 
     def before(self, update: Update) -> list[ev.ReplicaEffect]:
         decision = update.decision
-        if self._copies_before(update):
-            self._copy, self._result = VersionState(decision.version - 1, decision.base_state), None
-            return [ev.KeepCopy()]
-        return [] if update.keeps_copy else self.drop()
-
-    def _copies_before(self, update: Update) -> bool:
-        """Only the newest version's digest can still be open, so a replica that catches up copies nothing."""
-        is_newest = update.decision.version == update.newest
-        return not self._has_ever_repeated or (update.keeps_copy and is_newest)
+        self._copy, self._result = VersionState(decision.version - 1, decision.base_state), None
+        return [ev.KeepCopy()]
 
     def drop(self) -> list[ev.ReplicaEffect]:
         copy, self._copy, self._result = self._copy, None, None

@@ -6,7 +6,7 @@ digest is final once a swap has put it on record, and a replica that gets anothe
 
     open       too few computations agree. If that keeps something waiting, replicas are asked to repeat.
     settled    `state` is the digest
-    stuck      no replica that answers can add a computation: one is alone with no copy, or they are split
+    stuck      no replica that answers can add a computation: one is alone and lacks the update, or they split
     abandoned  it was stuck, and nobody else may come. Replicas put their copies back, and a restore follows.
 """
 
@@ -17,9 +17,6 @@ from typing import NamedTuple
 from headrace.core.messages import Status
 from headrace.core.messages.assignment import VoteTerms
 
-# Replicas keep no copy only where a second computation is all but certain: when a version has gradients from
-# this many nodes, whose trainers are waiting for its update, and the run has more than so many.
-WELL_ATTENDED_NODES, SMALL_RUN_NODES = 3, 4
 ROLL_CALL_S = 0.5  # for a new leader to hear the other nodes, before it takes one node's word
 
 
@@ -67,9 +64,7 @@ class Vote:
     @property
     def terms(self) -> VoteTerms:
         turnout = self._turnout
-        is_safe = turnout and turnout.nodes >= WELL_ATTENDED_NODES and turnout.of_nodes > SMALL_RUN_NODES
         return VoteTerms(
-            keeps_copy=not is_safe,
             is_lone_step=turnout is not None and not _are_two(*turnout),
             wants_repeats=self._wants_repeats and not (self.state or self.is_abandoned),
             is_abandoned=self.is_abandoned,
