@@ -7,7 +7,7 @@ import pytest
 
 from headrace.core.messages import Answer, Assignment, Repeat, Slice
 from headrace.core.records import Phase
-from headrace.protocol.recovery.restores import EVENLY_SPLIT
+from headrace.protocol.recovery.restores import EVENLY_SPLIT, MOST_SPLITS
 from headrace.protocol.round.attempt import MEAN
 from tests.protocol.script import KEEPERS, Run, story
 from tests.simulator.model import CHANGED, NOT_REPRODUCIBLE
@@ -173,7 +173,7 @@ def test_a_run_that_cannot_repeat_waits_for_a_second_digest_and_says_so():
 
 @pytest.mark.parametrize("nodes", [5, 12])
 def test_peers_that_die_before_they_confirm_a_version_undo_nothing(nodes):
-    with story(homes=tuple(range(nodes)), lost_after_s=1.0, put_samples=240) as run:
+    with story(homes=tuple(range(nodes)), lost_after_s=1.0, put_samples=8 * nodes) as run:
         freeze_the_peers_before_an_update(run)
         run.kill(*peers(run))
         run.train(3, within_s=10)
@@ -217,16 +217,30 @@ def test_a_step_that_differs_on_every_trainer_is_refused_and_costs_only_itself()
         assert run.restores == [wrong - 1] and all(loop.failures == [NOT_REPRODUCIBLE] for loop in loops)
 
 
-def test_an_even_split_suspends_training_at_the_version_before():
+def test_one_even_split_costs_one_version_and_no_trainer():
+    with story(homes=(0, 1)) as run:
+        run.train(2)
+        swap, split = run.catch_decision(), run.version + 1
+        run.loop("trainer-0").replica.bias = 0.5
+        swap.release()
+        run.until("it has gone back", lambda: run.restores, 10)
+        run.loop("trainer-0").replica.bias = 0.0
+        run.train(5)
+        assert run.restores == [split - 1] and len(run.contributors(run.version)) == 2
+        run.close_and_audit()
+
+
+def test_an_even_split_that_recurs_suspends_training_at_the_version_before():
     """(I18) Its trainers are dismissed, and new ones go on."""
     with story(homes=(0, 1)) as run:
         run.train(2)
         swap, split = run.catch_decision(), run.version + 1
         run.loop("trainer-0").replica.bias = 0.5
         swap.release()
+        run.until("it has gone back", lambda: run.restores, 10)
         run.until("both are dismissed", lambda: len(run.errors) == 2, 10)
         run.wait(3)
-        assert run.errors == [EVENLY_SPLIT] * 2 and run.restores == [split - 1]
+        assert run.errors == [EVENLY_SPLIT] * 2 and run.restores == [split - 1] * MOST_SPLITS
         assert run.seen(Answer)[-1].message.status["error"] == EVENLY_SPLIT
         run.errors.clear()
         run.start("trainer-0", "trainer-1")
@@ -244,8 +258,8 @@ def test_a_restart_during_an_even_split_does_not_let_either_side_win(restarted, 
         swap.release()
         run.wait(1)
         run.restart(*restarted)
-        run.until("both are dismissed", lambda: len(run.errors) == 2, 15)
-        run.until("it has gone back", lambda: run.restores == [split - 1])
+        run.until("it has gone back", lambda: run.restores == [split - 1], 15)
+        run.until("both are dismissed", lambda: len(run.errors) == 2, 10)
         run.errors.clear()
 
 

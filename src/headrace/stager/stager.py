@@ -314,6 +314,8 @@ class Stager(Receiver):
                 leavers=tuple(replica.leaver for replica in attached if replica.leaver),
                 ballots=cast_ballots(trainers.sessions.values(), active, view.facts),
                 yet_to_vote=count_yet_to_vote(active, view.facts),
+                checked=max((replica.checked for replica in attached), default=0),
+                disputes=min(filter(None, (replica.disputes for replica in attached)), default=0),
             ),
             offer=OfferStatus(model=model, weights=weights, has_served_model=trainers.has_served_model()),
             gradients=GradientStatus(

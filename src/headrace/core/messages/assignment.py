@@ -45,6 +45,7 @@ class VoteTerms(Struct, frozen=True, array_like=True):
     is_lone_step: bool = False  # those with a gradient in it cannot check each other, so they repeat at once
     wants_repeats: bool = False  # no second digest has come, so any that has a copy repeats
     is_abandoned: bool = False  # they put their copies back
+    beyond_dispute: int = 0  # the latest version of which that is so: see protocol/round/disputes.py
 
 
 class RecoveryOrders(Struct, array_like=True):

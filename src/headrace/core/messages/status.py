@@ -47,6 +47,8 @@ class NodeStatus(Struct, array_like=True, gc=False):
     leavers: tuple[Leaver, ...] = ()
     ballots: list[Ballot] = []  # until this version's digest is on record
     yet_to_vote: Natural = 0  # active replicas that are on their way to this version, by updates
+    checked: Natural = 0  # the latest version at which a replica was seen to have the digest on record
+    disputes: Natural = 0  # a version for which a replica has twice got another than that
 
 
 class OfferStatus(Struct, array_like=True, gc=False):

@@ -5,6 +5,7 @@ version. The first commit is version 0.
 """
 
 import logging
+import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -49,6 +50,7 @@ FIRST_TIMEOUT_S = 1.0  # for donors to save. It doubles until they do, as a save
 RETRY_S = 0.2
 MOST_FAILED_CALLS = 2  # in a row to one donor, before it counts as cut off from the leader
 LEAST_SHARE_BYTES = 16 << 20  # a smaller one saves its trainer less than a further donor risks
+PEERS_CHECK_S = 5.0  # the longest that a commit on one node's word waits for another's
 TIDY_S = 1.0  # after a commit, for every keeper to hear of it and remove the files before it
 
 
@@ -60,6 +62,8 @@ class _CommitAttempt:
     weights: FirstWeights | None
     asked_at: float  # by the monotonic clock
     takeover: Takeover | None
+    stored: Snapshot | None = None  # from when it is on enough disks until it is entered
+    awaits_peers_until: float = math.inf
 
 
 class Commits:
@@ -129,6 +133,8 @@ class Commits:
 
     @property
     def _phase(self) -> CheckpointPhase:
+        if self._attempt and self._attempt.stored:
+            return CheckpointPhase.STORING
         return self._attempt.machine.phase if self._attempt else CheckpointPhase.ENDED
 
     @property
@@ -152,7 +158,7 @@ class Commits:
 
     def donors(self, statuses: list[Status]) -> list[Status]:
         """The stagers that have a trainer with the current version's state or, before version 0, any."""
-        if self._rounds.vote.is_stuck:
+        if self._rounds.is_stuck:
             return []
         return [
             s
@@ -292,21 +298,26 @@ class Commits:
         machine = self._attempt.machine
         stale = machine.snapshot is not None and not self._is_new(machine.snapshot)
         ahead = self._attempt.version > self._commit_log.version
-        is_in_vain = self._rounds.vote.is_stuck and self._attempt.version >= self._commit_log.version
+        is_in_vain = self._rounds.is_stuck and self._attempt.version >= self._commit_log.version
         if stale or is_in_vain or (ahead and not self._is_moving(donors, outlook, now)):
             return self.close()
+        if self._attempt.stored:
+            if outlook.past_deadline:
+                self._attempt.awaits_peers_until = now.awake
+            return self._enter_once_checked(self._attempt, self._attempt.stored, now)
         could_switch = not self._switched and any(donor.stager not in machine.donors for donor in donors)
         silent = self._membership.silent(now.awake) | set(machine.donors).difference(self._membership.seen)
         return self._step_attempt(DonorsSurveyed(silent, outlook.keepers, could_switch), now)
 
     def _step_attempt(self, event: CheckpointEvent, now: Instant) -> list[ScheduleEffect]:
-        if (attempt := self._attempt) is None:
+        if (attempt := self._attempt) is None or attempt.stored:
             return []
         effects: list[ScheduleEffect] = []
         for effect in attempt.machine.step(event, now.awake):
             match effect:
                 case Enter(snapshot):
-                    effects += [ReleaseDonors(), *self._on_stored(attempt, snapshot, now)]
+                    attempt.stored, attempt.awaits_peers_until = snapshot, now.awake + PEERS_CHECK_S
+                    effects += [ReleaseDonors(), *self._enter_once_checked(attempt, snapshot, now)]
                 case GiveUp():
                     effects += self._on_given_up(attempt, effect, now)
                 case _:
@@ -326,6 +337,19 @@ class Commits:
             self._timeout_s *= 2
         self._overdue = attempt.version if why.overdue and shares == 1 else -1
         return [Notice(logging.DEBUG, f"Giving up a checkpoint from {shares} donors: {why}"), *self.close()]
+
+    def _enter_once_checked(
+        self, attempt: _CommitAttempt, snapshot: Snapshot, now: Instant
+    ) -> list[ScheduleEffect]:
+        disputes = self._rounds.disputes
+        if disputes.bear_on(snapshot.version):  # I3: nothing that builds on a disputed version is committed
+            return []
+        may_come = disputes.may_come(snapshot.version, self._rounds.last_statuses(), attempt.machine.donors)
+        # I3: a commit on one node's word waits for a peer that is on its way.
+        if may_come and now.awake < attempt.awaits_peers_until:
+            return []
+        attempt.stored = None
+        return self._on_stored(attempt, snapshot, now)
 
     def _on_stored(self, attempt: _CommitAttempt, snapshot: Snapshot, now: Instant) -> list[ScheduleEffect]:
         self.back_off(now)
@@ -403,4 +427,4 @@ class Commits:
             return snapshot.file.number == last + 1
         if snapshot.version <= self.newest_saved:  # C4: commits move forward, and none is of an undone one
             return False
-        return snapshot.version <= self._commit_log.version
+        return snapshot.version < (self._rounds.disputes.upheld or self._commit_log.version + 1)

@@ -1,10 +1,11 @@
 """When the leader restores the latest checkpoint, and what it has committed first.
 
-The run is restored when no replica is left, or the vote is stuck. A restore is never begun while a commit
-is on its way into the commit pointer, and a snapshot from before a restore is never committed, so neither can
-overtake the other (C4, C5). A replica that is only absent is waited for (absences.py). If trainers are left
-that can no longer be brought up to date, what they hold is committed first, so that the restore undoes only
-the versions that they lack (I20). So is a replica's copy of the version before one that nobody can confirm.
+The run is restored when no replica is left, the vote is stuck, or a dispute is upheld. A restore is never
+begun while a commit is on its way into the commit pointer, and a snapshot from before a restore is never
+committed, so neither can overtake the other (C4, C5). A replica that is only absent is waited for
+(absences.py). If trainers are left that can no longer be brought up to date, what they hold is committed
+first, so that the restore undoes only the versions that they lack (I20). So is a replica's copy of the
+version before one that nobody can confirm.
 """
 
 import logging
@@ -27,6 +28,7 @@ from headrace.protocol.run.membership import Membership
 
 NO_STATE_ANYWHERE_S = 1.0
 NO_REPLICA_SHARE = 0.6  # of `lost_after_s`: the wait before a restore, if some trainer may have a state
+MOST_SPLITS, WITHIN_VERSIONS = 3, 1000  # fewer are taken for a passing fault
 
 EVENLY_SPLIT = (
     "The optimizer's step is not reproducible from one trainer to another, and as many got each result, so "
@@ -62,6 +64,7 @@ class Restores:
         self._replica_seen_at = now.awake
         self._salvaged: set[int] = set()  # the versions that have been tried since a replica was last seen
         self._looked_up: dict[int, int] = {}  # digests from before this term, by version
+        self._splits: list[int] = []  # the recent versions at which the run went back for an even split
         self._is_dismissing = False  # the trainers that were evenly split, until none is left
 
     def note_donors(self, has_donors: bool, is_needed: bool, now: Instant) -> None:
@@ -167,11 +170,12 @@ class Restores:
 
         One whose digest the leader lacks gets a single try, since its stager may not know that either.
         """
+        end = self._rounds.disputes.upheld or self._commit_log.version
         held = [
             (version, status)
             for status in statuses
             for version, state in status.catch_up.behind
-            if self._commits.newest_saved < version < self._commit_log.version
+            if self._commits.newest_saved < version < end
             if state in (0, self._digest_of(version) or state)
             if version not in self._salvaged or (self._digest_of(version) and self._absences.is_patient)
         ]
@@ -218,9 +222,13 @@ class Restores:
             self.phase = RestorePhase.NONE
             return []
         self.phase = RestorePhase.DECIDING
-        why = "Nobody can confirm" if rounds.vote.is_stuck else "No trainer holds"
-        notices = [Notice(logging.WARNING, f"{why} version {version}; going back to {checkpoint}")]
-        if rounds.vote.is_split:  # I18: they would only split again, and waste every sample
+        why, first = "Nobody can confirm" if rounds.is_stuck else "No trainer holds", rounds.disputes.upheld
+        if rounds.vote.is_split or first:
+            why = "A machine may be faulty, as trainers got two results for"
+            self._splits = [*(each for each in self._splits if each > version - WITHIN_VERSIONS), version]
+        notices = [Notice(logging.WARNING, f"{why} version {first or version}; going back to {checkpoint}")]
+        if len(self._splits) >= MOST_SPLITS:  # I18: they would only split again, and waste every sample
+            self._splits = []
             self._is_dismissing, self.error, self.ruin = True, EVENLY_SPLIT, EVENLY_SPLIT
             notices.append(Notice(logging.ERROR, EVENLY_SPLIT))
         return [*notices, ProposeRestore()]

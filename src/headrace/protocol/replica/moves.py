@@ -47,6 +47,10 @@ class Moves:
 
     def apply(self, update: Update) -> Effects:
         decision = update.decision
+        follows = (decision.version - 1, decision.base_state) == (self._held.version, self._held.state)
+        if self._can_repeat(self._held.version) and not follows:  # I3: it may be the record that is wrong
+            self._held.hear_of(update.newest)
+            return [self.report(answers=True)]
         if (
             not self._held.has_version
             or decision.version != self._held.version + 1  # I12: a trainer moves by one version
@@ -169,7 +173,7 @@ class Moves:
         effects: Effects = []
         if is_outvoted and self._outvotes.bit_count() == 1:  # ever more rarely
             text = (
-                f"Version {self._held.version} came out otherwise here than in the two computations on "
+                f"Version {self._departure.version} came out otherwise here than in the two computations on "
                 f"record (time {self._outvotes}), so it will be reloaded. If that recurs, a step hook or the "
                 "scheduler is not reproducible, or this node is faulty."
             )

@@ -38,7 +38,7 @@ def needing_snapshot(active: list[SessionT], run: RunFacts) -> list[SessionT]:
     return [
         session
         for session in active
-        if not session.replica.owed
+        if not (session.replica.owed or session.replica.dissent)
         and (session.replica.sent in (-1, lacks - 1) or session.replica.skips_ahead)
         if not session.replica.stays_put(run)
     ]

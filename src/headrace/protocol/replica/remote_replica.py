@@ -1,7 +1,12 @@
-"""A stager's account of one trainer's replica: the version that it holds, and the one that it was sent."""
+"""A stager's account of one trainer's replica: the version that it holds, and the one that it was sent.
+
+Each state that it reports is held against the record, as soon as this stager knows that. A replica that has
+another *dissents*, and is sent no more updates. Unless that version is beyond dispute, it repeats its step,
+puts its copy back, and waits for the leader's ruling (protocol/round/disputes.py).
+"""
 
 from collections import deque
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from headrace.core.messages import (
     Attach,
@@ -25,6 +30,12 @@ from headrace.protocol.replica.speed import Speed
 MoveT = TypeVar("MoveT", bound=Message)
 
 
+class Dissent(NamedTuple):
+    version: int
+    on_record: int
+    update: ev.UpdateAtHand | None  # which no log may have any longer
+
+
 class RemoteReplica:
     def __init__(self, attach: Attach, speed: Speed) -> None:
         self._speed = speed
@@ -33,8 +44,11 @@ class RemoteReplica:
         self.furthest = attach.furthest  # the latest version that it has ever held
         self.has_copy, self.is_repeated = attach.has_copy, attach.is_repeated  # see Reached
         self._undone_by = 0  # the latest restore that it has seen undo its version
-        # What it has not answered yet: an update's vector, or None for a message that needs none.
-        self.owed: deque[Buffer | None] = deque()
+        # What it has not answered yet: an update, or None for any other message.
+        self.owed: deque[ev.UpdateAtHand | None] = deque()
+        self._applied: ev.UpdateAtHand | None = None  # the last, until its result is held against the record
+        self.checked = 0  # see NodeStatus
+        self.dissent: Dissent | None = None
         self.skips_ahead = False  # it is sent no more updates, and is to load a snapshot: see UpdateLag
         self._loading: Buffer | None = None  # a snapshot that it may be reading
         self._told_of_mean = 0, 0  # the last MeanArrived: its token, and the slices so far
@@ -48,8 +62,13 @@ class RemoteReplica:
 
     @property
     def follows_updates(self) -> bool:
-        """It holds a version, and is neither loading a snapshot nor leaving."""
-        return self.version >= 0 and self._loading is None and self.leaving < 0
+        """It holds a version, and is not loading a snapshot, leaving or dissenting."""
+        return self.version >= 0 and self._loading is None and self.leaving < 0 and not self.dissent
+
+    @property
+    def disputes(self) -> int:
+        """See NodeStatus."""
+        return self.dissent.version if self.dissent and self.version < self.dissent.version else 0
 
     def stays_put(self, run: RunFacts) -> bool:
         """It is leaving, and has been sent the version that it leaves with, or else that is undone."""
@@ -72,6 +91,8 @@ class RemoteReplica:
 
     def next_update(self, run: RunFacts) -> int:
         """The version whose update it is ready to be sent, for the first time or to repeat it; or 0."""
+        if self.dissent:
+            return 0
         terms = _vote_terms(run)
         if self.sent == run.version:
             is_able = self.has_copy and not (self.is_repeated or self.owed)
@@ -92,9 +113,10 @@ class RemoteReplica:
 
     # Moving it. Each of these messages is owed an answer.
 
-    def _move(self, version: int, message: MoveT, vector: Buffer | None = None) -> MoveT:
+    def _move(self, version: int, message: MoveT, update: ev.UpdateAtHand | None = None) -> MoveT:
         self.sent = version
-        self.owed.append(vector)
+        self.owed.append(update)
+        self._check_by_next_update()
         return message
 
     def send_update(self, at_hand: ev.UpdateAtHand, run: RunFacts, applied_in: int) -> Message:
@@ -103,7 +125,7 @@ class RemoteReplica:
         is_lone_step = terms.is_lone_step and applied_in == decision.version == run.version
         update = Update(decision, at_hand.offset, run.version, at_hand.token, is_lone_step)
         message = Repeat(update) if decision.version == self.sent else update
-        return self._move(decision.version, message, at_hand.vector)
+        return self._move(decision.version, message, at_hand)
 
     def load(self, at_hand: ev.SnapshotAtHand, run: RunFacts) -> Load | None:
         version, state = at_hand.snapshot.version, at_hand.snapshot.state
@@ -117,12 +139,18 @@ class RemoteReplica:
         self._loading, self.skips_ahead = at_hand.data, False
         return self._move(version, Load(version, state, at_hand.offset, at_hand.nbytes, at_hand.is_own))
 
-    def reconcile(self, run: RunFacts) -> Keep | GoBack | None:
+    def reconcile(self, run: RunFacts) -> Message | None:
         """Holds what the trainer has against what the run has."""
         assignment = run.assignment
         assert assignment is not None
         if self.owed or (self.leaver and self.sent < max(0, self.leaving) and self.stays_put(run)):
             return None
+        self._check(run.version, assignment.state)
+        restored_at, checkpoint = assignment.recovery.restore
+        if self.dissent and checkpoint < self.dissent.version < restored_at:
+            self.dissent = None
+        if self.dissent:
+            return self._pursue(self.dissent, run)
         if not assignment.state:
             goes_back = assignment.vote.is_abandoned and self.version == run.version and self.has_copy
             return self._move(run.version - 1, GoBack(run.version)) if goes_back else None
@@ -130,13 +158,36 @@ class RemoteReplica:
         is_before_restore = decision and decision.restores is not None and self.sent < decision.version
         if self.state == keep.state and (self.sent < 0 or is_before_restore):  # it needs no snapshot
             return self._move(keep.version, keep)
-        if self.sent == run.version and self.state != keep.state:  # it will answer that it has gone wrong
-            return self._move(keep.version, keep)
         return None
+
+    def _check(self, version: int, on_record: int) -> None:
+        if version != self.version or not on_record or self.dissent:
+            return
+        if on_record == self.state:
+            self.checked = version
+        else:
+            self.dissent, self.skips_ahead = Dissent(version, on_record, self._applied), False
+        self._applied = None
+
+    def _check_by_next_update(self) -> None:
+        if self.owed and (update := self.owed[0]):
+            self._check(update.decision.version - 1, update.decision.base_state)
+
+    def _pursue(self, dissent: Dissent, run: RunFacts) -> Message | None:
+        if dissent.version > _vote_terms(run).beyond_dispute:
+            if self.disputes:
+                return None
+            if self.is_repeated:
+                return self._move(dissent.version - 1, GoBack(dissent.version))
+            if self.has_copy and dissent.update:
+                return self.send_update(dissent.update, run, applied_in=0)
+        return self._move(dissent.version, Keep(dissent.version, dissent.on_record))  # which leaves it blank
 
     def on_reached(self, reached: Reached, run: RunFacts, now: float) -> None:
         if reached.answers and self.owed:
-            is_load = self.owed.popleft() is None and reached.version >= 0
+            update = self.owed.popleft()
+            self._applied = update if update and update.decision.version == reached.version else None
+            is_load = update is None and reached.version >= 0
             if is_load:
                 self._speed.backlog.note_load(lag := run.version - reached.version)
                 self._speed.joining.note_load(lag > run.budget.backlog_updates, now)
@@ -148,6 +199,9 @@ class RemoteReplica:
         self.has_copy, self.is_repeated = reached.has_copy, reached.is_repeated
         self.version, self.state = reached.version, reached.state
         self.furthest = max(self.furthest, self.version)
+        if self.dissent and not max(0, self.dissent.version - 1) <= self.version <= self.dissent.version:
+            self.dissent = None
+        self._check_by_next_update()
 
     # News, which needs no answer.
 

@@ -17,15 +17,19 @@ from enum import Enum, auto
 from itertools import count
 from random import Random
 
+from msgspec.structs import replace
+
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import Plan, Status
+from headrace.core.messages.assignment import VoteTerms
 from headrace.core.messages.rows import PackedRow, RowSummary
 from headrace.core.records import Decision, PartialSum, Phase
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import RecordDigest
 from headrace.protocol.round.annotation import annotate
+from headrace.protocol.round.disputes import Disputes
 from headrace.protocol.round.round import (
     Event,
     GradientVoided,
@@ -178,6 +182,7 @@ class Coordinator:
         self._attempts, self._waiting = count(1), Waiting(config.training.grace_ms / 1000)
         self._wake_at = float("inf")
         self._turnout: Turnout | None = None  # of the version that was last proposed
+        self.disputes = Disputes(commit_log)
         self._open()
 
     @property
@@ -191,6 +196,15 @@ class Coordinator:
     @property
     def is_restoring(self) -> bool:
         return self.phase is CoordinatorPhase.RESTORING
+
+    @property
+    def is_stuck(self) -> bool:
+        """The current version is not to be built on, copied or saved."""
+        return self.vote.is_stuck or bool(self.disputes.upheld)
+
+    @property
+    def terms(self) -> VoteTerms:
+        return replace(self.vote.terms, beyond_dispute=self.disputes.beyond_dispute)
 
     def last_statuses(self) -> list[Status]:
         """Of each member that has answered this leader, however old."""
@@ -247,6 +261,8 @@ class Coordinator:
         match event:
             case Reported(statuses):
                 self._rows.hear(statuses)
+                for status in statuses:
+                    self.disputes.hear(self._membership.seen[status.stager].node, status, now)
                 self.slow_nodes.inherit(statuses, self._membership.seen, now)
                 sealed = (s.stager for s in statuses if s.gradients.partials and s.version == self.version)
                 self.slow_nodes.note_sealed(sealed, now)
@@ -348,6 +364,8 @@ class Coordinator:
             self._count_vote(now)
         if frozen:  # I16: no update is decided once the run has begun to close
             return []
+        if self.disputes.upheld:  # I3: nothing more is built on a version whose dispute is upheld
+            return []
         is_congested = commit_log.congested and self.round.phase is not RoundPhase.SUMMING
         is_new_leader = now < self._leads_since + min(membership.patience_s, FIRST_ANSWERS_S)
         if self.deciding or self.routes is None or is_congested or (is_new_leader and self.suspected):
@@ -403,6 +421,8 @@ class Coordinator:
         by_node = {seen.node: seen.status for seen in heard if seen.status}
         voters = Voters(by_node, answering, self._count_nodes())
         self.vote.count(voters, is_awaited, membership.patience_s, now)
+        if self.vote.is_seconded:
+            self.disputes.second(self.version)
 
     def _count_nodes(self) -> int:
         """Those that may have trainers, in reach or not."""
@@ -438,8 +458,10 @@ class Coordinator:
         self.slow_nodes.note_silent(
             membership.fallen_silent(now, membership.patience_s), len(membership.seen), lost_s, now
         )
+        self.disputes.review(now)
         if planned := self.round.planned:
-            effects = self._fail_plan("frozen", now) if frozen else self._check_plan(planned, now)
+            is_over = frozen or self.disputes.upheld
+            effects = self._fail_plan("frozen", now) if is_over else self._check_plan(planned, now)
         if self.round.can_be_rerouted(now):
             if layout := self._newer_layout():
                 return [*effects, AdoptLayout(layout), Then(Reroute()), Then(Resurvey(frozen))]

@@ -2,7 +2,7 @@
 
 They may be those of two nodes, of two replicas if the run has only one node, or of one replica that repeats
 its step from a copy of the version before (protocol/replica/repeats.py). Nobody waits for a majority. The
-digest is final once a swap has put it on record, and a replica that gets another afterwards is reloaded.
+digest is final once a swap has put it on record. A replica that gets another afterwards goes by disputes.py.
 
     open       too few computations agree. If that keeps something waiting, replicas are asked to repeat.
     settled    `state` is the digest
@@ -55,6 +55,7 @@ class Vote:
         """A new leader does not know the turnout."""
         self.version, self._turnout = version, turnout
         self.state = 0  # the agreed digest, once there is one
+        self.is_seconded = False  # it was agreed by two that check each other, and not by a repeat
         self.is_stuck = self.is_abandoned = False
         self.is_split = False  # two digests have each been computed twice, by as many replicas
         self.awaited_since: float | None = None  # something has been waiting for the digest since then
@@ -100,7 +101,7 @@ class Vote:
             or is_early  # I3: nor the first node that a new leader hears
             or (is_alone and self.awaited_since is None and self._is_a_peer_near(voters))
         ):
-            self.state = best
+            self.state, self.is_seconded = best, not is_alone
         may_grow = any(self._may_add_a_computation(status) for status in voters.answering)
         self.is_stuck = bool(tallies) and not (self.state or may_grow or is_early)
 

@@ -1,0 +1,136 @@
+"""A machine gives the same wrong bits twice while its peers are away, and they come too late to vote (I3).
+
+The wrong digest does go on record here, as no round waits for them. So in place of the simulator's check of
+each swap, these stories require that no commit builds on it.
+"""
+
+import pytest
+
+from headrace.core.messages import GoBack
+from headrace.core.records import Phase
+from tests.protocol.script import Run, story
+from tests.simulator.model import NOT_REPRODUCIBLE
+
+pytestmark = pytest.mark.long
+
+
+@pytest.fixture(autouse=True)
+def no_commit_builds_on_a_wrong_step(monkeypatch):
+    def check(truth, *_):
+        if commit := truth.pointer.commit:
+            history = {commit.state, *(step.before for step in truth.lineage(commit.state))}
+            assert history.isdisjoint(truth.wrong)
+
+    monkeypatch.setattr("tests.simulator.site.check_swap", check)
+
+
+def step_wrongly_without(run: Run, *paused: str) -> int:
+    """Returns that version, once trainer-0 has built on it."""
+    run.train(2)
+    swap, wrong, replica = run.catch_decision(), run.version + 1, run.loop("trainer-0").replica
+    replica.bias = 0.5
+    run.pause(*paused)
+    swap.release()
+    run.until("it is on record", lambda: run.version > wrong or (run.version == wrong and run.pointer.state))
+    replica.bias = 0.0
+    run.train(1)
+    return wrong
+
+
+@pytest.mark.parametrize("checkpoint_every_s", [0.5, 600.0])
+@pytest.mark.parametrize(
+    ("homes", "paused"),
+    [
+        ((0, 1), ["trainer-1"]),
+        ((0, 1), ["trainer-1", "stager-1"]),
+        ((0, 1, 1), ["trainer-1", "trainer-2"]),
+        ((0, 1, 2, 3, 4), ["trainer-1", "trainer-2", "trainer-3", "trainer-4"]),
+    ],
+)
+def test_a_late_peer_has_the_wrong_step_undone_and_no_earlier_one(homes, paused, checkpoint_every_s):
+    with story(homes=homes, checkpoint_every_s=checkpoint_every_s, update_log_mb=1.0) as run:
+        wrong = step_wrongly_without(run, *paused)
+        run.wait(2)
+        run.resume(*paused)
+        run.until("it is undone", lambda: run.restores, 10)
+        run.train(5)
+        assert run.restores == [wrong - 1]
+        run.close_and_audit()
+
+
+@pytest.mark.parametrize("after_s", [0.0, 1.0])
+def test_a_dispute_outlives_its_leader(after_s):
+    with story(homes=(0, 1), checkpoint_every_s=0.5) as run:
+        wrong = step_wrongly_without(run, "trainer-1")
+        run.resume("trainer-1")
+        run.wait(after_s)
+        run.restart(run.leader)
+        run.until("it is undone", lambda: run.restores == [wrong - 1], 10)
+
+
+def test_a_dispute_outlives_its_trainer():
+    with story(homes=(0, 1), checkpoint_every_s=0.5) as run:
+        wrong = step_wrongly_without(run, "trainer-1")
+        run.wait(1)
+        run.resume("trainer-1")
+        run.next(GoBack)
+        run.wait(0.1)
+        run.kill("trainer-1")
+        run.until("it is undone", lambda: run.restores, 10)
+        assert run.restores[0] < wrong
+
+
+def test_no_samples_are_spent_once_a_dispute_is_upheld():
+    with story(homes=(0, 1)) as run:
+        step_wrongly_without(run, "trainer-1")
+        run.resume("trainer-1")
+        run.wait(1)
+        version = run.version
+        run.wait(1)
+        assert run.version == version
+
+
+def test_the_last_commit_waits_for_the_peer_too():
+    with story(homes=(0, 1)) as run:
+        wrong = step_wrongly_without(run, "trainer-1")
+        run.stop(drain=False)
+        run.wait(2)
+        run.resume("trainer-1")
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 15)
+        assert run.committed == wrong - 1
+
+
+def test_a_commit_does_not_wait_long_for_a_peer_that_stays_away():
+    with story(homes=(0, 1), checkpoint_every_s=0.5, lost_after_s=120.0) as run:
+        run.pause("trainer-1")
+        version = run.version + 1
+        run.until("the next commit", lambda: run.committed > version, 7)
+        version = run.version
+        run.until("another, which does not wait", lambda: run.committed > version, 2)
+
+
+def test_a_late_peer_whose_own_two_results_differ_undoes_nothing():
+    with story(homes=(0, 1)) as run:
+        loop = run.loop("trainer-1")
+        run.pause("trainer-1")
+        loop.replica.glitch = True
+        run.train(5)
+        run.resume("trainer-1")
+        run.train(50, within_s=10)
+        assert loop.failures == [NOT_REPRODUCIBLE] and run.restores == []
+
+
+def test_a_third_node_that_is_later_still_outvotes_the_dispute():
+    with story() as run:
+        replica = run.loop("trainer-1").replica
+        run.until("all hold that version", lambda: run.loop("trainer-1").driver.version == run.version)
+        run.pause("trainer-1", "trainer-2")
+        replica.bias = 0.5
+        run.train(5)
+        run.resume("trainer-1")
+        run.next(GoBack)
+        replica.bias = 0.0
+        run.wait(1)
+        run.resume("trainer-2")
+        run.until("all take part", lambda: len(run.contributors(run.version)) == 3)
+        assert run.restores == []
