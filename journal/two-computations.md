@@ -75,6 +75,7 @@ Each of these has a guard in `protocol/round/vote.py`.
 
 - A machine that gives the same wrong bits twice, while no peer answers, cannot be caught by any rule.
 - In a large run nobody has a copy. If every node but one dies within one step, that version cannot be confirmed, and the run goes back to its last commit and says so.
+  That was [bug 2016](bugs/bug-2016-no-copy-in-large-runs.md), since whose fix every replica has one.
 - `Commit.overrules` is still read, by the ledger and its audit, since stored runs may have it. Nothing writes it.
 
 ## How it was checked

@@ -6,7 +6,7 @@
    So a state is only right or wrong, and its digest is the state itself. Instead, the fault may strike the
    step's base, just after it was checked; or the moments, between two checks.
 
-   A replica may keep a copy or not, may repeat at any time, and the leader may abandon a vote at any time.
+   A replica may repeat at any time, and the leader may abandon a vote at any time.
    That covers every timer and every size of run. A behaviour ends at its restore.
 
    Each guard of the protocol is written Guard("name", condition). Planting the bug of that name removes it. *)
@@ -44,6 +44,7 @@ Apply(r) ==
     /\ me.version < version /\ Guard("steps_from_an_outvoted_state", IsOnRecord(r))
     /\ \E base \in Results(r, me.version + 1, Really(r), "base") :
        \E state \in Results(r, me.version + 1, base, "first"), copy \in {"none", base} :
+           /\ Guard("keeps_no_copy", copy # "none")
            /\ Guard("copies_unread_moments", copy = "none" \/ ~me.damaged)
            /\ replica' = [replica EXCEPT ![r] = [Holding(me.version + 1, state) EXCEPT !.copy = copy]]
 
@@ -115,5 +116,5 @@ I3_NoWrongStateOnRecord == \A v \in 0..MaxVersion : record[v] # "wrong"
 
 I3_NothingWrongIsKept == saved = "right" /\ (fault[3] # "base" => \A r \in Replicas : replica[r].copy # "wrong")
 
-I20_ACopyLosesOneStep == restored /\ (\E r \in Current : replica[r].copy # "none") => commit = version - 1
+I20_ACopyLosesOneStep == restored /\ Current # {} => commit = version - 1
 =============================================================================

@@ -71,6 +71,11 @@ def a_split() -> Case:
     return Case("Split", constants, ["I3_AFaultWinsOnlyUnopposed"])
 
 
+def a_dispute() -> Case:
+    invariants = ["I3_NoCommitBuildsOnAWrongStep", "I20_OneAccidentUndoesNothing"]
+    return Case("Dispute", {"MaxVersion": 3, "Bug": "none"}, invariants)
+
+
 def some_strikes(stagers: int, most: int) -> Case:
     constants = {"Stagers": frozenset(range(1, stagers + 1)), "MaxFaults": most, "Bug": "none"}
     return Case("Strikes", constants, STRIKE_INVARIANTS.split())
@@ -88,6 +93,7 @@ SMALL = {
     "agreement": an_agreement(3, 2),
     "damage": DAMAGE,
     "split": a_split(),
+    "dispute": a_dispute(),
 }
 
 # These take up to several minutes each. journal/model-checking.md has their sizes.
@@ -177,12 +183,16 @@ BUGS = {
     "ignores_a_second_result": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
     "counts_a_snapshot_as_a_vote": (an_agreement(3, 2), "I3_NoWrongStateOnRecord"),
     "steps_from_an_outvoted_state": (an_agreement(3, 2), "I3_NothingWrongIsKept"),
+    "keeps_no_copy": (an_agreement(3, 2), "I20_ACopyLosesOneStep"),
     "restores_past_a_copy": (an_agreement(3, 2), "I20_ACopyLosesOneStep"),
     "repeats_from_an_unchecked_copy": (DAMAGE, "I3_NoWrongStateOnRecord"),
     "donates_unread_moments": (DAMAGE, "I3_NoWrongStateOnRecord"),
     "saves_unread_moments": (DAMAGE, "I3_NothingWrongIsKept"),
     "copies_unread_moments": (DAMAGE, "I3_NothingWrongIsKept"),
     "trusts_the_first_to_repeat": (a_split(), "I3_AFaultWinsOnlyUnopposed"),
+    "commits_before_the_peer": (a_dispute(), "I3_NoCommitBuildsOnAWrongStep"),
+    "commits_what_is_disputed": (a_dispute(), "I3_NoCommitBuildsOnAWrongStep"),
+    "disputes_on_one_computation": (a_dispute(), "I20_OneAccidentUndoesNothing"),
     "forgets_a_split": (a_split(), "I3_AFaultWinsOnlyUnopposed"),
     "skips_the_roll_call": (a_split(), "I3_AFaultWinsOnlyUnopposed"),
     "drops_ballots_with_their_stager": (a_split(), "I3_AFaultWinsOnlyUnopposed"),

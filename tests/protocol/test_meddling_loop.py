@@ -82,3 +82,15 @@ def test_a_change_is_refused_at_any_version_with_or_without_a_copy(version, has_
     trainer.step(ev.UserCodeRan())
     trainer.state += 100
     assert trainer.step(update)[-1] == ev.RaiseError("changed")
+
+
+@pytest.mark.parametrize("behind", [0, 5])
+def test_an_update_that_raises_leaves_the_version_before(behind):
+    trainer = Trainer(1)
+    for version in (2, 3):
+        trainer.step(Update(Decision(version, trainer.state), 0, version))
+    held = trainer.state
+    effects = trainer.machine.step(Update(Decision(4, held), 0, 4 + behind), 0.0)
+    assert effects[0] == ev.KeepCopy()
+    job = ev.PutCopyBack("interrupted", True, None)
+    assert Reached(3, held, answers=False) in trainer.machine.step(ev.CopyPutBack(job, held, ""), 0.0)

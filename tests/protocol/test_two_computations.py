@@ -217,16 +217,20 @@ def test_a_step_that_differs_on_every_trainer_is_refused_and_costs_only_itself()
         assert run.restores == [wrong - 1] and all(loop.failures == [NOT_REPRODUCIBLE] for loop in loops)
 
 
-def test_one_even_split_costs_one_version_and_no_trainer():
-    with story(homes=(0, 1)) as run:
+@pytest.mark.parametrize("nodes", [2, 6])
+def test_one_even_split_costs_one_version_and_no_trainer(nodes):
+    with story(homes=tuple(range(nodes))) as run:
         run.train(2)
         swap, split = run.catch_decision(), run.version + 1
-        run.loop("trainer-0").replica.bias = 0.5
+        replicas = [run.loop(post.name).replica for post in run.site.of("trainer")]
+        for bias, replica in enumerate(replicas):
+            replica.bias = bias
         swap.release()
         run.until("it has gone back", lambda: run.restores, 10)
-        run.loop("trainer-0").replica.bias = 0.0
-        run.train(5)
-        assert run.restores == [split - 1] and len(run.contributors(run.version)) == 2
+        for replica in replicas:
+            replica.bias = 0
+        run.until("all take part", lambda: len(run.contributors(run.version)) == nodes)
+        assert run.restores == [split - 1]
         run.close_and_audit()
 
 

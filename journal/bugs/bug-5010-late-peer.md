@@ -1,0 +1,17 @@
+# Bug 5010 (N16): a short pause of the sound trainer let a wrong step be committed
+
+**How it showed.** Of two trainers, one added 1,000 to a bias at one version, and did so again when it repeated the step. The other was paused for a second. It was then reloaded with the wrong weights, and those were committed.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** One replica's repeat put a digest on record, and whoever got another afterwards was outvoted, though it was one node against one.
+
+**Fix.** A late replica that gets another digest repeats its step, goes back to its copy, and disputes the version (`protocol/round/disputes.py`). Unless a second node has reached the record too, the copy is committed and the rest undone. A commit that rests on one node's word waits up to 5 s for a peer that is on its way.
+
+**What is left.** The wrong step is still committed if every peer stays away until 5 s after the next checkpoint is stored, or comes back by a snapshot. A node that loads the wrong state meanwhile counts as a second. Followers may be given the wrong weights before they are undone. With one node there is no second opinion at all. A longer wait would narrow the first of these, but a peer that validates for minutes would then hold up every commit for as long.
+
+**Options and wrong guesses.** The plain rule, that the vote waits for any live peer, makes every pause of one node of two a pause of the run, against the promise about stragglers. A dispute on one computation would let a passing accident in the late trainer undo sound training. The update that it repeats may have left every log by then, so its stager keeps that until the result is checked.
+
+**Cost.** With only one node in step, a commit can come 5 s late. A late trainer whose own two results differ now raises, where it was reloaded with a warning. One node against one is a split here, however many trainers each has.
+
+**Test.** `tests/protocol/test_disputes.py` and `tests/model/Dispute.tla`.
