@@ -166,6 +166,8 @@ class Membership:
         self._answers_s: deque[tuple[float, int]] = deque(maxlen=256)  # each with its stager
         self._due_at = self._heard_trainer_at = 0.0
         self._skipping = HeartbeatSkipping(now)
+        # When each count was taken of the answering nodes with trainers. The first is no count.
+        self._turnouts: deque[tuple[float, int]] = deque([(now, -1)])
 
     @property
     def members(self) -> Collection[int]:
@@ -254,6 +256,11 @@ class Membership:
         return now - self._heard_trainer_at > DEAF_S + self._skipping_s
 
     @property
+    def training_nodes(self) -> int | None:
+        """The most that have lately answered together. None if this leader has only just begun."""
+        return None if self._turnouts[0][1] < 0 else max(count for _, count in self._turnouts)
+
+    @property
     def _skipping_s(self) -> float:
         """Answers are counted at heartbeats, which in a large grid can be so far apart."""
         return self.is_large * (MOST_SKIPPED + 1) * self.heartbeat_s
@@ -298,8 +305,12 @@ class Membership:
         self._heartbeat_times.pop(self.heartbeat - REMEMBERED_HEARTBEATS, None)
         self._set_pace(tick.round_s, now)
         self._due_at = now + self.heartbeat_s
-        if any(status.node.active for status in self.answering(now)):
+        answering = self.answering(now)
+        if any(status.node.active for status in answering):
             self._heard_trainer_at = now
+        self._turnouts.append((now, sum(status.node.trainers > 0 for status in answering)))
+        while self._turnouts[0][0] < now - DEAF_S - self._skipping_s:
+            self._turnouts.popleft()
         effects = [] if log_state.closed else self._expel_the_dead(tick.needed, now)
         return [*effects, HeartbeatBegan()]
 

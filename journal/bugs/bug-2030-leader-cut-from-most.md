@@ -1,0 +1,17 @@
+# Bug 2030: a leader that was cut from most nodes had their samples thrown away
+
+**How it showed.** The leader was cut from four nodes of six, which reached both other keepers. It stayed, declared them lost, and the run went on with a third of its trainers.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** A standby heeded the stagers that called it only if the leader heard no trainer at all.
+
+**Fix.** The leader says how many nodes with trainers it hears. A standby takes over if more than that keep calling it (`protocol/log/callers.py`). Only nodes whose trainers hold a version count, so that a firewall at the start is no reason.
+
+**What is left.** Whole rows that are cut from the leader alone, and are no more than half of the nodes, are still declared lost. So are most, if `lost_after_s` is shorter than the 2 s that a takeover needs.
+
+**Options and wrong guesses.** A standby cannot tell whether it reaches the nodes that do not call it. Taking over for half or fewer could therefore lose the others' samples too.
+
+**Cost.** If most nodes can call and none of the keepers can call them, each keeper takes over in vain once in two minutes.
+
+**Test.** `tests/protocol/test_outnumbered_leader.py`.

@@ -1,0 +1,48 @@
+"""A leader that is cut off from most training nodes gives way to a keeper that they reach."""
+
+import pytest
+
+from headrace.core.messages import LeaderReach
+from headrace.protocol.log.callers import IN_VAIN_S, Callers
+from tests.protocol.script import KEEPERS, story
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("nodes", "heard"), [(3, 1), (5, 1), (6, 2), (12, 4)])
+def test_it_is_replaced_before_it_declares_them_lost(nodes, heard):
+    with story(homes=tuple(range(nodes)), group_size=1, put_samples=16 * nodes) as run:
+        stagers = [run.stager_id(f"stager-{n}") for n in range(nodes)]
+        for _ in range(len(KEEPERS) + 1 if nodes == 3 else 1):
+            leader = run.leader
+            run.cut(leader, [f"node-{n}" for n in range(heard, nodes)])
+            run.wait(7)
+            run.until("all take part", lambda: len(run.contributors(run.version)) == nodes)
+            assert run.leader != leader
+            run.site.network.cuts.clear()
+            run.site.network.retry(within_s=0.0)
+        assert stagers == [run.stager_id(f"stager-{n}") for n in range(nodes)] and run.restores == []
+
+
+def call(callers, nodes, since):
+    for now in (since, since + 0.6, since + 1.2):
+        callers.tick(False, LeaderReach(), now)
+        for node in range(nodes):
+            callers.note(str(node), now)
+    return now
+
+
+@pytest.mark.parametrize(("heard", "takes_over"), [(2, True), (3, False), (None, False)])
+def test_only_more_nodes_than_the_leader_hears_are_a_reason(heard, takes_over):
+    callers = Callers()
+    now = call(callers, 3, 0.0)
+    assert callers.outnumber(LeaderReach(training_nodes=heard), now) == takes_over
+    assert not callers.outnumber(LeaderReach(training_nodes=heard), now + 1.1)
+
+
+def test_keepers_do_not_take_turns_for_nodes_that_none_can_call():
+    callers, reach = Callers(), LeaderReach(training_nodes=1)
+    assert callers.outnumber(reach, call(callers, 3, 0.0))
+    callers.tick(True, LeaderReach(), 1.3)
+    callers.tick(True, reach, 3.0)
+    assert not callers.outnumber(reach, call(callers, 3, 10.0))
+    assert callers.outnumber(reach, call(callers, 3, 10.0 + IN_VAIN_S))
