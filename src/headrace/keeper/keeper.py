@@ -146,7 +146,7 @@ class Keeper(Receiver):
                     if isinstance(message, StagerJoin) and message.has_trainers:
                         self._step(JoinRefused())
                     if isinstance(message, StagerJoin):
-                        self._step(HolderRefused(message.holds))
+                        self._step(HolderRefused(message.holds, message.member.node))
                     self._knocker.knock()
                     error = self._store_error() or self._store.error or self._election.error
                     turn_away(link, message, error, self._store_waiting() or self._peers.trouble)

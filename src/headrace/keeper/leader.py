@@ -265,6 +265,7 @@ class Leader:
             hears_no_feeder=self._admission.hears_no_feeder and not self._shutdown.is_near(self._now()),
             is_uncalled=self._clock() - self._called_at > UNCALLED_S,
             feeder=self._admission.children.some_address(),
+            training_nodes=self._membership.training_nodes,
             lacks_after=self._checkpoints.restores.lacks_after,
             busy_s=BUSY_S_A_STAGER * len(self._membership.members)
             + BUSY_S_A_FEEDER * self._admission.feeders,

@@ -21,6 +21,7 @@ class LeaderReach(Struct, array_like=True, frozen=True):
     feeder: Name = ""  # the address of one that it hears, by way of which others can join
     lacks_after: int | None = None  # the latest version that it has, if a node out of reach may hold more
     busy_s: float = 0.0  # in a run of this size, one piece of work may keep any leader silent for so long
+    training_nodes: int | None = None  # how many it hears, once it has led for long enough to know
 
 
 class Heartbeat(Message):

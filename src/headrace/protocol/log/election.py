@@ -9,7 +9,7 @@ It is always safe to try, because the swap that names a new leader fences the ol
 decide only how fast a silent leader is replaced, and how rarely a healthy one is.
 
 A leader that is heard is replaced too, if the run cannot go on under it and a standby may do better: it is
-cut off from all trainers, from all that hold the latest version, or from all feeders, which keep calling the
+cut off from most trainers, from all that hold the latest version, or from all feeders, which keep calling the
 standby; it says that it cannot commit; or it takes no calls. Trainers count for more than feeders, so that
 keepers who each reach only one of the two do not take turns, and commit nothing.
 
@@ -32,6 +32,7 @@ from headrace.core.files import transfer_time_s
 from headrace.core.messages import LeaderReach
 from headrace.core.records import CommitPointer, Phase
 from headrace.protocol.effects import Notice
+from headrace.protocol.log.callers import Callers
 from headrace.protocol.log.peers import USUAL_DELAY_S, Advertise, Learn, Peers
 from headrace.protocol.log.swap import (
     POINTER_KEY,
@@ -96,6 +97,7 @@ class HolderRefused:
     """A stager has asked us to let it join, and a trainer of its node holds this version."""
 
     version: int
+    node: str
 
 
 @dataclass(slots=True)
@@ -191,6 +193,7 @@ class Election:
         self._serial, self._unchanged_since = -1, 0.0  # of the commit pointer, as reads have found it
         self._joining_since = self._join_asked_at = self._feeder_asked_at = float("-inf")
         self._holding_since = self._holder_asked_at = float("-inf")  # with more than the leader has
+        self._callers = Callers()
         self._knocks = (0, 0)  # a term, and how many its leader has left unanswered in a row
         self._unstuck_at = now  # when the leader last could commit, or we could have done no better
         self._unfit_at = float("-inf")  # when a term of ours last ended with us cut off from the trainers
@@ -212,7 +215,9 @@ class Election:
                 if now - self._join_asked_at > 2 * JOINING_S:
                     self._joining_since = now
                 self._join_asked_at = now
-            case _, HolderRefused(version):
+            case _, HolderRefused(version, node):
+                if version >= 0:
+                    self._callers.note(node, now)
                 at_hand = self._peers.leaders_reach(now).lacks_after
                 if at_hand is not None and version > at_hand:
                     if now - self._holder_asked_at > 2 * JOINING_S:
@@ -237,6 +242,7 @@ class Election:
         is_open = peers.pointer.phase is not Phase.CLOSED
         if not peers.leaders_reach(now).cannot_commit or 1 + len(peers.fresh(now)) < peers.copies:
             self._unstuck_at = now
+        self._callers.tick(self.phase is ElectionPhase.LEADING, tick.reach, now)
         effects += self._mind_the_slow(tick.store_leader, now) if is_open else []
         close, told = peers.pointer.close, self._told_to_resume
         if told is not None and peers.confirmed and close != told:
@@ -339,6 +345,8 @@ class Election:
         is_fit = now - self._unfit_at > UNFIT_S + self._wait_for_node_s
         # I20: a leader that hears other trainers would undo what only that node holds.
         if reach.lacks_after is not None and is_fit and is_holder_calling:
+            return True
+        if self._callers.outnumber(reach, now):
             return True
         insistent = self._join_asked_at > self._joining_since + JOINING_S
         return self._peers.leader_is_deaf and insistent and now - self._join_asked_at < JOINING_S
