@@ -194,7 +194,12 @@ class Attempt:
         effects.append(send)
 
     def _digest_of(self, slices: Iterable[int]) -> int:
-        return reduce(xor, (checksum(_MARK.pack(lo, self.means[lo].header.check)) for lo in slices)) or 1
+        return digest_of_slices((lo, self.means[lo].header.check) for lo in slices)
+
+
+def digest_of_slices(checks: Iterable[tuple[int, int]]) -> int:
+    """From each one's first element and checksum."""
+    return reduce(xor, (checksum(_MARK.pack(*each)) for each in checks), 0) or 1
 
 
 def _stage_of(send: Send) -> int:

@@ -26,6 +26,7 @@ from headrace.core.sums import Vector
 from headrace.protocol.recovery import catch_up, donor
 from headrace.protocol.recovery.share_stream import GiveBack, PaceSaver
 from headrace.protocol.replica.session_events import SaveWanted, StatusChanged
+from headrace.protocol.round.attempt import digest_of_slices
 from headrace.stager.training.trainers import Trainers
 from headrace.stager.view import View
 
@@ -49,6 +50,7 @@ class UpdateLinks(Receiver):
 
     def fetch(self, lacks: int) -> None:
         """Call often, with the version to fetch; 0 if none is lacking."""
+        self._take_kept_means()
         stalled = False
         if self._fetch:
             link, source, standstill = self._fetch
@@ -56,6 +58,24 @@ class UpdateLinks(Receiver):
             stalled = standstill.too_long()
         if self._fetch or lacks:
             self._step(catch_up.LogPolled(lacks, stalled))
+
+    def _take_kept_means(self) -> None:
+        """Trainers have kept them from the stager before. Any that was not decided is dropped."""
+        view, kept_means, model = self._view, self._trainers.kept_means, self._view.layout.model
+        if not (model and view.assignment and (decision := view.assignment.decision)):
+            return
+        for check in [check for check, (kept, _) in kept_means.items() if kept.base < decision.version]:
+            kept, data = kept_means.pop(check)
+            if len(data) != model.nbytes or decision.version in self._log.entries:
+                continue
+            mean = data.view(model.dtype)
+            digest = digest_of_slices((lo, checksum(mean[lo:hi])) for lo, hi in kept.slices)
+            if digest != decision.update:  # I2: a trainer's copy of a mean counts only with the decided bits
+                continue
+            vector = view.memory.slot(model.nbytes).view(model.dtype)
+            vector[:] = mean
+            self.add(decision, vector)
+            view.changed()
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
         model = self._view.layout.model

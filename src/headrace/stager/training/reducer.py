@@ -48,6 +48,7 @@ class Result:
     base: int
     vector: Vector
     stored: list[tuple[int, int]] = field(default_factory=list)  # the elements that are there, as they came
+    filled: int = 0  # how many those are
     # Who has begun to write each slice: a link, or with None a sum or a copy. Nobody else may then (I2).
     placed: dict[int, tuple[Link | None, Bytes]] = field(default_factory=dict)
 
@@ -58,10 +59,12 @@ class Reducer:
         view: View,
         on_update: Callable[[Decision, Vector, int], None],
         on_mean: Callable[[], None],
+        on_whole: Callable[[Result], None],
         report: Callable[[], None],
     ) -> None:
         """`on_mean` hears that more of the newest result is in place. `report` sends a status at once."""
         self._view, self._on_update, self._on_mean, self._report = view, on_update, on_mean, report
+        self._on_whole = on_whole
         self.machine = AllReduce(view.me)
         self.links = GradientLinks(view, self._place, self._on_message, self._on_broken)
         self._results: dict[int, Result] = {}  # by attempt
@@ -116,8 +119,12 @@ class Reducer:
             case Store(job):
                 self._start(job, _store)
             case MeanStored(attempt, lo, hi):
-                self._results[attempt].stored.append((lo, hi))
+                result = self._results[attempt]
+                result.stored.append((lo, hi))
+                result.filled += hi - lo
                 self._on_mean()
+                if result.filled == len(result.vector):
+                    self._on_whole(result)  # I9: trainers know where a mean lies before the leader counts it
             case OpenResult(attempt, base):
                 self._tokens += 1
                 vector = self._view.memory.slot(self._model.nbytes).view(self._model.dtype)

@@ -19,6 +19,8 @@ from headrace.core.messages import (
     Begin,
     EvalLoss,
     Gradient,
+    KeptMean,
+    MeanWhole,
     Message,
     Snapshot,
     Trace,
@@ -82,6 +84,7 @@ class Trainers(Receiver):
         self._marks = CopyMarks(view.memory)
         self._retained: deque[tuple[float, Bytes]] = deque(maxlen=MOST_RETAINED)  # and until when
         self._last_gradients: deque[tuple[int, int]] = deque(maxlen=MOST_LINKS_RECALLED)  # of lost links
+        self.kept_means: dict[int, tuple[KeptMean, Bytes]] = {}  # by checksum, until their round has ended
         self._wake_at = 0.0
         self._has_served_model = self._keeps_pages = False
         self._count_alive = count_alive
@@ -164,6 +167,9 @@ class Trainers(Receiver):
         if isinstance(message, WantEvalBatch | EvalLoss):
             if answer := self._eval_buffer.answer(session, message, self._buffer.schemas):
                 link.send(answer)
+        elif isinstance(message, KeptMean):
+            if len(payload) == session.model.nbytes and len(self.kept_means) < len(self.sessions):
+                self.kept_means[message.check] = message, payload
         elif isinstance(message, Trace):
             message.role, message.name, message.stager = "trainer", session.name, self._view.me
             self._on_trace(message)
@@ -252,6 +258,12 @@ class Trainers(Receiver):
     def tell_of_mean(self, result: Result) -> None:
         offset = self._view.memory.locate(result.vector)
         self._step_all(ev.MeanGrew(result.base, result.token, offset, result.stored))
+
+    def tell_of_whole(self, result: Result) -> None:
+        offset = self._view.memory.locate(result.vector)
+        for link, session in self.sessions.items():
+            if session.replica.sent == result.base == self._view.version and not session.dismissed:
+                link.send(MeanWhole(result.base, offset, result.vector.nbytes, result.stored))
 
     def load(self, snapshot: Snapshot, data: Bytes, is_passed_on: bool) -> None:
         wanting, offset = self.wanting_snapshot(), self._view.memory.locate(data)
