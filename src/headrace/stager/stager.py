@@ -76,7 +76,11 @@ class Stager(Receiver):
         self._carry_over = CarryOver(view, reservoirs, self._shuffler.buffer.undone, folder, on_disk_thread)
         self._log = UpdateLog()
         self._reducer = Reducer(
-            view, lambda *update: self._updates.add(*update), self._on_mean, self._send_status
+            view,
+            lambda *update: self._updates.add(*update),
+            self._on_mean,
+            lambda result: self.trainers.tell_of_whole(result),
+            self._send_status,
         )
         self.trainers: Trainers = Trainers(
             view,

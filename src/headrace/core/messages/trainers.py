@@ -8,7 +8,7 @@ from headrace.core.bounds import Name, Natural, Seconds, Weight
 from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec
 from headrace.core.measures import Means, Measures
-from headrace.core.messages.base import Message
+from headrace.core.messages.base import Cargo, Message
 from headrace.core.records import Decision, FileRef, FirstWeights
 from headrace.core.samples import Span
 
@@ -111,6 +111,22 @@ class MeanArrived(Message):
     token: int
     offset: int
     ranges: list[tuple[int, int]]
+
+
+class MeanWhole(Message):
+    """All of a mean lies here, and may be decided even if this stager dies: see trainer/loop/kept_mean.py."""
+
+    base: int
+    offset: int
+    nbytes: int
+    slices: list[tuple[int, int]]
+
+
+class KeptMean(Cargo):
+    """Follows an Attach, with the mean of a MeanWhole that no Update followed."""
+
+    base: int
+    slices: list[tuple[Natural, Natural]]
 
 
 class Gradient(Message):

@@ -32,6 +32,7 @@ from headrace.protocol.replica import Outcome
 from headrace.protocol.replica import replica_events as ev
 from headrace.protocol.replica.replica import ReplicaMachine
 from headrace.trainer.interfaces import Replica, Saving, StateChanged, Streamable
+from headrace.trainer.loop.kept_mean import MeanKeeper
 
 log = logging.getLogger(__name__)
 
@@ -103,6 +104,7 @@ class ReplicaDriver(Generic[BatchT]):
         self.goes_by: Callable[[int], bool] = lambda digest: False  # see state/other_digests.py
         self.give_back: Callable[[Bytes], None] = lambda memory: None
         self._copies: dict[int, BatchT] = {}  # by the batch's number
+        self.means = MeanKeeper()
         self._draft: Draft | None = None
         self._saving: Saving | None = None
         self._is_giving = False  # that save is for followers
@@ -155,6 +157,7 @@ class ReplicaDriver(Generic[BatchT]):
                 self.sees_keepers,
             )
         )
+        self.means.hand_over(send)
 
     def disconnected(self) -> None:
         """Call it before hanging up: the stager may live on, and then reuses the memory that it had lent.
@@ -167,10 +170,12 @@ class ReplicaDriver(Generic[BatchT]):
             self._saving = None
         self._close_sink()
         self._step(ev.Detached())
+        self.means.keep()
 
     def on_message(self, message: Message, payload: Bytes) -> None:
         if isinstance(message, Dismiss) and message.file:
             self.final_file = self._memory[message.file[0] : sum(message.file)]
+        self.means.note(message, self._memory)
         self._step(message)
 
     def use_early(self, slot: Slot) -> None:

@@ -47,6 +47,7 @@ class StagerLink:
         self._parts, self._access, self._driver = parts, parts.access, parts.driver
         self._device, self._driver.give_back = parts.replica.device, give_back
         self._close_detector = CloseDetector(parts.run, f"`headrace stager` on node {parts.node}")
+        self._driver.means.copies = parts.team.is_captain
         self._connection: Line | None = None
         self.seat = Seat(parts.run, parts.node, self._close_in_child)
         self.deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
