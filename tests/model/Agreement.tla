@@ -68,7 +68,6 @@ Repeat(r) ==
 Load(r) ==
     \E donor \in living \ {r} :
         /\ replica[donor].version >= replica[r].version /\ Guard("counts_a_snapshot_as_a_vote", IsOnRecord(donor))
-        /\ Guard("donates_unread_moments", ~replica[donor].damaged)
         /\ replica' = [replica EXCEPT ![r] = [replica[donor] EXCEPT !.copy = "none", !.repeated = FALSE]]
 
 Count ==

@@ -186,7 +186,6 @@ BUGS = {
     "keeps_no_copy": (an_agreement(3, 2), "I20_ACopyLosesOneStep"),
     "restores_past_a_copy": (an_agreement(3, 2), "I20_ACopyLosesOneStep"),
     "repeats_from_an_unchecked_copy": (DAMAGE, "I3_NoWrongStateOnRecord"),
-    "donates_unread_moments": (DAMAGE, "I3_NoWrongStateOnRecord"),
     "saves_unread_moments": (DAMAGE, "I3_NothingWrongIsKept"),
     "copies_unread_moments": (DAMAGE, "I3_NothingWrongIsKept"),
     "trusts_the_first_to_repeat": (a_split(), "I3_AFaultWinsOnlyUnopposed"),

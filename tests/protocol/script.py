@@ -264,6 +264,11 @@ class Run:
         self.wait(2.0)
         self.restart(*(post.name for post in self.site.of("trainer")))
 
+    def keep_no_means(self) -> None:
+        """The present trainers have nothing to hand on if their stagers die with a mean."""
+        for post in self.site.of("trainer"):
+            post.program.driver.means.copies = False
+
     def outvote(self, *trainers: str) -> None:
         """They learn that another digest than theirs is on record, and live on with no version."""
         for trainer in trainers:

@@ -304,6 +304,7 @@ def test_a_laggard_does_not_hide_what_its_neighbour_holds():
         run.train(10)
         swap = run.catch_decision()
         held = run.loop("trainer-0").driver.version
+        run.keep_no_means()
         run.restart("stager-0")
         swap.release()
         run.seen(Update, to="trainer-1")[-1].end.go_down()

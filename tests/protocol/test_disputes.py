@@ -102,7 +102,7 @@ def test_the_last_commit_waits_for_the_peer_too():
 
 def test_a_commit_does_not_wait_long_for_a_peer_that_stays_away():
     with story(homes=(0, 1), checkpoint_every_s=0.5, lost_after_s=120.0) as run:
-        run.pause("trainer-1")
+        run.pause("trainer-1", "stager-1")
         version = run.version + 1
         run.until("the next commit", lambda: run.committed > version, 7)
         version = run.version

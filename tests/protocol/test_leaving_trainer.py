@@ -44,6 +44,7 @@ def test_one_with_no_copy_leaves_just_after_its_replica_has_gone_wrong():
     """Seed 20147. It has nothing to save."""
     with story(homes=(0, 1, 2, 3, 4)) as run:
         run.train(3)
+        run.loop("trainer-0").driver.machine._moves.repeats.copy_for = lambda _: None  # as just after a load
         run.loop("trainer-0").meddling = "during"
         run.next(Leave)
         run.next(Dismiss, within_s=0.5)

@@ -5,7 +5,7 @@ The simulator fails any story in which a wrong step goes on record.
 
 import pytest
 
-from headrace.core.messages import Answer, Assignment, Repeat, Slice
+from headrace.core.messages import Answer, Assignment, LeaveAnswer, Repeat, Slice
 from headrace.core.records import Phase
 from headrace.protocol.recovery.restores import EVENLY_SPLIT, MOST_SPLITS
 from headrace.protocol.round.attempt import MEAN
@@ -61,6 +61,17 @@ def test_that_trainer_need_not_wait_for_replicas_that_cannot_exist():
         run.spoil_next_update("trainer-0")
         wrong = run.version
         run.until("its copy is committed", lambda: run.committed == wrong - 1, 3)
+
+
+def test_nor_does_the_restore_wait_for_one_that_is_leaving_beside_a_new_one():
+    """Seed 2676396."""
+    with story(homes=(0, 0), lost_after_s=120.0) as run:
+        run.hold(LeaveAnswer)
+        run.kill("trainer-1")
+        run.wait(2)
+        run.spoil_next_update("trainer-0")
+        run.start("trainer-1")
+        run.until("it is undone", lambda: run.restores, 5)
 
 
 @pytest.mark.parametrize("when", ["during", "after"])

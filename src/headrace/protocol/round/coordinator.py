@@ -335,7 +335,7 @@ class Coordinator:
                     effects.append(Soon(ReceiptsDue(self.round.planned.attempt, partials)))
                 case Propose(decision, partials):
                     self.phase = CoordinatorPhase.UPDATING
-                    self._turnout = self._count_turnout(partials)
+                    self._turnout = Turnout.of(partials, _count_nodes(self._membership, self._commit_log))
                     effects.append(Propose(*self._annotated(decision, partials)))
         return effects
 
@@ -403,34 +403,16 @@ class Coordinator:
         return rows, RowSummary.of(sidelined)
 
     def _status_of(self, stager: int) -> Status | None:
-        seen = self._membership.seen.get(stager)
-        return seen.status if seen else None
+        return seen.status if (seen := self._membership.seen.get(stager)) else None
 
     def _count_vote(self, now: float, is_awaited: bool = False) -> None:
         if self.vote.state or self.vote.version != self.version:
             return
-        membership = self._membership
-        answering, members = membership.answering(now), membership.members
-        is_awaited = is_awaited or any(
-            status.gradients.partials or any(each.submitted for each in status.gradients.announced)
-            for status in answering
-            if status.version == self.version
-        )
-        # By node, so that a replica which a stager and its successor have both reported counts once.
-        heard = (membership.seen[stager] for stager in members if stager in membership.seen)
-        by_node = {seen.node: seen.status for seen in heard if seen.status}
-        voters = Voters(by_node, answering, self._count_nodes())
-        self.vote.count(voters, is_awaited, membership.patience_s, now)
+        voters = _voters(self._membership, self._commit_log, now)
+        is_awaited = is_awaited or voters.have_gradients(self.version)
+        self.vote.count(voters, is_awaited, self._membership.patience_s, now)
         if self.vote.is_seconded:
             self.disputes.second(self.version)
-
-    def _count_nodes(self) -> int:
-        """Those that may have trainers, in reach or not."""
-        return len(self._membership.staffed_nodes().union(self._commit_log.log_state.lost_nodes))
-
-    def _count_turnout(self, partials: list[PartialSum]) -> Turnout:
-        trainers = sum(len(partial.contributions) for partial in partials)
-        return Turnout(trainers, len({partial.stager for partial in partials}), self._count_nodes())
 
     def _settle_orphan(self, trainer: int, gradient: int, base: int, now: float) -> list[CoordinatorEffect]:
         if self.round.is_in_plan(trainer):  # I5: a gradient that may be about to count gets no verdict yet
@@ -452,16 +434,15 @@ class Coordinator:
     # Failures and routes.
 
     def _review(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
-        effects: list[CoordinatorEffect] = []
-        membership = self._membership
+        membership, effects = self._membership, list[CoordinatorEffect]()
         lost_s = membership.patience_s + membership.heartbeat_s
         self.slow_nodes.note_silent(
             membership.fallen_silent(now, membership.patience_s), len(membership.seen), lost_s, now
         )
         self.disputes.review(now)
+        frozen |= self.disputes.upheld > 0
         if planned := self.round.planned:
-            is_over = frozen or self.disputes.upheld
-            effects = self._fail_plan("frozen", now) if is_over else self._check_plan(planned, now)
+            effects = self._fail_plan("frozen", now) if frozen else self._check_plan(planned, now)
         if self.round.can_be_rerouted(now):
             if layout := self._newer_layout():
                 return [*effects, AdoptLayout(layout), Then(Reroute()), Then(Resurvey(frozen))]
@@ -581,6 +562,18 @@ class Coordinator:
         elif proven:
             slow.sideline(proven, seen, self.times.round_s(self.statuses()), now)
         return _tell_of_slow(slow.relieved - relieved, slow.sidelined - sidelined, slow, self._membership)
+
+
+def _count_nodes(membership: Membership, commit_log: CommitLog) -> int:
+    """Those that may have trainers, in reach or not."""
+    return len(membership.staffed_nodes().union(commit_log.log_state.lost_nodes))
+
+
+def _voters(membership: Membership, commit_log: CommitLog, now: float) -> Voters:
+    # By node, so that a replica which a stager and its successor have both reported counts once.
+    heard = (membership.seen[stager] for stager in membership.members if stager in membership.seen)
+    by_node = {seen.node: seen.status for seen in heard if seen.status}
+    return Voters(by_node, membership.answering(now), _count_nodes(membership, commit_log))
 
 
 def _tell_of_slow(

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from headrace.core.messages import Status
 from headrace.core.messages.assignment import VoteTerms
+from headrace.core.records import PartialSum
 
 ROLL_CALL_S = 0.5  # for a new leader to hear the other nodes, before it takes one node's word
 
@@ -27,6 +28,13 @@ class Voters(NamedTuple):
     answering: list[Status]
     nodes: int  # all that may have trainers
 
+    def have_gradients(self, base: int) -> bool:
+        return any(
+            status.gradients.partials or any(each.submitted for each in status.gradients.announced)
+            for status in self.answering
+            if status.version == base
+        )
+
 
 class Turnout(NamedTuple):
     """Whose gradients a version has."""
@@ -34,6 +42,11 @@ class Turnout(NamedTuple):
     trainers: int
     nodes: int
     of_nodes: int  # as in Voters
+
+    @classmethod
+    def of(cls, partials: list[PartialSum], of_nodes: int) -> "Turnout":
+        trainers = sum(len(partial.contributions) for partial in partials)
+        return cls(trainers, len({partial.stager for partial in partials}), of_nodes)
 
 
 @dataclass
