@@ -13,18 +13,18 @@ from headrace.stager.samples.blocks import StoredBlock
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.stager.view import View
 
-NEGLIGIBLE = 0.02  # of the run: nobody is asked for the sake of less
+NEGLIGIBLE = 0.02  # of the run: nobody is asked a third time for the sake of less
 
 
 def uses_of(view: View) -> list[Use]:
     return list(Use) if view.config.training.replay_share else [Use.EVALUATION]
 
 
-def is_in_need(view: View, reservoirs: Reservoirs, of_forgotten: bool) -> bool:
+def is_in_need(view: View, reservoirs: Reservoirs, of_forgotten: bool, least: float = NEGLIGIBLE) -> bool:
     """Whether the stager has had no fair share of some part of the run that is worth asking for."""
     return any(
         sum(era.samples[use] for era in reservoirs[use].thin_eras() if of_forgotten or not era.forgotten[use])
-        > NEGLIGIBLE * sum(era.samples[use] for era in reservoirs[use].eras)
+        > least * sum(era.samples[use] for era in reservoirs[use].eras)
         for use in uses_of(view)
     )
 

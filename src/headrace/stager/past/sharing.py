@@ -15,7 +15,7 @@ from headrace.core.meanings import Meanings
 from headrace.core.messages import Message, PastBlock, PastSent, WantPast
 from headrace.core.messages.past import StandsFor
 from headrace.stager.past.choices import Reservoirs, fair_draw
-from headrace.stager.past.heir import Heir, is_in_need
+from headrace.stager.past.heir import NEGLIGIBLE, Heir, is_in_need
 from headrace.stager.view import View
 from headrace.storage.sample_files import Piece
 
@@ -47,7 +47,8 @@ class Asker(Receiver):
         if self._link or view.closing:
             return
         if self._heir is None and has_trainers and view.clock() >= self._ask_at:
-            if not is_in_need(view, self._reservoirs, of_forgotten=False):
+            least = NEGLIGIBLE if self._rounds > 1 else 0.0  # what was used as it joined may be one version's
+            if not is_in_need(view, self._reservoirs, of_forgotten=False, least=least):
                 return
             self._heir = Heir(view, self._reservoirs, self._meanings)
             self._unasked, self._givers = sorted(view.members.keys() - {view.me}), GIVERS
