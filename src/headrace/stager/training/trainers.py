@@ -270,7 +270,8 @@ class Trainers(Receiver):
     def tell_of_whole(self, result: Result) -> None:
         offset = self._view.memory.locate(result.vector)
         for link, session in self.sessions.items():
-            if session.replica.sent == result.base == self._view.version and not session.dismissed:
+            is_done = session.dismissed or (session.replica.leaver and session.submitted_on < result.base)
+            if session.replica.sent == result.base == self._view.version and not is_done:
                 link.send(MeanWhole(result.base, offset, result.vector.nbytes, result.stored))
 
     def load(self, snapshot: Snapshot, data: Bytes, is_passed_on: bool) -> None:
