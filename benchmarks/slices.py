@@ -48,7 +48,7 @@ class Node:
         host.after = lambda _, action: self._later.append(action)
         view = View(host, memory.Arena(), Config(), ME, lambda: None)
         view.layout, view.routes = grid, self._routes
-        self._reducer = Reducer(view, lambda *_: None, lambda: None, lambda: None)
+        self._reducer = Reducer(view, lambda *_: None, lambda: None, lambda _: None, lambda: None)
         self._context = LinkContext(Loop(), b"", host, 10.0)
         self._peers: dict[int, tuple[SocketLink, socket.socket]] = {}
         for peer, _ in self._arrivals(0):

@@ -12,6 +12,8 @@
 
 **Options and wrong guesses.** Sending each mean to the keepers would put the model on their links at every version. Holding on to the dead stager's memory, in place of a copy, would keep all of it beside the new one's.
 
+**What else it showed.** The new message moved the stories' timing, and two older races came up. A restore began 30 ms after a laggard came back, which could still reach the current version: such a replica now gets the whole wait, once. And a stager that joined never asked for an era of one version, as that was under 2% of the past: it now asks twice for anything. Two stories that had relied on a lost mean, or on having no copy, now arrange that themselves.
+
 **Cost.** One more small message to each trainer in a round. After a stager's death in that moment, each trainer holds one more gradient's worth of memory until its next version, and the new stager as much while it takes that.
 
 **Test.** `tests/protocol/test_kept_mean.py`.

@@ -46,7 +46,7 @@ class Node:
         )
         view.recorder, view.uses_threads, view.members, view.load = Recorder(), threads, {}, LinkLoad()
         self.reducer = Reducer(
-            view, lambda _, mean, __: self.delivered.append(mean), lambda: None, lambda: None
+            view, lambda _, mean, __: self.delivered.append(mean), lambda: None, lambda _: None, lambda: None
         )
         self.assignment(FIRST)
 

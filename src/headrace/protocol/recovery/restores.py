@@ -63,6 +63,7 @@ class Restores:
         self._restoring = (-1, -1)  # from which version, and to which checkpoint
         self._replica_seen_at = now.awake
         self._salvaged: set[int] = set()  # the versions that have been tried since a replica was last seen
+        self._on_their_way: set[int] = set()  # the stagers that have since had a replica that was catching up
         self._looked_up: dict[int, int] = {}  # digests from before this term, by version
         self._splits: list[int] = []  # the recent versions at which the run went back for an even split
         self._is_dismissing = False  # the trainers that were evenly split, until none is left
@@ -70,7 +71,7 @@ class Restores:
     def note_donors(self, has_donors: bool, is_needed: bool, now: Instant) -> None:
         """`is_needed` if a trainer, or the close, is waiting for the current version's state."""
         if has_donors or not is_needed:
-            self._replica_seen_at, self._salvaged = now.awake, set()
+            self._replica_seen_at, self._salvaged, self._on_their_way = now.awake, set(), set()
         if has_donors:
             self._looked_up = {}
 
@@ -103,6 +104,7 @@ class Restores:
             or self._is_catching_up(statuses)
         ):
             self._replica_seen_at = now.awake
+        self._spare_latecomers(statuses, now)
         gone = not donors and now.awake - self._replica_seen_at > self._wait_for_replicas_s(statuses)
         has_copies = any(ballot.may_go_back for status in statuses for ballot in status.node.ballots)
         self._commits.is_state_lost = gone and ruined and not (best or has_copies)
@@ -134,6 +136,14 @@ class Restores:
         if is_coming:
             return []
         return self._begin_restore(now)
+
+    def _spare_latecomers(self, statuses: list[Status], now: Instant) -> bool:
+        """A replica that has only just set out for the current version gets the whole wait, but only once."""
+        latecomers = {each.stager for each in statuses if each.node.yet_to_vote} - self._on_their_way
+        self._on_their_way |= latecomers
+        if is_spared := bool(latecomers) and self._absences.is_patient:
+            self._replica_seen_at = now.awake
+        return is_spared
 
     def _is_catching_up(self, statuses: list[Status]) -> bool:
         """Whether a trainer is being sent updates, or can have a snapshot that a stager has kept."""
@@ -216,6 +226,7 @@ class Restores:
         if (
             not found  # C5: a version never restores a checkpoint that cannot be read
             or revived
+            or self._spare_latecomers(statuses, now)
             or rounds.deciding
             or self._commit_log.stopped
         ):
