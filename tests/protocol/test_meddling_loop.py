@@ -73,18 +73,24 @@ def test_a_gradient_that_is_dismissed_before_its_slot_comes_is_missed_unread():
     assert ev.WriteGradient() not in effects and trainer.machine.outcome.status == "missed"
 
 
-def at_version(version, keeps_copy=False):
-    """Past its first update, which is always copied."""
-    trainer = Trainer(version - 2)
-    for each in (version - 1, version):
-        trainer.step(Update(Decision(each, trainer.state), 0, each, keeps_copy=keeps_copy))
-    return trainer
-
-
 @pytest.mark.parametrize(("version", "has_copy"), [(5, False), (5, True), (64, False)])
 def test_a_change_is_refused_at_any_version_with_or_without_a_copy(version, has_copy):
-    trainer = at_version(version, has_copy)
+    trainer = Trainer(version - has_copy)
+    if has_copy:
+        trainer.step(Update(Decision(version, trainer.state), 0, version))
     update = Update(Decision(version + 1, trainer.state), 0, version + 1)
     trainer.step(ev.UserCodeRan())
     trainer.state += 100
     assert trainer.step(update)[-1] == ev.RaiseError("changed")
+
+
+@pytest.mark.parametrize("behind", [0, 5])
+def test_an_update_that_raises_leaves_the_version_before(behind):
+    trainer = Trainer(1)
+    for version in (2, 3):
+        trainer.step(Update(Decision(version, trainer.state), 0, version))
+    held = trainer.state
+    effects = trainer.machine.step(Update(Decision(4, held), 0, 4 + behind), 0.0)
+    assert effects[0] == ev.KeepCopy()
+    job = ev.PutCopyBack("interrupted", True, None)
+    assert Reached(3, held, answers=False) in trainer.machine.step(ev.CopyPutBack(job, held, ""), 0.0)

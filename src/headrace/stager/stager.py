@@ -76,7 +76,11 @@ class Stager(Receiver):
         self._carry_over = CarryOver(view, reservoirs, self._shuffler.buffer.undone, folder, on_disk_thread)
         self._log = UpdateLog()
         self._reducer = Reducer(
-            view, lambda *update: self._updates.add(*update), self._on_mean, self._send_status
+            view,
+            lambda *update: self._updates.add(*update),
+            self._on_mean,
+            lambda result: self.trainers.tell_of_whole(result),
+            self._send_status,
         )
         self.trainers: Trainers = Trainers(
             view,
@@ -314,6 +318,8 @@ class Stager(Receiver):
                 leavers=tuple(replica.leaver for replica in attached if replica.leaver),
                 ballots=cast_ballots(trainers.sessions.values(), active, view.facts),
                 yet_to_vote=count_yet_to_vote(active, view.facts),
+                checked=max((replica.checked for replica in attached), default=0),
+                disputes=min(filter(None, (replica.disputes for replica in attached)), default=0),
             ),
             offer=OfferStatus(model=model, weights=weights, has_served_model=trainers.has_served_model()),
             gradients=GradientStatus(

@@ -17,15 +17,19 @@ from enum import Enum, auto
 from itertools import count
 from random import Random
 
+from msgspec.structs import replace
+
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import Plan, Status
+from headrace.core.messages.assignment import VoteTerms
 from headrace.core.messages.rows import PackedRow, RowSummary
 from headrace.core.records import Decision, PartialSum, Phase
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import RecordDigest
 from headrace.protocol.round.annotation import annotate
+from headrace.protocol.round.disputes import Disputes
 from headrace.protocol.round.round import (
     Event,
     GradientVoided,
@@ -178,6 +182,7 @@ class Coordinator:
         self._attempts, self._waiting = count(1), Waiting(config.training.grace_ms / 1000)
         self._wake_at = float("inf")
         self._turnout: Turnout | None = None  # of the version that was last proposed
+        self.disputes = Disputes(commit_log)
         self._open()
 
     @property
@@ -191,6 +196,15 @@ class Coordinator:
     @property
     def is_restoring(self) -> bool:
         return self.phase is CoordinatorPhase.RESTORING
+
+    @property
+    def is_stuck(self) -> bool:
+        """The current version is not to be built on, copied or saved."""
+        return self.vote.is_stuck or bool(self.disputes.upheld)
+
+    @property
+    def terms(self) -> VoteTerms:
+        return replace(self.vote.terms, beyond_dispute=self.disputes.beyond_dispute)
 
     def last_statuses(self) -> list[Status]:
         """Of each member that has answered this leader, however old."""
@@ -247,6 +261,8 @@ class Coordinator:
         match event:
             case Reported(statuses):
                 self._rows.hear(statuses)
+                for status in statuses:
+                    self.disputes.hear(self._membership.seen[status.stager].node, status, now)
                 self.slow_nodes.inherit(statuses, self._membership.seen, now)
                 sealed = (s.stager for s in statuses if s.gradients.partials and s.version == self.version)
                 self.slow_nodes.note_sealed(sealed, now)
@@ -319,7 +335,7 @@ class Coordinator:
                     effects.append(Soon(ReceiptsDue(self.round.planned.attempt, partials)))
                 case Propose(decision, partials):
                     self.phase = CoordinatorPhase.UPDATING
-                    self._turnout = self._count_turnout(partials)
+                    self._turnout = Turnout.of(partials, _count_nodes(self._membership, self._commit_log))
                     effects.append(Propose(*self._annotated(decision, partials)))
         return effects
 
@@ -347,6 +363,8 @@ class Coordinator:
                 self._open()
             self._count_vote(now)
         if frozen:  # I16: no update is decided once the run has begun to close
+            return []
+        if self.disputes.upheld:  # I3: nothing more is built on a version whose dispute is upheld
             return []
         is_congested = commit_log.congested and self.round.phase is not RoundPhase.SUMMING
         is_new_leader = now < self._leads_since + min(membership.patience_s, FIRST_ANSWERS_S)
@@ -385,32 +403,16 @@ class Coordinator:
         return rows, RowSummary.of(sidelined)
 
     def _status_of(self, stager: int) -> Status | None:
-        seen = self._membership.seen.get(stager)
-        return seen.status if seen else None
+        return seen.status if (seen := self._membership.seen.get(stager)) else None
 
     def _count_vote(self, now: float, is_awaited: bool = False) -> None:
         if self.vote.state or self.vote.version != self.version:
             return
-        membership = self._membership
-        answering, members = membership.answering(now), membership.members
-        is_awaited = is_awaited or any(
-            status.gradients.partials or any(each.submitted for each in status.gradients.announced)
-            for status in answering
-            if status.version == self.version
-        )
-        # By node, so that a replica which a stager and its successor have both reported counts once.
-        heard = (membership.seen[stager] for stager in members if stager in membership.seen)
-        by_node = {seen.node: seen.status for seen in heard if seen.status}
-        voters = Voters(by_node, answering, self._count_nodes())
-        self.vote.count(voters, is_awaited, membership.patience_s, now)
-
-    def _count_nodes(self) -> int:
-        """Those that may have trainers, in reach or not."""
-        return len(self._membership.staffed_nodes().union(self._commit_log.log_state.lost_nodes))
-
-    def _count_turnout(self, partials: list[PartialSum]) -> Turnout:
-        trainers = sum(len(partial.contributions) for partial in partials)
-        return Turnout(trainers, len({partial.stager for partial in partials}), self._count_nodes())
+        voters = _voters(self._membership, self._commit_log, now)
+        is_awaited = is_awaited or voters.have_gradients(self.version)
+        self.vote.count(voters, is_awaited, self._membership.patience_s, now)
+        if self.vote.is_seconded:
+            self.disputes.second(self.version)
 
     def _settle_orphan(self, trainer: int, gradient: int, base: int, now: float) -> list[CoordinatorEffect]:
         if self.round.is_in_plan(trainer):  # I5: a gradient that may be about to count gets no verdict yet
@@ -432,12 +434,13 @@ class Coordinator:
     # Failures and routes.
 
     def _review(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
-        effects: list[CoordinatorEffect] = []
-        membership = self._membership
+        membership, effects = self._membership, list[CoordinatorEffect]()
         lost_s = membership.patience_s + membership.heartbeat_s
         self.slow_nodes.note_silent(
             membership.fallen_silent(now, membership.patience_s), len(membership.seen), lost_s, now
         )
+        self.disputes.review(now)
+        frozen |= self.disputes.upheld > 0
         if planned := self.round.planned:
             effects = self._fail_plan("frozen", now) if frozen else self._check_plan(planned, now)
         if self.round.can_be_rerouted(now):
@@ -559,6 +562,18 @@ class Coordinator:
         elif proven:
             slow.sideline(proven, seen, self.times.round_s(self.statuses()), now)
         return _tell_of_slow(slow.relieved - relieved, slow.sidelined - sidelined, slow, self._membership)
+
+
+def _count_nodes(membership: Membership, commit_log: CommitLog) -> int:
+    """Those that may have trainers, in reach or not."""
+    return len(membership.staffed_nodes().union(commit_log.log_state.lost_nodes))
+
+
+def _voters(membership: Membership, commit_log: CommitLog, now: float) -> Voters:
+    # By node, so that a replica which a stager and its successor have both reported counts once.
+    heard = (membership.seen[stager] for stager in membership.members if stager in membership.seen)
+    by_node = {seen.node: seen.status for seen in heard if seen.status}
+    return Voters(by_node, membership.answering(now), _count_nodes(membership, commit_log))
 
 
 def _tell_of_slow(

@@ -2,11 +2,11 @@
 
 They may be those of two nodes, of two replicas if the run has only one node, or of one replica that repeats
 its step from a copy of the version before (protocol/replica/repeats.py). Nobody waits for a majority. The
-digest is final once a swap has put it on record, and a replica that gets another afterwards is reloaded.
+digest is final once a swap has put it on record. A replica that gets another afterwards goes by disputes.py.
 
     open       too few computations agree. If that keeps something waiting, replicas are asked to repeat.
     settled    `state` is the digest
-    stuck      no replica that answers can add a computation: one is alone with no copy, or they are split
+    stuck      no replica that answers can add a computation: one is alone and lacks the update, or they split
     abandoned  it was stuck, and nobody else may come. Replicas put their copies back, and a restore follows.
 """
 
@@ -16,10 +16,8 @@ from typing import NamedTuple
 
 from headrace.core.messages import Status
 from headrace.core.messages.assignment import VoteTerms
+from headrace.core.records import PartialSum
 
-# Replicas keep no copy only where a second computation is all but certain: when a version has gradients from
-# this many nodes, whose trainers are waiting for its update, and the run has more than so many.
-WELL_ATTENDED_NODES, SMALL_RUN_NODES = 3, 4
 ROLL_CALL_S = 0.5  # for a new leader to hear the other nodes, before it takes one node's word
 
 
@@ -30,6 +28,13 @@ class Voters(NamedTuple):
     answering: list[Status]
     nodes: int  # all that may have trainers
 
+    def have_gradients(self, base: int) -> bool:
+        return any(
+            status.gradients.partials or any(each.submitted for each in status.gradients.announced)
+            for status in self.answering
+            if status.version == base
+        )
+
 
 class Turnout(NamedTuple):
     """Whose gradients a version has."""
@@ -37,6 +42,11 @@ class Turnout(NamedTuple):
     trainers: int
     nodes: int
     of_nodes: int  # as in Voters
+
+    @classmethod
+    def of(cls, partials: list[PartialSum], of_nodes: int) -> "Turnout":
+        trainers = sum(len(partial.contributions) for partial in partials)
+        return cls(trainers, len({partial.stager for partial in partials}), of_nodes)
 
 
 @dataclass
@@ -58,6 +68,7 @@ class Vote:
         """A new leader does not know the turnout."""
         self.version, self._turnout = version, turnout
         self.state = 0  # the agreed digest, once there is one
+        self.is_seconded = False  # it was agreed by two that check each other, and not by a repeat
         self.is_stuck = self.is_abandoned = False
         self.is_split = False  # two digests have each been computed twice, by as many replicas
         self.awaited_since: float | None = None  # something has been waiting for the digest since then
@@ -67,9 +78,7 @@ class Vote:
     @property
     def terms(self) -> VoteTerms:
         turnout = self._turnout
-        is_safe = turnout and turnout.nodes >= WELL_ATTENDED_NODES and turnout.of_nodes > SMALL_RUN_NODES
         return VoteTerms(
-            keeps_copy=not is_safe,
             is_lone_step=turnout is not None and not _are_two(*turnout),
             wants_repeats=self._wants_repeats and not (self.state or self.is_abandoned),
             is_abandoned=self.is_abandoned,
@@ -105,7 +114,7 @@ class Vote:
             or is_early  # I3: nor the first node that a new leader hears
             or (is_alone and self.awaited_since is None and self._is_a_peer_near(voters))
         ):
-            self.state = best
+            self.state, self.is_seconded = best, not is_alone
         may_grow = any(self._may_add_a_computation(status) for status in voters.answering)
         self.is_stuck = bool(tallies) and not (self.state or may_grow or is_early)
 
