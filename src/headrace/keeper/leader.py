@@ -265,6 +265,7 @@ class Leader:
             hears_no_feeder=self._admission.hears_no_feeder and not self._shutdown.is_near(self._now()),
             is_uncalled=self._clock() - self._called_at > UNCALLED_S,
             feeder=self._admission.children.some_address(),
+            training_nodes=self._membership.training_nodes,
             lacks_after=self._checkpoints.restores.lacks_after,
             busy_s=BUSY_S_A_STAGER * len(self._membership.members)
             + BUSY_S_A_FEEDER * self._admission.feeders,
@@ -294,14 +295,15 @@ class Leader:
             link.send(self._guide.answer(message))
             link.finish()
         elif isinstance(message, StagerJoin):
-            self._carry_out(
-                self._membership.step(JoinAsked(message, self._rounds.needed), self._clock()), link
-            )
+            asked = JoinAsked(message, self._rounds.needed)
+            self._carry_out(self._membership.step(asked, self._clock()), link)
             link.finish()
         else:
             link.receiver = Receiver()  # each answer costs a swap in etcd, so a link gets only one
             if isinstance(message, Stop):
                 self._step_shutdown(StopAsked(message))
+            elif message.call_off:
+                self._checkpoints.commits.offers.call_off(message.call_off)
             elif message.keep_checkpoint is not None:
                 self.writer.step(KeepCheckpoint(message.keep_checkpoint))
             # A keeper that has been replaced without knowing it must not answer from the past.

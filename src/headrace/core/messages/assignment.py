@@ -42,10 +42,10 @@ class RoundOrders(Struct, array_like=True):
 class VoteTerms(Struct, frozen=True, array_like=True):
     """What the vote on the latest version asks of replicas: see protocol/round/vote.py."""
 
-    keeps_copy: bool = False  # they copy their state before they apply its update
     is_lone_step: bool = False  # those with a gradient in it cannot check each other, so they repeat at once
     wants_repeats: bool = False  # no second digest has come, so any that has a copy repeats
     is_abandoned: bool = False  # they put their copies back
+    beyond_dispute: int = 0  # the latest version of which that is so: see protocol/round/disputes.py
 
 
 class RecoveryOrders(Struct, array_like=True):
@@ -68,6 +68,7 @@ class RunWeights(Struct, frozen=True, array_like=True):
     has_closed: bool = False  # the run has, since it took those
     is_held: bool | None = None  # some live trainer has the run's state; None while that is not known
     retraining: Retraining = Retraining()  # as in the latest commit
+    called_off: tuple[int, ...] = ()  # the ids of the latest retrains whose commands were interrupted
 
     @property
     def replacement(self) -> int:

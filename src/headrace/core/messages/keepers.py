@@ -22,6 +22,7 @@ class LeaderReach(Struct, array_like=True, frozen=True):
     feeder: Name = ""  # the address of one that it hears, by way of which others can join
     lacks_after: int | None = None  # the latest version that it has, if a node out of reach may hold more
     busy_s: float = 0.0  # in a run of this size, one piece of work may keep any leader silent for so long
+    training_nodes: int | None = None  # how many it hears, once it has led for long enough to know
 
 
 class Heartbeat(Message):
@@ -77,6 +78,7 @@ class Ask(Message):
 
     metrics_history: bool = False
     keep_checkpoint: Natural | None = None  # a retrain is about to need it, so the next commit must leave it
+    call_off: Natural = 0  # the id of a retrain whose trainers are no longer to take over
 
 
 class Stop(Message):

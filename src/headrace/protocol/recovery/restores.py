@@ -1,10 +1,11 @@
 """When the leader restores the latest checkpoint, and what it has committed first.
 
-The run is restored when no replica is left, or the vote is stuck. A restore is never begun while a commit
-is on its way into the commit pointer, and a snapshot from before a restore is never committed, so neither can
-overtake the other (C4, C5). A replica that is only absent is waited for (absences.py). If trainers are left
-that can no longer be brought up to date, what they hold is committed first, so that the restore undoes only
-the versions that they lack (I20). So is a replica's copy of the version before one that nobody can confirm.
+The run is restored when no replica is left, the vote is stuck, or a dispute is upheld. A restore is never
+begun while a commit is on its way into the commit pointer, and a snapshot from before a restore is never
+committed, so neither can overtake the other (C4, C5). A replica that is only absent is waited for
+(absences.py). If trainers are left that can no longer be brought up to date, what they hold is committed
+first, so that the restore undoes only the versions that they lack (I20). So is a replica's copy of the
+version before one that nobody can confirm.
 """
 
 import logging
@@ -27,6 +28,7 @@ from headrace.protocol.run.membership import Membership
 
 NO_STATE_ANYWHERE_S = 1.0
 NO_REPLICA_SHARE = 0.6  # of `lost_after_s`: the wait before a restore, if some trainer may have a state
+MOST_SPLITS, WITHIN_VERSIONS = 3, 1000  # fewer are taken for a passing fault
 
 EVENLY_SPLIT = (
     "The optimizer's step is not reproducible from one trainer to another, and as many got each result, so "
@@ -61,13 +63,15 @@ class Restores:
         self._restoring = (-1, -1)  # from which version, and to which checkpoint
         self._replica_seen_at = now.awake
         self._salvaged: set[int] = set()  # the versions that have been tried since a replica was last seen
+        self._on_their_way: set[int] = set()  # the stagers that have since had a replica that was catching up
         self._looked_up: dict[int, int] = {}  # digests from before this term, by version
+        self._splits: list[int] = []  # the recent versions at which the run went back for an even split
         self._is_dismissing = False  # the trainers that were evenly split, until none is left
 
     def note_donors(self, has_donors: bool, is_needed: bool, now: Instant) -> None:
         """`is_needed` if a trainer, or the close, is waiting for the current version's state."""
         if has_donors or not is_needed:
-            self._replica_seen_at, self._salvaged = now.awake, set()
+            self._replica_seen_at, self._salvaged, self._on_their_way = now.awake, set(), set()
         if has_donors:
             self._looked_up = {}
 
@@ -100,6 +104,7 @@ class Restores:
             or self._is_catching_up(statuses)
         ):
             self._replica_seen_at = now.awake
+        self._spare_latecomers(statuses, now)
         gone = not donors and now.awake - self._replica_seen_at > self._wait_for_replicas_s(statuses)
         has_copies = any(ballot.may_go_back for status in statuses for ballot in status.node.ballots)
         self._commits.is_state_lost = gone and ruined and not (best or has_copies)
@@ -132,6 +137,14 @@ class Restores:
             return []
         return self._begin_restore(now)
 
+    def _spare_latecomers(self, statuses: list[Status], now: Instant) -> bool:
+        """A replica that has only just set out for the current version gets the whole wait, but only once."""
+        latecomers = {each.stager for each in statuses if each.node.yet_to_vote} - self._on_their_way
+        self._on_their_way |= latecomers
+        if is_spared := bool(latecomers) and self._absences.is_patient:
+            self._replica_seen_at = now.awake
+        return is_spared
+
     def _is_catching_up(self, statuses: list[Status]) -> bool:
         """Whether a trainer is being sent updates, or can have a snapshot that a stager has kept."""
         parts = [status.catch_up for status in statuses]
@@ -156,22 +169,23 @@ class Restores:
 
     def _may_revive(self, status: Status) -> bool:
         """Whether a trainer on this node may yet reach the current version."""
-        if 0 < len(status.node.leavers) == status.node.trainers:  # they go no further than they leave with
-            return bool(status.catch_up.lacks) or status.node.leaving >= self._commit_log.version
-        return status.catch_up.blank != status.node.trainers or bool(
-            status.catch_up.lacks or status.catch_up.behind
-        )
+        node, catch_up = status.node, status.catch_up
+        if catch_up.lacks or node.leaving >= self._commit_log.version:
+            return True
+        # Those that leave go no further than the version that they leave with.
+        return max(node.trainers - catch_up.blank, len(catch_up.behind)) > len(node.leavers)
 
     def _worth_salvaging(self, statuses: list[Status]) -> tuple[int, Status] | None:
         """The latest version that an active trainer or a stager still holds, if it is not saved, and where.
 
         One whose digest the leader lacks gets a single try, since its stager may not know that either.
         """
+        end = self._rounds.disputes.upheld or self._commit_log.version
         held = [
             (version, status)
             for status in statuses
             for version, state in status.catch_up.behind
-            if self._commits.newest_saved < version < self._commit_log.version
+            if self._commits.newest_saved < version < end
             if state in (0, self._digest_of(version) or state)
             if version not in self._salvaged or (self._digest_of(version) and self._absences.is_patient)
         ]
@@ -212,15 +226,20 @@ class Restores:
         if (
             not found  # C5: a version never restores a checkpoint that cannot be read
             or revived
+            or self._spare_latecomers(statuses, now)
             or rounds.deciding
             or self._commit_log.stopped
         ):
             self.phase = RestorePhase.NONE
             return []
         self.phase = RestorePhase.DECIDING
-        why = "Nobody can confirm" if rounds.vote.is_stuck else "No trainer holds"
-        notices = [Notice(logging.WARNING, f"{why} version {version}; going back to {checkpoint}")]
-        if rounds.vote.is_split:  # I18: they would only split again, and waste every sample
+        why, first = "Nobody can confirm" if rounds.is_stuck else "No trainer holds", rounds.disputes.upheld
+        if rounds.vote.is_split or first:
+            why = "A machine may be faulty, as trainers got two results for"
+            self._splits = [*(each for each in self._splits if each > version - WITHIN_VERSIONS), version]
+        notices = [Notice(logging.WARNING, f"{why} version {first or version}; going back to {checkpoint}")]
+        if len(self._splits) >= MOST_SPLITS:  # I18: they would only split again, and waste every sample
+            self._splits = []
             self._is_dismissing, self.error, self.ruin = True, EVENLY_SPLIT, EVENLY_SPLIT
             notices.append(Notice(logging.ERROR, EVENLY_SPLIT))
         return [*notices, ProposeRestore()]

@@ -47,6 +47,10 @@ class Moves:
 
     def apply(self, update: Update) -> Effects:
         decision = update.decision
+        follows = (decision.version - 1, decision.base_state) == (self._held.version, self._held.state)
+        if self._can_repeat(self._held.version) and not follows:  # I3: it may be the record that is wrong
+            self._held.hear_of(update.newest)
+            return [self.report(answers=True)]
         if (
             not self._held.has_version
             or decision.version != self._held.version + 1  # I12: a trainer moves by one version
@@ -112,7 +116,7 @@ class Moves:
     def _reach(self, version: int, state: int, how: Literal["load", "update"]) -> Effects:
         is_news = how == "load" or version > self._held.furthest
         self._held.version, self._held.state, self._held.integrity = version, state, Integrity.VERIFIED
-        self._held.furthest, self._held.trusts_moments = version, False
+        self._held.furthest = version
         effects = [
             *self._gradients.note_move(),
             self.report(answers=True),
@@ -169,7 +173,7 @@ class Moves:
         effects: Effects = []
         if is_outvoted and self._outvotes.bit_count() == 1:  # ever more rarely
             text = (
-                f"Version {self._held.version} came out otherwise here than in the two computations on "
+                f"Version {self._departure.version} came out otherwise here than in the two computations on "
                 f"record (time {self._outvotes}), so it will be reloaded. If that recurs, a step hook or the "
                 "scheduler is not reproducible, or this node is faulty."
             )

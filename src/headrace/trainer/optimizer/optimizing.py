@@ -265,21 +265,38 @@ def keeping_groups(optimizer: Optimizer) -> Iterator[None]:
 
 def load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:
     """As `load_state_dict`, which alone would round the state to its parameter's dtype."""
-    with keeping_groups(optimizer):
+    given = [(optimizer, saved)]  # only a wrapper knows where the others' states are, so those are overheard
+    with keeping_groups(optimizer), ExitStack() as hooks:
+        for inner in optimizers_in(optimizer)[1:]:
+            if "_optimizer_load_state_dict_pre_hooks" in getattr(inner, "__dict__", ()):
+                hooks.enter_context(
+                    inner.register_load_state_dict_pre_hook(lambda o, s: given.append((o, s)))
+                )
         optimizer.load_state_dict(saved)
     # A later PyTorch adds its new settings as it loads. They are adopted with the next update instead.
     for group, was in zip(optimizer.param_groups, saved.get("param_groups", ()), strict=False):
         for key in NEWER_SETTINGS - was.keys() if isinstance(was, dict) else ():
             group.pop(key, None)
-    for inner in optimizers_in(optimizer)[1:]:  # only the wrapper knows where their state is in `saved`
+    for inner in optimizers_in(optimizer)[1:]:  # a wrapper may have set its state directly
         for parameter in parameters_of(inner):
             if not parameter.is_contiguous() and (state := getattr(inner, "state", {}).get(parameter)):
                 state.update(_exact(dict(state), state, parameter))
-    for number, parameter in enumerate(parameters_of(optimizer)):
-        loaded = getattr(optimizer, "state", {}).get(parameter, {})
-        for key, value in saved.get("state", {}).get(number, {}).items():
-            if key in loaded:
-                loaded[key] = _exact(value, loaded[key], parameter)
+    for each, its in given:
+        # A fused step takes it on trust that moments lie as their weight does, which a resume may change.
+        may_fuse = isinstance(each, READ_ONLY_OPTIMIZERS) or "Fused" in type(each).__name__
+        may_fuse |= any(group.get("fused") for group in each.param_groups)
+        for number, parameter in enumerate(parameters_of(each)):
+            loaded = getattr(each, "state", {}).get(parameter, {})
+            for key, value in its.get("state", {}).get(number, {}).items():
+                if (
+                    may_fuse
+                    and isinstance(value, Tensor)
+                    and _is_dense_like(value, parameter)
+                    and key in loaded
+                ):
+                    loaded[key] = _laid_out_as(parameter, value, loaded[key].device)
+                elif key in loaded:
+                    loaded[key] = _exact(value, loaded[key], parameter)
 
 
 def _exact(saved: Any, loaded: Any, parameter: Tensor) -> Any:
@@ -290,10 +307,18 @@ def _exact(saved: Any, loaded: Any, parameter: Tensor) -> Any:
         return type(saved)(_exact(*pair, parameter) for pair in zip(saved, loaded, strict=True))
     if not isinstance(saved, Tensor):
         return saved
-    if saved.shape == parameter.shape and saved.layout is torch.strided and not parameter.is_contiguous():
+    if _is_dense_like(saved, parameter) and not parameter.is_contiguous():
         # Other strides would select other kernels, which round differently.
-        return torch.empty_like(parameter, dtype=saved.dtype, device=loaded.device).copy_(saved)
+        return _laid_out_as(parameter, saved, loaded.device)
     return saved.to(loaded.device, copy=True)  # aligned as a new tensor is, on which BLAS may depend
+
+
+def _is_dense_like(tensor: Tensor, parameter: Tensor) -> bool:
+    return tensor.shape == parameter.shape and tensor.layout is torch.strided and tensor.dim() > 0
+
+
+def _laid_out_as(parameter: Tensor, values: Tensor, device: torch.device) -> Tensor:
+    return torch.empty_like(parameter, dtype=values.dtype, device=device).copy_(values)
 
 
 def load_scheduler(scheduler: Any, saved: dict[str, Any]) -> None:

@@ -6,6 +6,7 @@ A state that was saved with those names keeps them, since they are part of its d
 """
 
 import inspect
+from operator import eq
 from typing import Any
 
 import torch
@@ -18,7 +19,8 @@ from headrace.storage import snapshot
 class Structure:
     def __init__(self, model: nn.Module, outside: list[Tensor], optimizing: list[Any]) -> None:
         """`outside` are the optimizer's parameters that the model lacks, and `optimizing` describes it."""
-        self._model, self._rest = model, [[*map(_form, outside)], *optimizing]
+        self._model = model
+        self._rest: list[Any] = [[*map(_form, outside)], *optimizing]
         wrappers = [name for name, each in model.named_modules() if isinstance(each, DistributedDataParallel)]
         self._inside_ddp = [snapshot.plain_name(f"{name}.module.") for name in reversed(wrappers)]
         self._forms = {name: _form(value) for name, value in model.state_dict().items()}
@@ -58,6 +60,17 @@ class Structure:
             raise ValueError("the saved state is of another model or optimizer")
         self._saved_names, self.saved_digest = names, state["structure"]
         return True
+
+    def optimizes_as(self, state: dict[str, Any]) -> bool:
+        """Whether a state is known to differ only in dtypes, in having an average, or in freezing nothing."""
+        _, grouped, (kind, _) = self._rest
+        forms = [[(name, _form(v)) for name, v in state["model"].items()], [*map(_form, state["outside"])]]
+        unfrozen = [[(place, True) for place, _ in group] for group in grouped]
+        ways = (
+            [*forms, each, [kind, averages]] for each in (grouped, unfrozen) for averages in (False, True)
+        )
+        names = ([*map(self.unwrapped, each)] for each in (state["model"], self._forms))
+        return eq(*names) and state["structure"] in map(snapshot.digest, ways)
 
     def load(self, saved: dict[str, Any]) -> None:
         """Not strictly, as a module may save an entry that only it takes back, as neuraloperator's do.

@@ -26,7 +26,7 @@ from headrace.trainer.state.model_checks import ModelForm
 from headrace.trainer.state.structure import Structure
 
 MOST_READS = 16
-OPTIONAL_PARTS = {"layouts", "modules", "unlisted", "shared_settings"}
+OPTIONAL_PARTS = {"layouts", "modules", "unlisted", "shared_settings", "optimized", "is_from_a_file"}
 
 
 class WholeState:
@@ -51,7 +51,6 @@ class WholeState:
             model, averaged_buffers, gradients.elements, gradients.dtype == np.float32
         )
         self.average = None if ema_decay is None else WeightAverage(model, gradients.parameters, ema_decay)
-        self.contents = ModelContents(model)
         self.extras, self.form = ExtraStates(model), ModelForm(model, optimizer)
         self._modules = snapshot.module_metadata(model.state_dict())
         self._code = self._unsaved_code(saved={*self._parameters, *model.buffers()})
@@ -59,6 +58,10 @@ class WholeState:
         grouped = [[(place[p], p.requires_grad) for p in group["params"]] for group in optimizer.param_groups]
         kinds = [type(optimizer).__name__, ema_decay is not None]
         self.structure = Structure(model, self._outside, [grouped, kinds])
+        self.contents = ModelContents(model, self.structure.unwrapped)
+        names = {weight: self.structure.unwrapped(name) for name, weight in model.named_parameters()}
+        groups = [[names.get(p, str(place[p])) for p in group["params"]] for group in optimizer.param_groups]
+        self._optimized = {"kind": kinds[0], "groups": groups}  # a retrain sorts the moments by it
         self._modules = {self.structure.unwrapped(name): each for name, each in self._modules.items()}
 
     def digested(self) -> list[Any]:
@@ -95,6 +98,7 @@ class WholeState:
             "model": self.structure.as_saved(model),
             "modules": self._modules,
             "outside": self._outside,
+            "optimized": self._optimized,
             "average": self.average and self.average.state(self.structure),
             **self.stepping.saved(),
             **self._saved_layouts,
@@ -114,7 +118,7 @@ class WholeState:
         own["scheduler"] = snapshot.Lenient(None if self._scheduler is None else self._scheduler.state_dict())
         state = read(data, own)
         is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= OPTIONAL_PARTS
-        if not is_alike:
+        if not (is_alike and self.contents.fit(state.get("unlisted", {}))):
             raise ValueError("the saved state is of another model or optimizer")
         if self.structure.follow(state):  # `like` is looked up by the saved names
             return self.load(data, read, before_change)
@@ -123,8 +127,9 @@ class WholeState:
         before_change()
         self.revert()
         self.contents.write({}, state.get("unlisted", {}))  # the model's load may work something out of them
-        self.structure.load(state["model"])
-        self.contents.write(state["model"], state.get("unlisted", {}))
+        self.structure.load(self.contents.keeping_equal(state["model"]))
+        if "is_from_a_file" not in state:  # that is no version, so the model's own load has the last word
+            self.contents.write(state["model"], state.get("unlisted", {}))
         for parameter, value in zip(self._outside, state["outside"], strict=True):
             parameter.detach().copy_(value)
         self.stepping.load(state)
@@ -146,7 +151,7 @@ class WholeState:
             places,
             *self._saved_layouts.values(),
             self._modules,  # replicas write shares of one file
-            *filter(None, [self.buffers.which_are_averaged]),
+            *filter(None, [self.buffers.which_are_averaged, self.stepping.gradients.flagged_rows]),
         ]
 
     def check_code(self) -> None:
