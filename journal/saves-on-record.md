@@ -9,7 +9,7 @@ Nine bugs had one root. Files were read and deleted by their names, a saved bloc
 
 `tests/histories` plays closes, kills, full disks, retrains, restores, copies and backups against a model of what must be on disk and what may be fresh.
 1,500 histories of eight jobs passed in one process, before the later fixes. A run of 30 histories of three jobs as real processes was stopped after at least ten had ended.
-One of those failed, by the test's own mistake: it wanted status 0 of a job that had rightly trained on nothing.
+One of those failed, by the test's own mistake: it wanted status 0 of a job that had rightly trained on nothing. On cc3b1b97, the one seed that was tried, 22, loses 48 saved samples.
 
 It varies no sample's shape, and so found none of the faults in [the first fix of bug 4016](bugs/bug-4016-pairs-of-two-horizons.md). Of checkpoints, it sees only that those listed are on a keeper's disk.
 
