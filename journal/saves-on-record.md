@@ -25,3 +25,6 @@ It varies no sample's shape, and so found none of the faults in [the first fix o
 
 The test of uniform replays over five jobs failed at 4.1 standard errors of ten seeds, and later at 5.2 of twenty. Over 240 seeds no tenth of the run was off by more than 2.5%, but one run's tenth was off by 15%.
 Each save had drawn its blocks blindly. It now spreads them evenly over the steps, which made that about 13%. Of eight sets of ten seeds one still passed four standard errors, so the test takes twenty.
+
+The test that replays take no time from fresh samples under overload failed in the same way, at 0.935 for a bound of 0.97, once a change to how keepers start had shifted the simulator's random numbers.
+Over 90 seeds the ratio is 0.997, and three of fifteen sets of six were below the bound. It now sums 24 seeds, against the same bound.
