@@ -23,3 +23,11 @@ takes such an entry for a torn write, and drops the rest. `storage/etcd/wal.py` 
 **Cost.** One file of 512 bytes for each keeper stays among the temporary files, until a later keeper of that user finds it too old. A keeper whose `/tmp` is emptied between two starts, as in a new container, waits as after a reboot.
 
 **Test.** `test_a_file_system_that_is_rolled_back_with_its_note_is_not_taken_for_current` and `test_a_log_ends_at_a_sector_that_has_been_lost_inside_an_entry`, in `tests/etcd/test_cold_start.py`.
+
+**Tried by a second tester,** who broke it twice.
+
+- A keeper was copied to a new disk, and its former directory came back when that mount dropped: commit 309 became 95. The counterfoil was named by the directory's inode, so each directory had its own, and the former one's still fitted.
+  It is now named by the run and the keeper's address, and says which directory and member wrote it last. Any start on a log that is not unbroken removes it first.
+- With `/tmp` full, a plain restart waited for a keeper that was gone. The counterfoil had one place, and failed there in silence. It now goes in both, and every one that is there must fit.
+
+The tests are the last two in `tests/etcd/test_cold_start.py`.

@@ -16,3 +16,6 @@ The same mistake was in another file: a keeper's mere start made a copied direct
 **Cost.** Keepers with no quorum still copy each other's files, but not each other's `head.json`.
 
 **Test.** `test_an_empty_disk_notes_only_the_word_of_a_leader_that_still_swaps`, in `tests/protocol/test_witnesses.py`, and `tests/ledger/test_old_disks.py`.
+
+**Tried by a second tester.** A backup that was put into the existing directory, as by `rsync` or `tar`, kept that directory's inode, and vouched for a laggard: `export` wrote version 54 for 212.
+A directory is now also in doubt if its head.json was written before the file was made. A copy that keeps neither the times nor a directory of its own is still not seen.

@@ -15,3 +15,5 @@ While a trainer waits so, its stager reports no stock to the intake meter, or th
 **Cost.** Up to a batch of each shape waits in the buffer, so it is trained on later. Each arrival and draw updates two dictionaries more.
 
 **Test.** `tests/stager/test_shapes.py`. The case that first showed it now has no copy in 96 batches.
+
+**Tried by a second tester.** Many shapes held under overload, with uneven members and with two stagers. But after `replace_weights` half of the rows were copies again, since undone samples were in neither count. They are now counted and drawn by shape too.

@@ -25,3 +25,5 @@ So any rule that goes on in the first story must either lose commits in the seco
 **What did change.** The same wait came after any outage of over ten minutes, since a note of custody was believed no longer. That limit stood in for noticing a rollback. Where the note's counterfoil is on another file system, it is now a week.
 
 **Cost.** One command after such a reboot, which `status` names. Nothing is lost by the wait but time.
+
+**Checked by a second reader.** The argument holds only for separate disks. On a shared file system the missing keeper's log and marks are in sight, so the two cases can be told apart, and the keepers still wait. That has a fix left to try.

@@ -386,3 +386,25 @@ def test_a_log_is_read_however_its_frames_are_padded(tmp_path, id_bytes):
     (wal := tmp_path / "member/wal/0.wal").parent.mkdir(parents=True)
     wal.write_bytes(frame(METADATA, 0, member) + frame(ENTRY, _crc32c(entry, 0), entry))
     assert read_log(tmp_path) == LogPosition(2, 9, 1 << 7 * (id_bytes - 1))
+
+
+def test_a_directory_that_the_keeper_had_before_is_not_taken_for_current(new_cluster):
+    alone, _ = lone_member_after_a_crash(new_cluster)
+    home = alone.run.keeper_directory(0)
+    shutil.copytree(former := home.rename(home.with_suffix(".former")), home)
+    seat = custody.Custody(former / "etcd", 0)._read().seat
+    custody.Custody(home / "etcd", 0, seat=seat).keep(read_log(home / "etcd").member_id)
+    shutil.rmtree(home)
+    redate(former.rename(home) / "etcd.custody")
+    assert not is_current(alone, 0)
+
+
+def test_one_place_with_room_for_a_counterfoil_is_enough(new_cluster):
+    alone, _ = lone_member_after_a_crash(new_cluster)
+    home = alone.run.keeper_directory(0)
+    first, second = custody._counterfoil_paths(custody.Custody(home / "etcd", 0)._read().seat)
+    redate(home / "etcd.custody")
+    first.unlink()
+    assert is_current(alone, 0)
+    second.unlink()
+    assert not is_current(alone, 0)

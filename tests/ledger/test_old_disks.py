@@ -134,3 +134,14 @@ def test_directories_that_were_written_for_other_hosts_were_left_behind_by_a_mov
     with pytest.raises(headrace.HeadraceError, match="since `headrace move`"):
         headrace.Ledger.open(run.directory)
     assert headrace.Ledger.open(run.directory, close=1).caveats == []
+
+
+def test_a_backup_that_is_put_into_its_own_directory_is_a_copy_too(run):
+    closed_on(run, 0, 2)
+    head = run.keeper_directory(0) / "head.json"
+    backup, written_at = head.read_bytes(), head.stat().st_mtime - 60
+    head.unlink()
+    head.write_bytes(backup)
+    os.utime(head, (written_at, written_at))
+    note_home(run.keeper_directory(0))
+    assert "has yet to catch up" in Source(run, NOBODY).doubts()[0]

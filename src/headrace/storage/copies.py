@@ -24,7 +24,8 @@ def note_home(directory: Path, has_caught_up: bool = False) -> None:
     """The caller holds that keeper's lock. A keeper whose disk is full must still start."""
     with contextlib.suppress(OSError):
         noted, inode = _noted_home(directory), _inode(directory)
-        home = inode if has_caught_up or noted in (None, inode) else IN_DOUBT
+        is_own = noted in (None, inode) and not _was_put_back(directory / POINTER_FILE)
+        home = inode if has_caught_up or is_own else IN_DOUBT
         if home != noted:
             replace_durably(directory / HOME_FILE, memoryview(home))
 
@@ -46,6 +47,11 @@ def outdated_copies(run: Run, newest: CommitPointer) -> set[int]:
             elif home and not _has(directory, newest):
                 copied_at[index] = _made_at(directory / POINTER_FILE)
     return {index for index, at in copied_at.items() if at < written_at}
+
+
+def _was_put_back(path: Path) -> bool:
+    """A backup may go back into its own directory. Its files were then written before they were made."""
+    return path.exists() and _made_at(path) > path.stat().st_mtime + 1
 
 
 def _made_at(path: Path) -> float:

@@ -8,8 +8,9 @@ to be current, it writes this note several times a second. The next keeper belie
 - etcd's directory is the same inode with the same time of change, which no copy has;
 - the log goes at least as far as the note says, and nothing in the directory was changed after it;
 - the note is recent; and
-- the log also goes as far as the note's *counterfoil* says. That is a copy among the machine's temporary
-  files, since a file system that is rolled back as a whole brings back an old note that fits.
+- the keeper's *counterfoils* name this very log, and it goes as far as they say. Those are copies of its
+  latest note among the machine's temporary files, since a file system that is rolled back as a whole, or a
+  disk that the keeper had before, brings back an old note that fits.
 
 A keeper may be paused while its etcd writes on. etcd's doorman then renews the note in its place, but only
 one that the keeper wrote for this very start of etcd. So this module must stay light enough for the doorman.
@@ -50,14 +51,15 @@ class CustodyNote(msgspec.Struct, frozen=True):
     # By the file system's clock. The file's own time will not do, as a plain `cp` makes an old note's new.
     noted_at: float = 0.0
     start: str = ""  # names the start of etcd for which it was written
+    seat: str = ""  # names the keeper in its run, whichever directory it has
 
 
 class Custody:
     """Nothing is synced: the note counts only until the next boot, and without it a keeper only waits."""
 
-    def __init__(self, data: Path, index: int, start: str = "") -> None:
+    def __init__(self, data: Path, index: int, start: str = "", seat: str = "") -> None:
         """`data` is etcd's directory. Whoever writes the note gives a new `start` for each start of etcd."""
-        self.index, self.data, self.start = index, data, start
+        self.index, self.data, self.start, self._seat = index, data, start, seat
         self._path = data.with_name("etcd.custody")
         self._written: CustodyNote | None = None
         self._renewed_at = 0.0  # by the keeper, as its stand-in saw it
@@ -70,12 +72,19 @@ class Custody:
 
     def is_unbroken(self, log: LogPosition) -> bool:
         with contextlib.suppress(OSError):
-            if not (note := self._read()) or not (counterfoil := _read_counterfoil(note)):
+            if not (note := self._read()) or not (counterfoils := _read_counterfoils(note.seat)):
                 return False
-            now = replace(self._as_it_is(log.member_id), noted_at=note.noted_at, start=note.start)
+            now = replace(
+                self._as_it_is(log.member_id), noted_at=note.noted_at, start=note.start, seat=note.seat
+            )
             changed_at = max(path.stat().st_ctime for path in (self.data, *self.data.rglob("*")))
-            is_recent = note.noted_at > max(changed_at - LAST_WRITES_S, time.time() - _believed_for_s(note))
-            is_whole = whole_extent(self.data) >= max(note.extent, counterfoil.extent)
+            believed_for_s = max(_believed_for_s(path, note) for path in counterfoils)
+            is_recent = note.noted_at > max(changed_at - LAST_WRITES_S, time.time() - believed_for_s)
+            extent = whole_extent(self.data)
+            is_whole = all(
+                (each.member_id, each.inode) == (note.member_id, note.inode) and each.extent <= extent
+                for each in (note, *counterfoils.values())
+            )
             return is_recent and is_whole and replace(now, extent=note.extent) == note
         return False
 
@@ -88,7 +97,7 @@ class Custody:
             note, last = self._as_it_is(member_id), self._written
             if last and (note.inode != last.inode or note.extent < last.extent):  # it was changed under us
                 return
-            _write_counterfoil(note)
+            _write_counterfoils(note)
             # In place, so that neither a kill nor a full disk empties it.
             descriptor = os.open(self._path.name, os.O_RDWR | os.O_CREAT, 0o666, dir_fd=directory)
             with open(descriptor, "r+b") as file:
@@ -110,14 +119,15 @@ class Custody:
         is_of_this_start = note is not None and note.start == self.start
         # An earlier note of this start is a copy that has been put back.
         if note and is_of_this_start and (not last or note.noted_at > last.noted_at):
-            self._written, self._renewed_at = note, time.monotonic()
+            self._written, self._seat, self._renewed_at = note, note.seat, time.monotonic()
         elif last and time.monotonic() > self._renewed_at + STAND_IN_AFTER_S:
             self.keep(last.member_id)
 
     def forget(self) -> None:
         """Before etcd runs on a log that is in doubt. No note follows what it writes, so none may count."""
-        if note := self._read():
-            _remove_counterfoil(note)
+        for path in _counterfoil_paths(self._seat):
+            with contextlib.suppress(OSError):
+                path.unlink()
 
     def give_up(self) -> None:
         self.forget()
@@ -127,7 +137,9 @@ class Custody:
         boot, data = Path("/proc/sys/kernel/random/boot_id").read_text().strip(), self.data.stat()
         extent = measure_log(self.data, self._written.extent if self._written else None)
         inode = data.st_dev, data.st_ino
-        return CustodyNote(self.index, member_id, boot, inode, data.st_ctime_ns, extent, start=self.start)
+        return CustodyNote(
+            self.index, member_id, boot, inode, data.st_ctime_ns, extent, start=self.start, seat=self._seat
+        )
 
     def _read(self) -> CustodyNote | None:
         with contextlib.suppress(OSError):
@@ -148,43 +160,43 @@ def _unsealed(content: bytes) -> CustodyNote | None:
 # Counterfoils. Other users may write where they lie, and can at worst make a keeper wait.
 
 
-def _counterfoil_path(note: CustodyNote) -> Path:
-    """On another file system than etcd's, if there is one. Raises OSError."""
-    places = (place for place in COUNTERFOIL_PLACES if os.access(place, os.W_OK))
-    place = min(places, key=lambda each: each.stat().st_dev == note.inode[0], default=COUNTERFOIL_PLACES[0])
-    whose = msgspec.json.encode((note.keeper, note.member_id, note.inode))
-    return place / (COUNTERFOIL_PREFIX + xxhash.xxh3_64_hexdigest(whose))
+def _counterfoil_paths(seat: str) -> list[Path]:
+    """One in each place, since any may be full."""
+    return [
+        place / (COUNTERFOIL_PREFIX + xxhash.xxh3_64_hexdigest(seat.encode())) for place in COUNTERFOIL_PLACES
+    ]
 
 
-def _believed_for_s(note: CustodyNote) -> float:
-    is_apart = _counterfoil_path(note).parent.stat().st_dev != note.inode[0]
+def _believed_for_s(path: Path, note: CustodyNote) -> float:
+    is_apart = path.parent.stat().st_dev != note.inode[0]
     return BELIEVED_FOR_S * (LONGER_IF_APART if is_apart else 1)
 
 
-def _open_counterfoil(note: CustodyNote, flags: int = 0) -> BinaryIO:
-    descriptor = os.open(_counterfoil_path(note), os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK | flags, 0o600)
+def _open_counterfoil(path: Path, flags: int = 0) -> BinaryIO:
+    descriptor = os.open(path, os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK | flags, 0o600)
     if (facts := os.fstat(descriptor)).st_uid != os.geteuid() or facts.st_nlink != 1:
         os.close(descriptor)
         raise PermissionError("it is somebody else's")
     return open(descriptor, "r+b")
 
 
-def _read_counterfoil(note: CustodyNote) -> CustodyNote | None:
-    with _open_counterfoil(note) as file:
-        return _unsealed(file.read(NOTE_BYTES))
+def _read_counterfoils(seat: str) -> dict[Path, CustodyNote]:
+    found = {}
+    for path in _counterfoil_paths(seat):
+        with contextlib.suppress(OSError), _open_counterfoil(path) as file:
+            if counterfoil := _unsealed(file.read(NOTE_BYTES)):
+                found[path] = counterfoil
+    return found
 
 
-def _write_counterfoil(note: CustodyNote) -> None:
-    try:
-        with _open_counterfoil(note, os.O_CREAT) as file:
-            file.write(_sealed(note))
-    except OSError:
-        _remove_counterfoil(note)  # an earlier one would vouch for an earlier log
-
-
-def _remove_counterfoil(note: CustodyNote) -> None:
-    with contextlib.suppress(OSError):
-        _counterfoil_path(note).unlink()
+def _write_counterfoils(note: CustodyNote) -> None:
+    for path in _counterfoil_paths(note.seat):
+        try:
+            with _open_counterfoil(path, os.O_CREAT) as file:
+                file.write(_sealed(note))
+        except OSError:
+            with contextlib.suppress(OSError):
+                path.unlink()  # an earlier one would vouch for an earlier log
 
 
 def _clear_old_counterfoils() -> None:
@@ -194,5 +206,5 @@ def _clear_old_counterfoils() -> None:
                 facts = path.lstat()
                 if facts.st_uid != os.geteuid() or (age_s := time.time() - facts.st_mtime) < BELIEVED_FOR_S:
                     continue
-                if not (note := _unsealed(path.read_bytes())) or age_s > _believed_for_s(note):
+                if not (note := _unsealed(path.read_bytes())) or age_s > _believed_for_s(path, note):
                     path.unlink()

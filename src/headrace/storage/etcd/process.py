@@ -138,6 +138,10 @@ class Relocation(NamedTuple):
     proxy: str
 
 
+def _seat(run: Run, index: int) -> str:
+    return run.key(f"custody/{index}/{run.config.run.keepers[index]}").hex()[:16]
+
+
 class EtcdProcess:
     """The kernel kills it when the *thread* that made it ends, so that thread must outlive it."""
 
@@ -156,7 +160,7 @@ class EtcdProcess:
         """
         home, data = home or run.keeper_directory(index), data_directory(run, index)
         self.log_path = home / "etcd.log"
-        self.custody = custody = Custody(home / data.name, index, start=secrets.token_hex(8))
+        self.custody = custody = Custody(home / data.name, index, secrets.token_hex(8), _seat(run, index))
         env = RUNTIME | {k: v for k, v in os.environ.items() if not _would_mislead(k.upper())}
         aliases = relocation.aliases if relocation else ()
         credentials = write_credentials(run, index, aliases)
@@ -452,8 +456,8 @@ class EtcdSupervisor:
             raise OSError(f"{self._data.parent} was replaced")
         # A new member has nothing to forget, and a live quorum holds all that an old one acknowledged.
         self._current |= not self._log or joining is not None
-        custody = Custody(self._home / self._data.name, self._index)
-        if not self._current:
+        custody = Custody(self._home / self._data.name, self._index, seat=_seat(self._run, self._index))
+        if not (self._current and self._log and custody.is_unbroken(self._log)):
             custody.forget()
         if not self._log:
             custody.give_up()
