@@ -18,3 +18,5 @@ That also commits the training when one teammate raises in a pass, or leaves one
 **Cost.** One more exchange on the team's own sockets in each `step`, and one after each `on_version` and `evaluate`. It was not timed.
 
 **Test.** `tests/team/test_interruptions.py`.
+
+**What the first fix broke,** as independent testing found. The stand-in took a long rollout for a stuck loop, and resharded under it. It now needs a teammate that waits at a meeting, and a loop that is inside PyTorch's distributed code or a backward pass.

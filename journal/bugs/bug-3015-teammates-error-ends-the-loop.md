@@ -11,3 +11,5 @@
 **A test that was wrong.** `test_one_trainer_that_leaves_has_its_whole_team_commit_and_leave` expected status 0 from the teammate of one that exits with 7, which is this bug. It now expects 1.
 
 **Test.** `tests/team/test_interruptions.py`.
+
+**What the first fix broke,** as independent testing found. A `close()` in an `except` block counted as a failure. It looks like one in a `finally`, so the others now wait up to 5 s, and raise only if that process ends of an error by then.

@@ -8,3 +8,5 @@
 Electing one rank zero for the set-up would not do, since any trainer's weights may become the first. Leaving the loggers open would have a restarted trainer delete the main one's `metrics.csv`.
 
 **Test.** `tests/system/test_frameworks_among_others.py`.
+
+**What the first fix broke,** as independent testing found. An `experiment` that a module kept from its set-up queued its calls for ever. They now pass through once the main trainer is known.

@@ -10,3 +10,5 @@
 The same goes for Lightning's `barrier` after an early stop.
 
 **Test.** `tests/trainer/test_framework_names.py` fails on a public name with no ruling. The behaviour is in `tests/system/test_frameworks_among_others.py`.
+
+**What the first fix broke,** as independent testing found. After a `break`, a trainer neither saved nor waited, and then read an earlier job's file. All now write there, as they do if no main trainer is named. And `save_model` in a hook of `save_state` waited for its own lock.

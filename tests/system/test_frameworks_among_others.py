@@ -18,7 +18,7 @@ from torchmetrics import SumMetric
 import headrace
 from headrace import HeadraceError
 from headrace.core import retraining
-from headrace.trainer.frameworks import origin
+from headrace.trainer.frameworks import origin, turns
 from tests.system.test_frameworks_as_alone import VALIDATION, Validated, prepared
 from tests.system.test_lightning_options import QUIET, Module
 from tests.system.test_script_takes_effect import site  # noqa: F401
@@ -43,6 +43,8 @@ def test_accelerate_saves_every_prepared_module_and_refuses_what_it_cannot_share
     everything = norm, nn.MSELoss(), net, frozen, optimizer, optim.lr_scheduler.StepLR(optimizer, 5)
     *_, optimizer, scheduler, loader = accelerator.prepare(*everything, headrace.Loader(4))
     accelerator.register_for_checkpointing(registered)
+    accelerator.register_save_state_pre_hook(lambda *_: accelerator.save_model(net, tmp_path / "hooked"))
+    monkeypatch.setattr(turns, "_wait", lambda *_: pytest.fail("it waits for its own turn"))
     for number, batch in enumerate(loader):
         accelerator.backward(net(frozen(norm(batch["x"]) + registered(batch["x"]))).mean())
         if number == 1:
@@ -96,7 +98,10 @@ def test_what_accelerate_does_in_its_main_process_is_done_by_the_main_trainer(tm
     accelerator, calls = headrace.Accelerator(), []
     guards = accelerator.on_main_process, accelerator.on_last_process, accelerator.on_process(process_index=0)
     guarded = [guard(calls.append) for guard in guards]
-    accelerator.trainer = SimpleNamespace(is_main=is_main)
+    accelerator.trainer, accelerator._loops = (
+        SimpleNamespace(is_main=is_main, _decision=SimpleNamespace(main=1)),
+        1,
+    )
     for function in guarded:
         function(1)
     accelerator.save({}, tmp_path / "saved")
@@ -105,6 +110,9 @@ def test_what_accelerate_does_in_its_main_process_is_done_by_the_main_trainer(tm
     assert (accelerator.process_index == 0) == accelerator.is_last_process == is_main
     with pytest.raises(HeadraceError, match="join and leave"):
         _ = accelerator.num_processes
+    accelerator._loops = 0  # as after a `break`
+    accelerator.save({}, tmp_path / "by all")
+    assert (tmp_path / "by all").exists()
 
 
 @pytest.mark.parametrize("is_main", [True, False])
@@ -117,6 +125,10 @@ def test_every_trainer_is_rank_zero_in_the_set_up_but_only_the_main_one_logs(
             self.moves.append(self._current_fx_name)
             self.logger.log_metrics({self._current_fx_name: 1}, 0)
             self.logger.experiment.log_hparams({"prepared": True})
+            self.writer = self.logger.experiment
+
+        def on_train_end(self):
+            self.writer.log_metrics({"kept": 1})
 
         prepare_data = setup = on_fit_start = on_train_start = on_train_epoch_start = note
 
@@ -128,7 +140,7 @@ def test_every_trainer_is_rank_zero_in_the_set_up_but_only_the_main_one_logs(
     assert module.moves == ["prepare_data", "setup", "on_fit_start", "on_train_start", "on_train_epoch_start"]
     logged = "".join(path.read_text() for path in folder.iterdir())
     assert "another's" in logged and type(logger) is CSVLogger
-    assert {word in logged for word in (*module.moves, "prepared")} == {is_main}
+    assert {word in logged for word in (*module.moves, "prepared", "kept")} == {is_main}
 
 
 def test_lightning_refuses_what_would_reach_one_trainer_alone(run):
@@ -167,6 +179,9 @@ def test_the_best_file_outlasts_a_resume_into_another_folder(run, tmp_path):
         fitter.fit(Validated(), headrace.Loader(4), VALIDATION)
     assert logger.version == 1 and best.best_model_score == 0
     assert torch.load(best.best_model_path)["global_step"] == 4
+    options["callbacks"] = [own := ModelCheckpoint(tmp_path / "second stage", monitor="error")]
+    run.fitter(max_steps=10, val_check_interval=2, **options).fit(Validated(), headrace.Loader(4), VALIDATION)
+    assert own.best_model_score == 6
 
 
 def test_a_main_trainer_that_leaps_over_a_step_to_save_at_saves_at_its_next(run, tmp_path):

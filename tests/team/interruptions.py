@@ -10,6 +10,7 @@ from typing import NamedTuple
 import torch.distributed as dist
 
 import headrace
+from headrace.trainer.team import board
 from tests.team.loop import note
 
 
@@ -57,6 +58,15 @@ class Interrupted:
             raise ZeroDivisionError
         if case.way == "close":
             self.close()
+        elif case.way == "except":
+            try:
+                raise ZeroDivisionError
+            except ZeroDivisionError:
+                self.close()
+        elif case.way == "busy":  # for longer than a stand-in waits
+            (closer := threading.Thread(target=self.close)).start()
+            closer.join(1.4 * board.GRACE_LOOKS * board.LOOK_EVERY_S)
+            assert closer.is_alive()
         elif case.way == "thread":
             threading.Thread(target=self.close).start()
         elif case.where == "anywhere":

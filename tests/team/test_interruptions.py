@@ -22,6 +22,8 @@ CASES = {
         Case("batches", "close", "on_version", 1),
         Case("batches", "close", "evaluate", 0),
         Case("batches", "raise", "between", 1),
+        Case("batches", "except", "between", 0),
+        Case("batches", "busy", "forward", 0),
     ],
     "fsdp2": [
         Case("loader", "close", "forward", 0),
@@ -50,7 +52,7 @@ def test_an_interrupted_team_commits_what_it_holds(tmp_path, kind):
             held = max((row.get("held", 0) for row in notes), default=0)
             assert headrace.Ledger.open(rig.directory).committed >= held > 0, f"{case}\n{told}"
             closes = [row["committed"] >= row["closed"] for row in notes if "closed" in row]
-            ended = {"close": 2, "thread": 2, "SIGUSR1": 1}.get(case.way, 0)
+            ended = {"close": 2, "thread": 2, "except": 2, "busy": 2, "SIGUSR1": 1}.get(case.way, 0)
             assert closes == [True] * bool(ended), f"{case}\n{told}"
             if (case.loop, case.way) != ("lightning", "SIGUSR1"):  # its next collective finds a dead teammate
                 assert sum("ended" in row for row in notes) == ended, f"{case}\n{told}"

@@ -180,9 +180,13 @@ class _PreparedLoader:
         accelerator = self._accelerator
         accelerator.trainer = accelerator.trainer or accelerator._make_trainer()
         accelerator._has_not_waited = False
-        for _, item in self._loader.with_batches(accelerator.trainer):
-            accelerator._loss = 0.0
-            yield item
+        accelerator._loops += 1
+        try:
+            for _, item in self._loader.with_batches(accelerator.trainer):
+                accelerator._loss, accelerator._has_left_a_save = 0.0, False
+                yield item
+        finally:
+            accelerator._loops -= 1
 
 
 class _KnowingOrigin:

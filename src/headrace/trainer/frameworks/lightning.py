@@ -32,7 +32,7 @@ try:
     from lightning.pytorch.utilities.model_helpers import is_overridden
 
     from headrace.trainer.frameworks import lightning_refusals as refusals
-    from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
+    from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists, note_default_folders
     from headrace.trainer.frameworks.lightning_hooks import FirstCallback
     from headrace.trainer.frameworks.lightning_ranks import RankedStrategy
     from headrace.trainer.frameworks.lightning_schedules import Schedules, count_epochs, count_steps
@@ -88,6 +88,7 @@ class LightningStrategy(RankedStrategy):
             refusals.check_supported(self._module)
             self._has_loader = False
             self._begin_set_up()
+            note_default_folders(self._module.trainer.checkpoint_callbacks)
             self._lists, self._began_with, self._is_over, self._has_failed = None, {}, False, False
             self._module.trainer.callbacks.insert(0, FirstCallback(self))  # type: ignore[attr-defined]
 

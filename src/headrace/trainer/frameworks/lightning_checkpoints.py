@@ -10,6 +10,7 @@ import copy
 import logging
 import os
 from typing import Any
+from weakref import WeakSet
 
 import torch
 from lightning.pytorch.callbacks import ModelCheckpoint
@@ -17,6 +18,15 @@ from lightning.pytorch.callbacks import ModelCheckpoint
 from headrace.core.run import Run
 
 log = logging.getLogger(__name__)
+
+_in_default_folders: WeakSet[ModelCheckpoint] = WeakSet()
+
+
+def note_default_folders(callbacks: list[Any]) -> None:
+    """Before Lightning names them. It names another in each process, and those count as one folder."""
+    _in_default_folders.update(
+        each for each in callbacks if isinstance(each, ModelCheckpoint) and not each.dirpath
+    )
 
 
 class CheckpointLists:
@@ -68,8 +78,10 @@ class CheckpointLists:
 
     def take(self, states: dict[str, Any]) -> None:
         for key, callback in self._callbacks.items():
-            # Lightning takes no scores from another folder, and its default is another in each process.
-            ModelCheckpoint.load_state_dict(callback, states[key] | {"dirpath": callback.dirpath})
+            # Of another folder, Lightning takes only the best file, and no scores.
+            here = {"dirpath": callback.dirpath} if callback in _in_default_folders else {}
+            ModelCheckpoint.load_state_dict(callback, copy.deepcopy(self._at_first[key]))
+            ModelCheckpoint.load_state_dict(callback, states[key] | here)
 
     def _stamp(self) -> tuple[int, int] | None:
         try:

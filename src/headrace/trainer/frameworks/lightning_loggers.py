@@ -14,15 +14,15 @@ from lightning.pytorch.utilities import rank_zero_only
 
 from headrace.trainer.frameworks.callers import is_called_by
 
-Kept = list[Callable[[], Any]]
+Keep = Callable[[Callable[[], Any]], Any]
 
 
 class ShutLoggers:
     def __init__(self, loggers: list[Any]) -> None:
         self._kinds = [(logger, type(logger)) for logger in loggers]
-        self._kept: Kept = []
+        self._kept: list[Callable[[], Any]] | None = []  # until the main trainer is known
         for logger, kind in self._kinds:
-            logger.__class__ = _shut(kind, self._kept)
+            logger.__class__ = _shut(kind, self._keep)
 
     def release(self) -> None:
         """From now on they go by the rank, as usual."""
@@ -31,37 +31,41 @@ class ShutLoggers:
             logger.__class__ = kind
 
     def catch_up(self, is_main: bool) -> None:
-        kept, self._kept = self._kept, []
+        kept, self._kept = self._kept or [], None
         for call in kept if is_main else ():
             call()
+
+    def _keep(self, call: Callable[[], Any]) -> Any:
+        """The script may go on using what it took from a logger in its set-up."""
+        return call() if self._kept is None else self._kept.append(call)
 
 
 class _Later:
     """In place of a logger's method or its `experiment`."""
 
-    def __init__(self, logger: Any, path: str, kept: Kept) -> None:
-        self._logger, self._path, self._kept = logger, path, kept
+    def __init__(self, logger: Any, path: str, keep: Keep) -> None:
+        self._logger, self._path, self._keep = logger, path, keep
 
     def __getattr__(self, name: str) -> "_Later":
         if name.startswith("_"):
             raise AttributeError(name)
-        return _Later(self._logger, f"{self._path}.{name}", self._kept)
+        return _Later(self._logger, f"{self._path}.{name}", self._keep)
 
     def __setitem__(self, key: Any, value: Any) -> None:
-        _Later(self._logger, f"{self._path}.__setitem__", self._kept)(key, value)
+        _Later(self._logger, f"{self._path}.__setitem__", self._keep)(key, value)
 
-    def __call__(self, *arguments: Any, **options: Any) -> None:
-        self._kept.append(lambda: attrgetter(self._path)(self._logger)(*arguments, **options))
+    def __call__(self, *arguments: Any, **options: Any) -> Any:
+        return self._keep(lambda: attrgetter(self._path)(self._logger)(*arguments, **options))
 
 
-def _shut(kind: Any, kept: Kept) -> type:
+def _shut(kind: Any, keep: Keep) -> type:
     def look_up(logger: Any, name: str) -> Any:
         is_scripts = not is_called_by("lightning") and not rank_zero_only.rank  # type: ignore[attr-defined]
         with _not_rank_zero():
             found = kind.__getattribute__(logger, name)
         logs = name == "experiment" or (name.startswith(("log_", "watch")) and callable(found))
         if is_scripts and logs:
-            return _Later(logger, name, kept)
+            return _Later(logger, name, keep)
         if name == "log_dir" and is_scripts and found and "://" not in str(found):
             os.makedirs(found, exist_ok=True)  # as opening the logger would have
         return _not_rank_zero()(found) if getattr(found, "__self__", None) is logger else found

@@ -46,7 +46,7 @@ def check_logged(lightning: pl.Trainer) -> None:
 class WatchedMetrics:
     """TorchMetrics sum over a process group at `compute`, and the run's trainers are none.
 
-    One that only a validation feeds needs no sum, since each trainer runs the whole of that, also in a team.
+    One that only a validation feeds is left as it is, since each trainer or team runs the whole of that.
     """
 
     def __init__(self, module: pl.LightningModule) -> None:
@@ -56,8 +56,6 @@ class WatchedMetrics:
         metrics = [layer for layer in layers if isinstance(layer, Metric)]
         self._own = [(each, each.distributed_available_fn, each.dist_sync_fn) for each in metrics]
         self._counts: list[int] = []
-        for metric in metrics:
-            metric.distributed_available_fn, metric.dist_sync_fn = bool, _refuse_metric
 
     def begin_batch(self) -> None:
         self._counts = [metric.update_count for metric, *_ in self._own]
@@ -66,7 +64,7 @@ class WatchedMetrics:
         counts, self._counts = self._counts, []
         for (metric, *_), count in zip(self._own, counts, strict=False):
             if metric.update_count > count:
-                metric.distributed_available_fn = partial(bool, True)
+                metric.distributed_available_fn, metric.dist_sync_fn = partial(bool, True), _refuse_metric
 
     def release(self) -> None:
         for metric, is_distributed, sync in self._own:

@@ -7,6 +7,7 @@ No other user can open that directory, and so none can hold a lock.
 import fcntl
 import logging
 import os
+import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
@@ -20,11 +21,17 @@ from headrace.core.run import Run
 log = logging.getLogger(__name__)
 
 PATIENCE_S, RETRY_S = 300.0, 0.05  # the other may be frozen for good
+_turns: set[tuple[int, str]] = set()  # that this process has, each with its thread
 
 
 @contextmanager
 def taking_turns(run: str | os.PathLike[str] | None, at: str, writes: bool = True) -> Iterator[None]:
+    if (turn := (threading.get_ident(), at)) in _turns:  # `flock` would wait for this very thread
+        yield
+        return
     with ExitStack() as stack:
+        _turns.add(turn)
+        stack.callback(_turns.remove, turn)
         with suppress(OSError, HeadraceError):  # a file system with no locks, or a script with no run
             lock = stack.enter_context(_lock_file(Run.open(run), at).open("a+b"))
             if not _takes(lock, writes):

@@ -24,6 +24,7 @@ from headrace.trainer.team.channel import ENDED, Channel, is_ready
 
 log = logging.getLogger(__name__)
 
+WITH_COLLECTIVES = ("torch.distributed", "torch.autograd", "torch.nn.parallel", "torch._ops")
 LOOK_EVERY_S = 0.1
 GRACE_LOOKS = 50  # a trainer that is not stuck has this long to find the break itself, and to raise
 CALLS, WISH, HAS_LEFT, COLLECTIVES = range(4)  # the columns, with one of the last kind for each group
@@ -34,8 +35,9 @@ class Wish(IntEnum):
 
     NONE = 0
     CLOSED = 1  # its script has called `close`
-    INTERRUPTED = 2  # a signal handler has raised, which its script may yet catch, and call `close`
-    FAILED = 3  # or it is exiting, with a status that Python does not tell
+    IN_DOUBT = 2  # it has, with an error at hand, which it has caught or is about to fail of
+    INTERRUPTED = 3  # a signal handler has raised, which its script may yet catch, and call `close`
+    FAILED = 4  # or it is exiting, with a status that Python does not tell
 
 
 class Stillness:
@@ -44,11 +46,14 @@ class Stillness:
     def __init__(self) -> None:
         self._place: tuple[int, int] | None = None
         self._looks = 0
+        self.may_be_in_a_collective = False
 
     def look(self, thread: threading.Thread | None) -> int:
         frame = sys._current_frames().get(thread.ident or 0) if thread else None
         before, self._place = self._place, (id(frame), frame.f_lasti) if frame else None
         self._looks = self._looks + 1 if frame and before == self._place else 0
+        module = frame.f_globals.get("__name__", "") if frame else ""
+        self.may_be_in_a_collective = module.startswith(WITH_COLLECTIVES)
         return self._looks
 
 
@@ -87,9 +92,13 @@ class Board:
     def wishes(self) -> list[Wish]:
         return [*map(Wish, self._rows[:, WISH])]
 
+    def is_late(self) -> bool:
+        """Whether a teammate waits for this trainer in a call."""
+        return bool((self._rows[:, CALLS] > self._own[CALLS]).any())
+
     def is_ahead(self) -> bool:
         """Whether this trainer has begun a collective that a teammate has not, while one waits in a call."""
-        return bool((self._rows[:, CALLS] > self._own[CALLS]).any()) and min(self._leads(), default=0) < 0
+        return self.is_late() and min(self._leads(), default=0) < 0
 
     def is_awaited(self) -> bool:
         """Whether a teammate has begun a collective that this trainer has not."""

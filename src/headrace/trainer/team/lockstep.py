@@ -10,6 +10,7 @@ Within a call, a signal or another thread's `close` comes to each trainer at ano
 So word of it travels with the next exchange, and all act on it at the same point.
 """
 
+import atexit
 import logging
 import os
 import signal
@@ -56,6 +57,7 @@ class Lockstep(Access):
         self._why_stuck = ""  # if the team has closed for that alone
         self._is_signalled = False  # a teammate had a handler waiting, at the last exchange
         self._has_had_ctrl_c = False
+        self._looks_left = GRACE_LOOKS  # for a teammate to show whether it has failed
         self._leave: Callable[[], None] = lambda: None
         self._meeting = threading.RLock()  # held by the thread that meets, until it has left if it must
         self._differing: set[str] = set()  # calls that teammates have met for, until that is raised
@@ -112,7 +114,7 @@ class Lockstep(Access):
     def ask_to_close(self, is_exiting: bool) -> bool:
         """Only a step hook's `close` is left to the call that is under way, as a lone trainer's is."""
         if not self._has_parted.is_set():
-            self._wish_to_close(Wish.FAILED if is_exiting or _is_failing() else Wish.CLOSED)
+            self._wish_to_close(Wish.FAILED if is_exiting else self._why_close_is_called())
         while self.is_model_in_use() and not is_exiting and not self._has_parted.wait(LOOK_EVERY_S):
             pass
         if not self.calls.at_work and (self._turns or not self.is_closed):
@@ -126,7 +128,7 @@ class Lockstep(Access):
 
     def note_close(self) -> None:
         if self._board.wish is Wish.INTERRUPTED:
-            self._board.wish = Wish.FAILED if _is_failing() else Wish.CLOSED
+            self._board.wish = self._why_close_is_called()
 
     def note_failure(self) -> None:
         if self._board.wish is not Wish.CLOSED:
@@ -179,18 +181,27 @@ class Lockstep(Access):
         if self.has_left:
             self._raise_if_cut_short()
 
+    def _why_close_is_called(self) -> Wish:
+        """An `except` looks like a `finally` from here, so only the process's end can show a failure."""
+        if isinstance(passing := sys.exception(), SystemExit) and passing.code:
+            return Wish.FAILED
+        if not isinstance(passing, Exception):
+            return Wish.CLOSED
+        atexit.register(_settle_doubt, self._board)
+        return Wish.IN_DOUBT
+
     def _raise_if_cut_short(self) -> None:
         board = self._board
         if not self.is_closed or board.wish is Wish.CLOSED:
             return
-        for _ in range(GRACE_LOOKS):
-            if not board.wish and Wish.INTERRUPTED in board.wishes():
-                time.sleep(LOOK_EVERY_S)
+        while self._looks_left and not board.wish and {Wish.IN_DOUBT, Wish.INTERRUPTED} & {*board.wishes()}:
+            self._looks_left -= 1
+            time.sleep(LOOK_EVERY_S)
         if why := self._why_cut_short():
             raise HeadraceError(why)
 
     def _why_cut_short(self) -> str:
-        failed = [number for number, wish in enumerate(self._board.wishes()) if wish > Wish.CLOSED]
+        failed = [number for number, wish in enumerate(self._board.wishes()) if wish >= Wish.INTERRUPTED]
         return self._why_stuck or (CUT_SHORT.format(failed[0]) if failed else "")
 
     def _meet(self, name: str) -> set[str]:
@@ -217,11 +228,17 @@ class Lockstep(Access):
             self.channel.give_up(ENDED)
 
     def _watch(self) -> None:
-        """Not every collective is counted, so any long standstill will do if a teammate is closing."""
+        """Not every collective is counted, so for a closing teammate a long standstill where one may be will do."""
         loop, board = Stillness(), self._board
         while not self._has_parted.wait(LOOK_EVERY_S):
-            is_closing, is_ahead, thread = any(board.wishes()), board.is_ahead(), self.loop_thread
+            is_closing, is_ahead, thread = (
+                any(board.wishes()) and board.is_late(),
+                board.is_ahead(),
+                self.loop_thread,
+            )
             looks = loop.look(thread if (is_closing or is_ahead) and not self.calls.at_work else None)
+            if not (is_ahead or loop.may_be_in_a_collective):
+                continue
             if looks > (STUCK_LOOKS if is_closing and is_ahead else GRACE_LOOKS) and self._stand_in():
                 time.sleep(GRACE_LOOKS * LOOK_EVERY_S)
                 if is_ahead and self._why_cut_short() and loop.look(thread):  # NCCL cannot be interrupted
@@ -241,7 +258,6 @@ class Lockstep(Access):
             return True
 
 
-def _is_failing() -> bool:
-    """Whether `close` is called on the way out of an error, or of an exit with a status."""
-    passing = sys.exception()
-    return bool(passing.code) if isinstance(passing, SystemExit) else isinstance(passing, Exception)
+def _settle_doubt(board: Board) -> None:
+    if board.wish is Wish.IN_DOUBT:
+        board.wish = Wish.FAILED if is_crashing() else Wish.CLOSED
