@@ -228,7 +228,7 @@ class Lockstep(Access):
             self.channel.give_up(ENDED)
 
     def _watch(self) -> None:
-        """Not every collective is counted, so for a closing teammate a long standstill where one may be will do."""
+        """Not every collective is counted, so at a close, a long standstill where one may be will do."""
         loop, board = Stillness(), self._board
         while not self._has_parted.wait(LOOK_EVERY_S):
             is_closing, is_ahead, thread = (
