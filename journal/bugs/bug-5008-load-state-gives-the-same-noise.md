@@ -8,3 +8,5 @@
 `set_seed(device_specific=True)` had the same cause, and now sets each process apart.
 
 **Test.** `tests/system/test_frameworks_among_others.py`.
+
+**Left.** `seed + accelerator.process_index` is the same in every trainer before the loop. Having that sum differ too made a random number of `port + process_index`, so it was undone.

@@ -81,6 +81,7 @@ def test_no_trainer_waits_for_ever_for_a_teammate_that_has_gone_another_way(tmp_
             (team := rig.start("fsdp2", habits.ends_by_itself)).trains(2)
             team.suffers(way, 1)
             assert team.ends() == [1, 1] and sentence in team.logs()[1]
+            assert way != "raise" or "Trainer 1 of this team has failed" in team.logs()[0]
             assert way == "flip" or headrace.Ledger.open(rig.directory).committed >= max(
                 rig.applied(team.name)
             )

@@ -37,7 +37,7 @@ def _refused(name: str, instead: str) -> Callable[..., NoReturn]:
 
 
 class _ProcessIndex(int):
-    """Trainers come and go, and so have no numbers. Added to a seed, this still sets each one apart."""
+    """Trainers come and go, and so have no numbers. In `set_seed`, this still sets each one apart."""
 
     _APART = secrets.randbits(30)
 
@@ -88,7 +88,7 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
 
     @property
     def process_index(self) -> int:
-        return 0 if is_called_by("accelerate") else _ProcessIndex(not self.is_main_process)
+        return 0 if is_called_by("accelerate") else int(not self.is_main_process)
 
     @property
     def local_process_index(self) -> int:

@@ -240,9 +240,11 @@ class Lockstep(Access):
             if not (is_ahead or loop.may_be_in_a_collective):
                 continue
             if looks > (STUCK_LOOKS if is_closing and is_ahead else GRACE_LOOKS) and self._stand_in():
+                if why := self._why_cut_short():  # its collective will fail with no word of that
+                    log.error(why)
                 time.sleep(GRACE_LOOKS * LOOK_EVERY_S)
                 if is_ahead and self._why_cut_short() and loop.look(thread):  # NCCL cannot be interrupted
-                    log.error(self._why_cut_short())
+                    log.error(ENDED)
                     os._exit(1)
 
     def _stand_in(self) -> bool:
