@@ -4,6 +4,7 @@ import pytest
 import torch
 
 from headrace import HeadraceError
+from headrace.core.columns import Ragged
 from headrace.trainer.loop.left_out import transformed
 
 
@@ -26,6 +27,12 @@ def late(x):
 def flips_some(x):
     (y := x.clone())[late(x)] = x[late(x)].flip(-1)
     return y
+
+
+def filled_in(x):
+    both = x[:1].repeat(8, 1, 1)
+    both[:4] = x
+    return both
 
 
 LEAVING_OUT = {
@@ -51,6 +58,9 @@ KEEPING = {
     "cropped": lambda x: x[:, :2],
     "some flipped": flips_some,
     "through NumPy": lambda x: (x[:1], x.numpy() * 2),
+    "back from NumPy": lambda x: torch.from_numpy(x.numpy().reshape(16, 4)) / x[:1, 0].add(1),
+    "filled in": filled_in,
+    "a list of slices": lambda x: x[[slice(None), slice(1, -1)]],
     "one by one": lambda x: torch.stack([*x]).sum(0),
     "compiled": lambda x: torch.compile(lambda y: y[:, :2].sin(), backend="eager", fullgraph=True)(x),
 }
@@ -62,6 +72,12 @@ def test_it_is_refused(transform):
         transformed(lambda batch: transform(batch._fields["x"]), Square())
 
 
+def test_a_ragged_field_may_be_scaled_by_the_first_samples_value():
+    (batch := Square())._fields["cloud"] = cloud = Ragged(torch.ones(9, 4), torch.tensor([0, 1, 2, 3, 9]))
+    assert len(transformed(lambda _: cloud.values * batch._fields["x"][:1, 0], batch)) == 9
+
+
+@pytest.mark.filterwarnings("ignore:Using a non-tuple sequence")
 @pytest.mark.parametrize("transform", KEEPING.values(), ids=KEEPING)
 def test_it_gives_what_it_would_unwatched(transform):
     got = transformed(lambda batch: transform(batch._fields["x"]), Square())

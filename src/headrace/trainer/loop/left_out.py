@@ -8,6 +8,7 @@ trust, as is whatever a loop computes from its batch.
 
 from collections.abc import Callable
 from enum import IntEnum
+from numbers import Integral
 from typing import Any
 
 import torch
@@ -15,6 +16,7 @@ from torch import Tensor
 from torch.overrides import TorchFunctionMode
 from torch.utils.weak import WeakIdKeyDictionary
 
+from headrace.core.columns import Ragged
 from headrace.core.errors import HeadraceError
 from headrace.trainer.batch import Batch
 from headrace.trainer.optimizer.optimizing import contents
@@ -22,6 +24,7 @@ from headrace.trainer.optimizer.optimizing import contents
 # If the first axis is as long after one of these as before, it still runs over the samples.
 KEEP_ROWS = {"to", "cpu", "cuda", "float", "double", "half", "bfloat16", "clone", "contiguous", "detach"}
 KEEP_ROWS |= {"add", "sub", "mul", "div", "abs", "log", "tanh", "clamp", "unsqueeze", "flatten", "cat"}
+LEAVE_PYTORCH = {"numpy", "tolist", "item", "__array__", "__dlpack__", "data_ptr"}
 
 
 class _Made(IntEnum):
@@ -44,20 +47,36 @@ def transformed(transform: Callable[[Batch], Any], batch: Batch) -> Any:
 class _RowWatcher(TorchFunctionMode):
     def __init__(self, batch: Batch) -> None:
         self._samples, self._chosen = len(batch), set[int]()
+        self._unfollowed: _Made | None = None  # any other tensor, once samples may have come back from NumPy
         self._made: Any = WeakIdKeyDictionary()
         for samples in batch.kinds.values():
             made = _Made.OF_ALL_BY_ROW if len(samples) == len(batch) else _Made.OF_ALL
-            self._made.update({each: made for each in _tensors_in(samples._fields)})
+            for field in samples._fields.values():
+                values, how = (field.values, _Made.OF_ALL) if isinstance(field, Ragged) else (field, made)
+                self._made.update({each: how for each in _tensors_in(values)})
 
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         result = function(*args, **kwargs or {})
         if not torch.compiler.is_compiling():
-            sources = {self._made.get(each) for each in _tensors_in([args, kwargs])} - {None}
-            for tensor in _tensors_in(result) if sources else ():
-                self._made[tensor] = self._made_by(
-                    getattr(function, "__name__", ""), args, max(sources), tensor
-                )
+            self._follow(getattr(function, "__name__", ""), args, kwargs, result)
         return result
+
+    def _follow(self, name: str, args: Any, kwargs: Any, result: Any) -> None:
+        sources = {self._made.get(each, self._unfollowed) for each in _tensors_in([args, kwargs])} - {None}
+        if not sources or name.startswith("new_"):  # that takes only a dtype
+            return
+        source = max(sources)
+        if name in LEAVE_PYTORCH and source is not _Made.OF_A_CHOICE:
+            self._unfollowed = _Made.OF_ALL
+        for tensor in _tensors_in(result):
+            self._made[tensor] = self._made_by(name, args, source, tensor)
+        if source is not _Made.OF_A_CHOICE and (
+            name == "__setitem__" or (name.endswith("_") and any(result is each for each in args[:1]))
+        ):
+            written = _tensors_in([args[0], getattr(args[0], "_base", None)])
+            self._made.update(
+                {each: _Made.OF_ALL for each in written if self._made.get(each) is not _Made.OF_ALL_BY_ROW}
+            )
 
     def refuse_left_out(self, result: Any) -> None:
         plain = dict, list, tuple, int, float, str, type(None)
@@ -102,6 +121,7 @@ def _index_of_rows(name: str, args: Any) -> Any:
     first, *rest = (args[1] or [...]) if isinstance(args[1], tuple) else [args[1]]
     if not all(each is None or each is ... or isinstance(each, slice | int) for each in rest):
         return None
-    if isinstance(first, list) or getattr(first, "ndim", 0) == 1:
+    is_numbers = isinstance(first, list) and all(isinstance(each, Integral) for each in first)
+    if is_numbers or getattr(first, "ndim", 0) == 1:
         return first.cpu() if isinstance(first, Tensor) else first
     return first if isinstance(first, slice) else None
