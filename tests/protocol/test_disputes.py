@@ -58,6 +58,21 @@ def test_a_late_peer_has_the_wrong_step_undone_and_no_earlier_one(homes, paused,
         run.close_and_audit()
 
 
+@pytest.mark.parametrize(("lost_after_s", "with_leader"), [(5.0, False), (1.0, False), (5.0, True)])
+def test_a_commit_waits_for_a_peer_whose_stager_restarts(lost_after_s, with_leader):
+    with story(homes=(0, 1), checkpoint_every_s=0.5, update_log_mb=1.0, lost_after_s=lost_after_s) as run:
+        wrong = step_wrongly_without(run, "stager-1")
+        run.kill("stager-1")
+        run.pause("trainer-1")
+        if with_leader:
+            run.restart(run.leader)
+        run.wait(2)
+        run.start("stager-1")
+        run.wait(1)
+        run.resume("trainer-1")
+        run.until("it is undone", lambda: run.restores == [wrong - 1], 10)
+
+
 @pytest.mark.parametrize("after_s", [0.0, 1.0])
 def test_a_dispute_outlives_its_leader(after_s):
     with story(homes=(0, 1), checkpoint_every_s=0.5) as run:

@@ -62,6 +62,7 @@ class _CommitAttempt:
     weights: FirstWeights | None
     asked_at: float  # by the monotonic clock
     takeover: Takeover | None
+    nodes: tuple[str, ...] = ()  # the donors'
     stored: Snapshot | None = None  # from when it is on enough disks until it is entered
     awaits_peers_until: float = math.inf
 
@@ -267,6 +268,7 @@ class Commits:
             machine, version, first.offer.model, first.offer.weights, now.monotonic, takeover
         )
         members = [self._membership.seen[donor.stager].member for donor in chosen]
+        self._attempt.nodes = tuple(member.node for member in members)
         ask = AskDonors(machine, members, version, state or self._commit_log.states.get(version, 0))
         ask.source = self._source_for(self._attempt)
         return [*effects, ask, *self._watch(donors, outlook, now)]
@@ -347,7 +349,7 @@ class Commits:
         disputes = self._rounds.disputes
         if disputes.bear_on(snapshot.version):  # I3: nothing that builds on a disputed version is committed
             return []
-        may_come = disputes.may_come(snapshot.version, self._rounds.last_statuses(), attempt.machine.donors)
+        may_come = disputes.may_come(snapshot.version, attempt.nodes)
         # I3: a commit on one node's word waits for a peer that is on its way.
         if may_come and now.awake < attempt.awaits_peers_until:
             return []

@@ -139,6 +139,8 @@ class Restores:
 
     def _spare_latecomers(self, statuses: list[Status], now: Instant) -> bool:
         """A replica that has only just set out for the current version gets the whole wait, but only once."""
+        if self._rounds.vote.is_abandoned:  # those that have gone back are sent no update
+            return False
         latecomers = {each.stager for each in statuses if each.node.yet_to_vote} - self._on_their_way
         self._on_their_way |= latecomers
         if is_spared := bool(latecomers) and self._absences.is_patient:

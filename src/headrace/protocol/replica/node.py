@@ -69,11 +69,14 @@ def cast_ballots(sessions: Iterable[SessionT], active: list[SessionT], run: RunF
 
 
 def count_yet_to_vote(active: list[SessionT], run: RunFacts) -> int:
-    """Those that will compute the run's version. One that is to load a snapshot will not."""
+    """Those that will compute the run's version. One that dissents may, but none that is to load."""
     stranded, is_lost = needing_snapshot(active, run), _lost_update(active, run) == run.version
     return sum(
-        0 <= each.replica.version < run.version
-        and (each.replica.leaver is None or each.replica.leaving == run.version)
+        each.replica.dissent is not None
+        or (
+            0 <= each.replica.version < run.version
+            and (each.replica.leaver is None or each.replica.leaving == run.version)
+        )
         for each in active
         if each not in stranded and (each.replica.sent == run.version or not is_lost)
     )

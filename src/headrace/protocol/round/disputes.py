@@ -27,6 +27,9 @@ class Disputes:
         self._foremost = (0, "")  # the latest version that any node has checked, and that node
         self._raised_at: dict[int, float] = {}  # by version. A dispute outlives the trainer that raised it.
         self._upheld: list[int] = []
+        # By node: the version from which a replica there may go on by updates. It outlives their stager.
+        self._coming = dict(commit_log.log_state.lost_nodes)
+        self._coming |= {member.node: commit_log.version for member in commit_log.log_state.layout.members()}
 
     @property
     def beyond_dispute(self) -> int:
@@ -48,6 +51,10 @@ class Disputes:
             self.second(min(checked, furthest))
         if checked > furthest:
             self._foremost = checked, node
+        if status.node.replicas or status.node.yet_to_vote:
+            self._coming[node] = status.node.holds
+        elif not status.node.absent:
+            self._coming.pop(node, None)
         if status.node.disputes:
             self._raised_at.setdefault(status.node.disputes, now)
 
@@ -59,11 +66,10 @@ class Disputes:
         """Whether this version is disputed, or builds on one that is."""
         return any(self.beyond_dispute < each <= version for each in self._raised_at)
 
-    def may_come(self, version: int, statuses: list[Status], donors: Container[int]) -> bool:
+    def may_come(self, version: int, donors: Container[str]) -> bool:
         """Whether a replica on another node than the donors' is on its way to check this version."""
-        settled = self.beyond_dispute
+        settled, (furthest, foremost) = self.beyond_dispute, self._foremost
         return version > settled and any(
-            (each.node.replicas or each.node.yet_to_vote) and each.node.checked < version
-            for each in statuses
-            if each.stager not in donors and each.node.holds >= settled
+            holds >= settled and node not in donors and (node != foremost or furthest < version)
+            for node, holds in self._coming.items()
         )
