@@ -267,8 +267,7 @@ class Leader:
             feeder=self._admission.children.some_address(),
             training_nodes=self._membership.training_nodes,
             lacks_after=self._checkpoints.restores.lacks_after,
-            busy_s=BUSY_S_A_STAGER * len(self._membership.members)
-            + BUSY_S_A_FEEDER * self._admission.feeders,
+            busy_s=_busy_s(len(self._membership.members), self._admission.feeders),
         )
 
     def end(self) -> None:
@@ -582,3 +581,7 @@ def turn_away(link: Link, message: Request, error: str = "", waiting: str = "") 
     """The answer of a keeper that is not the leader."""
     link.send(Redirect("") if isinstance(message, FeederJoin) else Unavailable(error, waiting))
     link.finish()
+
+
+def _busy_s(stagers: int, feeders: int) -> float:
+    return BUSY_S_A_STAGER * stagers + BUSY_S_A_FEEDER * feeders
