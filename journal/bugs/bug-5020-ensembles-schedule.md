@@ -6,9 +6,9 @@
 
 **Cause.** The leader knew the ensemble's size only from run.toml. With it, every member that had begun counted as whole, so the schedule still ended as the last wave began.
 
-**Fix.** The launcher notes the size in the run's directory, and feeders send it with their records. The step in a decision is the mean over all members: the furthest for those that have ended, and the latest for those that run.
+**Fix.** The launcher notes the size in the run's directory, and feeders send it with their records. The step in a decision is the mean over all members: the furthest for those that have finished, and the latest for those that run.
 
-**Options and wrong guesses.** Keepers could have read the note, but in a job of their own they may start before it is written.
+**Options and wrong guesses.** Keepers could have read the note, but in a job of their own they may start before it is written. The first fix counted a failed member as whole, so one that was run again was trained on at a rate of 0, as independent testing found. It now counts for nothing, and if it is never run again the schedule stops short of its end.
 
 **Cost.** Two numbers in each event batch, and one in the log state for each running member. An ensemble of unknown size, started by hand, still goes by its furthest step.
 

@@ -53,11 +53,13 @@ def test_the_main_trainer_stays_for_as_long_as_it_is_there(was, attached, main):
 
 
 def test_an_ensembles_step_is_the_mean_of_all_its_members():
-    def step(in_settings, launched):
+    def step(in_settings, launched, failed=()):
         log_state = LogState()
         log_state.enter(Joined(1, "feeder", "node"))
         puts = tuple((rank, step, 1, 1, 0.0) for rank, step in enumerate((100, 100, 40)))
         log_state.enter(EventBatch(1, 1, b"", {}, [2], [0, 1], False, puts=puts, ensemble=(1, launched)))
+        log_state.enter(EventBatch(1, 2, b"", {}, [], [], False, failed_ranks=failed))
         return annotate(Decision(5), [partial(3)], Decision(4), MODEL, log_state, [], in_settings)[0].step
 
     assert [step(0, 0), step(12, 0), step(0, 12), step(3, 0)] == [100, 20, 20, 80]
+    assert step(12, 0, failed=(3, 4, 5)) == 20

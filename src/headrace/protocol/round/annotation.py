@@ -30,9 +30,9 @@ def annotate(
     """
     step = log_state.furthest_step
     if ranks := ensemble_ranks or log_state.ensemble_ranks:  # the mean step of all, begun or not
-        running, ended, _ = log_state.attendance.ranks
+        running, ended, failed = log_state.attendance.ranks  # one that failed may be run again
         steps = log_state.member_steps.values()
-        reached = step * len(ended) + sum(steps) * len(running) // max(1, len(steps))
+        reached = step * len(ended - failed) + sum(steps) * len(running) // max(1, len(steps))
         step = reached // max(ranks, len(running) + len(ended))
     measures = pool(partial.measures for partial in partials) or Measures()
     decision = replace(
