@@ -8,7 +8,7 @@ Independent review and testing named these as likely faults, from reading the co
 | An evaluation and a shared layer's mode | A bug. A layer with two parents was put back once, and then took its second parent's mode. It is now put back after each. |
 | Extra state that the script holds | A bug, found beside [5003](bugs/bug-5003-rate-in-a-tensor-was-cut-off.md). Every step gave the module a copy, so a change to the script's object did nothing. Equal extra state is now left in place, and such a change is seen. |
 | A step hook's noise is the same in every shard | A bug. Each teammate filled its shard from one seed. A draw for a DTensor now has a seed for each shard. |
-| `ema_decay` ignores master weights outside the model | A bug. Nothing was averaged, and `ema_state_dict` gave the plain weights. If the optimizer has weights from outside, all of the model's that require a gradient are averaged. A stored average that lacks some begins afresh. |
+| `ema_decay` ignores master weights outside the model | A bug. Nothing was averaged, and `ema_state_dict` gave the plain weights. If the optimizer has weights from outside, all of the model's that require a gradient are averaged. A stored average that lacks some keeps its means, and the others start from their weights. The first fix dropped them all, as a second tester found. |
 | A metric named "loss" hides the loss | A bug in `trainer.metrics`, whose `"loss"` is now always the step's. |
 | Over 16 names of metrics vanish | Open. If the trainers of one version give over 16 names between them, it has the first 16 by the alphabet. Their means are right, as each of those is among the first 16 at every level of pooling. |
 | int8 seeds its rounding by contents alone | None, by reading. A trainer rounds each gradient with a new seed, so a sum's contents change even if the gradients do not. The sum's own rounding must follow from its terms, for two stagers to get the same bits. |

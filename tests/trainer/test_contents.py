@@ -208,3 +208,18 @@ def test_an_unlisted_layer_of_another_shape_is_refused_by_name():
         replicas.append(TorchReplica(model, optim.SGD(model.parameters())))
     with pytest.raises(HeadraceError, match=r"1.bias is \[2\] there and \[3\] here"):
         sources.load_checkpoint(replicas[1], replicas[0].save(), 0)
+
+
+def test_a_stored_average_that_lacks_a_weight_keeps_its_other_means():
+    def build():
+        torch.manual_seed(0)
+        model = nn.Linear(2, 2)
+        return TorchReplica(model, optim.SGD([model.bias, nn.Parameter(torch.ones(1))], 1.0), ema_decay=0.9)
+
+    update(first := build(), 1, 2, 3)
+    tree = first.state.tree()
+    tree["average"] = {"updates": 3, "places": {"bias": 0}, "means": tree["average"]["means"][1:]}
+    (resumed := build()).load(snapshot.dumps(tree))
+    for each in first, resumed:
+        update(each, 4)
+    torch.testing.assert_close(resumed.state.averaged(), first.state.averaged(), rtol=0, atol=0)

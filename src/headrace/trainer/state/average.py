@@ -52,11 +52,18 @@ class WeightAverage:
             "means": self.means,
         }
 
-    def load(self, state: dict[str, Any]) -> None:
+    def load(self, state: dict[str, Any], structure: Structure) -> None:
         self.outdated = None if len(state["means"]) == len(self.means) else copy.deepcopy(state)
-        self.updates = 0 if self.outdated else state["updates"]
-        for number, mean in enumerate(self.means):
-            mean.zero_() if self.outdated else mean.copy_(state["means"][number])
+        self.updates = state["updates"] if state["means"] or not self.outdated else 0
+        saved = dict(zip(self.counterparts(state, structure), state["means"], strict=True))
+        for mean, weight in zip(self.means, self._weights, strict=True):
+            mean.copy_(saved.get(mean, weight.detach()))
+
+    def counterparts(self, state: dict[str, Any], structure: Structure) -> list[Tensor]:
+        """Its own mean for each of a saved state's."""
+        own = structure.as_saved(self._places)
+        places = {at: own[name] for name, at in state["places"].items()}
+        return [self.means[places[at]] for at in sorted(places)]
 
 
 def _weights_by_entry(model: nn.Module, trained: set[Tensor]) -> dict[str, Tensor]:

@@ -134,7 +134,7 @@ class WholeState:
             parameter.detach().copy_(value)
         self.stepping.load(state)
         if self.average:
-            self.average.load(state["average"])
+            self.average.load(state["average"], self.structure)
         self.settle()
 
     def averaged(self) -> dict[str, Any]:

@@ -168,7 +168,8 @@ class TeamReplica(TorchReplica):
         state["unlisted"] = state.get("unlisted", {}) | unlisted
         state["outside"] = [*map(distributed_like, like["outside"], state["outside"])]
         if average := self.state.average:
-            state["average"]["means"] = [*map(distributed_like, average.means, state["average"]["means"])]
+            means = average.counterparts(state["average"], self.state.structure)
+            state["average"]["means"] = [*map(distributed_like, means, state["average"]["means"])]
         if moments is not None:
             state["optimizer"]["state"] = distributed_moments(self._optimizer, moments)
         return state
