@@ -10,6 +10,8 @@
 
 **Options and wrong guesses.** Copies on only a few nodes fail when a rack takes those. Putting each settled vote on record at once costs a swap a version, and mends only bug 2014. Neither was built.
 
+**What else came up.** With this and the other fixes of the vote, two tests in `tests/simulator/test_capped.py` failed. Their case failed on 2 seeds of 6 at cc3b1b97 too. A round that was judged in mid-sum took the links' queues from the slices that had arrived so far, 0.5 s for 0.9, and so gave up a plan too soon. Only a whole round now lowers that estimate.
+
 **Cost.** Every trainer holds its state twice, which with Adam is three more times the model: on its GPU if that has room, or else on the host. `headrace plan` counts it. [When the copy was first measured](../two-computations.md) it took 20 ms at 25 M parameters, beside 32 ms for the step. It was not measured again, and the published figures for over four nodes are from before this fix. A slow peer can now also have the first replica of a large run repeat its step.
 
 **Test.** `test_peers_that_die_before_they_confirm_a_version_undo_nothing`, at 5 and 12 nodes, and `keeps_no_copy` in `tests/model`. The story replaces one that required the loss.

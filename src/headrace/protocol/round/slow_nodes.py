@@ -163,7 +163,9 @@ class SlowNodes:
         elapsed_s = now - judged_before
         reports = {status.stager: self._unexplained(status) for status in statuses}
         # By the second slowest, which one bad peer does not change.
-        self.queue_s = LATE * median_low([own[-2:][0][1] for own in reports.values() if own] or [0.0])
+        queue_s = LATE * median_low([own[-2:][0][1] for own in reports.values() if own] or [0.0])
+        # In mid-round the slowest slices have yet to arrive, so only a whole round can show a shorter queue.
+        self.queue_s = max(queue_s, self.queue_s) if is_held_up else queue_s
         debts_s = {stager: record.debt_s for stager, record in self._records.items()}
         loads = {status.stager: status.sums.load for status in statuses}
         late_s = delays_by_stager(reports, loads, self.sidelined, debts_s, self._counted)
