@@ -10,7 +10,7 @@
 
 **What is left.** Whole rows that are cut from the leader alone, and are no more than half of the nodes, are still declared lost. So are most, if `lost_after_s` is shorter than the 2 s that a takeover needs.
 
-**Options and wrong guesses.** A standby cannot tell whether it reaches the nodes that do not call it. Taking over for half or fewer could therefore lose the others' samples too.
+**Options and wrong guesses.** A standby cannot tell whether it reaches the nodes that do not call it. Taking over for half or fewer could therefore lose the others' samples too. The first fix had a bug of its own, which independent testing found: a leader that was replaced took the lead back for a feeder that only it reached, every 3 s, and nothing was committed. For two minutes, a feeder is now no reason for a keeper that heard fewer nodes than the leader does.
 
 **Cost.** If most nodes can call and none of the keepers can call them, each keeper takes over in vain once in two minutes.
 

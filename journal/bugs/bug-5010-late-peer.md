@@ -8,7 +8,7 @@
 
 **Fix.** A late replica that gets another digest repeats its step, goes back to its copy, and disputes the version (`protocol/round/disputes.py`). Unless a second node has reached the record too, the copy is committed and the rest undone. A commit that rests on one node's word waits up to 5 s for a peer that is on its way.
 
-**What is left.** The wrong step is still committed if every peer stays away until 5 s after the next checkpoint is stored, or comes back by a snapshot. A node that loads the wrong state meanwhile counts as a second. Followers may be given the wrong weights before they are undone. With one node there is no second opinion at all. A longer wait would narrow the first of these, but a peer that validates for minutes would then hold up every commit for as long.
+**What is left.** The wrong step is still committed if every peer stays away until 5 s after the next checkpoint is stored, or comes back by a snapshot. That is usual when a whole node pauses and the model is large: with a log of 8 updates, a pause of 1 s was enough. So the bug stays open. A node that loads the wrong state meanwhile counts as a second. Followers may be given the wrong weights before they are undone. With one node there is no second opinion at all. A longer wait would narrow the first of these, but a peer that validates for minutes would then hold up every commit for as long.
 
 **Options and wrong guesses.** The plain rule, that the vote waits for any live peer, makes every pause of one node of two a pause of the run, against the promise about stragglers. A dispute on one computation would let a passing accident in the late trainer undo sound training. The update that it repeats may have left every log by then, so its stager keeps that until the result is checked. The commit's wait first went by the members' latest statuses, and an independent test showed that a restart of the sound node's stager ended it at once. It now goes by node, and a new leader expects every node until it hears otherwise. A story then found that a dissenter was not awaited between its repeat and its going back.
 

@@ -6,7 +6,7 @@ from tests.model.cases import BUGS, SMALL, planted
 from tests.model.tlc import HERE, violated
 
 each_module = pytest.mark.parametrize(
-    "module", ["Round", "Strikes", "Recovery", "Salvage", "Agreement", "Split", "Retrain"]
+    "module", ["Round", "Strikes", "Recovery", "Salvage", "Agreement", "Split", "Dispute", "Retrain"]
 )
 
 

@@ -124,6 +124,16 @@ def test_a_commit_does_not_wait_long_for_a_peer_that_stays_away():
         run.until("another, which does not wait", lambda: run.committed > version, 2)
 
 
+def test_nor_for_a_trainer_that_stays_away_while_its_stager_answers():
+    """Until it is found hung it may be asked to save, and each such try takes its own time."""
+    with story(homes=(0, 1), checkpoint_every_s=0.5) as run:
+        run.pause("trainer-1")
+        version = run.version
+        run.until("the next commit", lambda: run.committed > version, 7)
+        version = run.version
+        run.until("another, which does not wait", lambda: run.committed > version, 2)
+
+
 def test_a_late_peer_whose_own_two_results_differ_undoes_nothing():
     with story(homes=(0, 1)) as run:
         loop = run.loop("trainer-1")

@@ -23,6 +23,16 @@ def test_it_is_replaced_before_it_declares_them_lost(nodes, heard):
         assert stagers == [run.stager_id(f"stager-{n}") for n in range(nodes)] and run.restores == []
 
 
+@pytest.mark.long
+def test_it_does_not_take_the_lead_back_for_a_feeder_that_only_it_reaches():
+    with story(homes=(0, 1, 2, 3, 4), group_size=1) as run:
+        leader, term = run.leader, run.pointer.term
+        run.cut(leader, ["node-2", "node-3", "node-4"])
+        run.cut(run.site.posts["feeder-0"].machine, [each for each in KEEPERS if each != leader])
+        run.wait(15)
+        assert run.pointer.term == term + 1
+
+
 def call(callers, nodes, since):
     for now in (since, since + 0.6, since + 1.2):
         callers.tick(False, LeaderReach(), now)

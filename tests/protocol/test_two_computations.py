@@ -180,6 +180,9 @@ def test_a_run_that_cannot_repeat_waits_for_a_second_digest_and_says_so():
         run.restart("stager-0")
         run.wait(6)
         assert run.version == version and not run.pointer.state and "is not answering" in run.waiting_for
+        run.resume("trainer-1")
+        run.train(3)
+        assert run.restores == []
 
 
 @pytest.mark.parametrize("nodes", [5, 12])

@@ -17,7 +17,8 @@ class Callers:
     def __init__(self) -> None:
         self._calls: dict[str, tuple[float, float]] = {}  # by node: its first and last of an unbroken run
         self._to_beat = 0  # the nodes that the leader heard when they were last outnumbered
-        self._bid_at = self._in_vain_until = float("-inf")
+        self._heard = 0  # by this keeper, when it last led
+        self._led_at = self._bid_at = self._in_vain_until = float("-inf")
 
     def note(self, node: str, now: float) -> None:
         first, _ = self._calls.get(node, (now, now))
@@ -27,8 +28,15 @@ class Callers:
         self._calls = {node: at for node, at in self._calls.items() if now - at[1] < 2 * INSISTING_S}
         if leads and now - self._bid_at < INSISTING_S:
             self._in_vain_until = now + IN_VAIN_S
+        if own.training_nodes is not None:
+            self._heard, self._led_at = own.training_nodes, now
         if (own.training_nodes or 0) > self._to_beat:
             self._in_vain_until = now
+
+    def heard_fewer(self, leaders: LeaderReach, now: float) -> bool:
+        """Whether this keeper has lately led, and may then have heard fewer nodes than the leader does."""
+        is_fewer = leaders.training_nodes is None or self._heard < leaders.training_nodes
+        return is_fewer and now - self._led_at < IN_VAIN_S
 
     def outnumber(self, leaders: LeaderReach, now: float) -> bool:
         """If so, a term of ours that begins just afterwards is taken to have that reason."""

@@ -353,7 +353,7 @@ class Election:
             return True
         if reach.cannot_commit and now - self._unstuck_at > STUCK_S * (1 + self._turn / 2):
             return True
-        is_fit = now - self._unfit_at > UNFIT_S
+        is_fit = now - self._unfit_at > UNFIT_S and not self._callers.heard_fewer(reach, now)
         if reach.hears_no_feeder and is_fit and now - self._feeder_asked_at < JOINING_S:
             return True
         is_holder_calling = self._holder_asked_at > max(self._holding_since + JOINING_S, now - JOINING_S)
