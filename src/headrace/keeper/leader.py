@@ -257,8 +257,7 @@ class Leader:
         if self.commit_log.pointer.phase is Phase.CLOSED:
             return LeaderReach()
         hears_too_few = 1 + len(self._peers.fresh()) < self._peers.copies
-        # The compactor needs this disk, so the others' would fill with segments. Only this term counts, or
-        # keepers whose disks all hang would take turns without pause.
+        # The compactor needs this disk. Only this term counts, or keepers with hung disks would take turns.
         cannot_compact = min(self._blobs.disk_overdue_s, self._clock()) > MAKE_WAY_AFTER_S
         return LeaderReach(
             cannot_commit=hears_too_few or self._checkpoints.commits.is_cut_from_donors or cannot_compact,

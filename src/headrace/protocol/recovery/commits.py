@@ -300,7 +300,9 @@ class Commits:
         machine = self._attempt.machine
         stale = machine.snapshot is not None and not self._is_new(machine.snapshot)
         ahead = self._attempt.version > self._commit_log.version
-        is_in_vain = self._rounds.is_stuck and self._attempt.version >= self._commit_log.version
+        # No share is given out before its digest is known, and that takes a replica.
+        is_unvouched = self._rounds.is_stuck or not (donors or self._rounds.vote.state)
+        is_in_vain = is_unvouched and self._attempt.version >= self._commit_log.version > 0
         if stale or is_in_vain or (ahead and not self._is_moving(donors, outlook, now)):
             return self.close()
         if self._attempt.stored:
