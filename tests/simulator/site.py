@@ -106,7 +106,10 @@ class Site:
         for post in self.posts.values():
             if post.alive:
                 post.process.exit()
-            post.retired = False
+            # No launcher starts a retrain's trainers again once another has landed in its place.
+            commit = self.truth.pointer.commit
+            landed = commit.retraining.request if commit else RetrainRequest()
+            post.retired &= 0 < post.request.number == landed.number and post.request != landed
             self.restart(post)
         self.resuming, self.stopping = True, False
 
