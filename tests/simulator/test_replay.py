@@ -116,7 +116,7 @@ def test_a_stream_that_pauses_gets_only_so_many_passes_over_the_reservoir():
 
 
 def test_under_overload_replays_take_no_time_from_fresh_samples():
-    """One run's count varies by 6% with the seed, so several are summed."""
+    """One run's count varies by 6% with the seed, so it takes 24 to know the ratio within 2%."""
 
     def used(seed, **training) -> int:
         # The buffers are so small that they run dry just before each step.
@@ -124,7 +124,7 @@ def test_under_overload_replays_take_no_time_from_fresh_samples():
             world.run(20)
         return trained(site)[0]
 
-    assert sum(map(used, range(6))) >= 0.97 * sum(used(seed, max_replays=0) for seed in range(6))
+    assert sum(map(used, range(24))) >= 0.97 * sum(used(seed, max_replays=0) for seed in range(24))
 
 
 @pytest.mark.parametrize("asked_by", ["settings", "stop"])
