@@ -7,7 +7,6 @@
 **Cause.** A request was only a count and the word "file", so the two were equal.
 
 **Fix.** Each command draws an id, which is in `HEADRACE_RETRAIN` and in the commit. The command fails if another request has landed under its number, and its trainers are dismissed.
-Seed 1600016 of the simulator then failed. A retrain from version 19 never landed, one from `latest` took its number, and the first one's trainers came later. They used to join, which is this bug, and the simulator required that they be let in. It now has the new rule.
 
 **Cost.** `RetrainRequest` has one more field. A stored one reads as id 0, as does a value of the variable that has none.
 

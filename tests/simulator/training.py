@@ -152,7 +152,7 @@ class TrainingLoop(Receiver):
         """It may refuse a loop that missed the end, and must if no checkpoint is left."""
         excuses = {
             NO_VERDICT: self._scenario.ending == "amid_faults" and self._truth.pointer.phase is Phase.CLOSED,
-            REPLACED: self._is_overtaken(),
+            REPLACED: self._truth.pointer.retrains > (self.driver.weights.request or RetrainRequest()).number,
             NO_SOURCE: bool(self._truth.damaged) or not self._is_source_kept(),
             "damaged or missing": self._process.now() <= self._truth.ruined_until,
         }
@@ -161,12 +161,6 @@ class TrainingLoop(Receiver):
         self._process.world.say(f"gives up: {error}")
         self._process.finished = str(error) == NO_SOURCE  # a launcher does not start it again
         self._process.exit()
-
-    def _is_overtaken(self) -> bool:
-        """A later retrain than its own has landed, or another under the same number."""
-        own, commit = self.driver.weights.request or RetrainRequest(), self._truth.pointer.commit
-        landed = commit.retraining.request if commit else RetrainRequest()
-        return own.number <= landed.number and own != landed
 
     def _is_source_kept(self) -> bool:
         request = self.driver.weights.request or RetrainRequest()
