@@ -455,6 +455,13 @@ def digest(state: Any) -> int:
     return _checksum(*flatten(state, canonical=True))
 
 
+def are_equal(one: Any, other: Any) -> bool:
+    """By their digests. A tensor on the meta device has no values, and so equals none."""
+    flat = [flatten(each, canonical=True) for each in (one, other)]
+    has_values = not any(tensor.is_meta for _, tensors in flat for tensor in tensors)
+    return has_values and _checksum(*flat[0]) == _checksum(*flat[1])
+
+
 def flatten(state: Any, canonical: bool, real: bool = True) -> tuple[bytes, list[Tensor]]:
     """The tree as JSON, and the dense tensors that it names by number. `real` views complex ones as pairs."""
     tensors: list[Tensor] = []

@@ -40,7 +40,7 @@ class SharedSettings:
             both = (
                 (path, self._scripts[path], each) for path, each in self._present() if path in self._scripts
             )
-            paths = [path if _are_equal(own, each) else (IN_DOUBT, *path) for path, own, each in both]
+            paths = [path if snapshot.are_equal(own, each) else (IN_DOUBT, *path) for path, own, each in both]
         self._in_doubt = {path[1:] for path in paths if path[0] == IN_DOUBT}
         self._rejoin(set(paths).__contains__)
 
@@ -73,7 +73,7 @@ class SharedSettings:
             if own is None or not is_wanted(path) or _form(own) != _form(value):
                 return value
             if id(own) in written:
-                return own if _are_equal(own, value) else value
+                return own if snapshot.are_equal(own, value) else value
             written.add(id(own))
             _write(own, value)
             return own
@@ -102,15 +102,13 @@ def _form(value: Any) -> list[Any]:
     return [kind, *(getattr(local(value), name, None) for name in ("shape", "dtype", "layout"))]
 
 
-def _are_equal(own: Any, value: Any) -> bool:
-    return snapshot.digest(own) == snapshot.digest(value)
-
-
 def _write(own: Any, value: Any) -> None:
     if isinstance(own, dict):
         own.clear()
         own.update(value)
     elif isinstance(own, list):
         own[:] = value
-    elif not _are_equal(local(own), local(value)):  # a constant may be expanded, or in read-only memory
+    elif not snapshot.are_equal(
+        local(own), local(value)
+    ):  # a constant may be expanded, or in read-only memory
         (local(own).data if isinstance(own, Tensor) else own)[...] = local(value)

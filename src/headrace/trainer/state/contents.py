@@ -58,7 +58,7 @@ class ModelContents:
         return entries | {
             entry: own[name]
             for entry, saved in entries.items()
-            if (name := self._unwrapped(entry)) in own and _digest(own[name]) == _digest(saved)
+            if (name := self._unwrapped(entry)) in own and _are_equal(own[name], saved)
         }
 
     def write(self, entries: dict[str, Any], unlisted: dict[str, Any]) -> None:
@@ -99,7 +99,7 @@ def _values_of(model: nn.Module) -> Iterator[tuple[str, _ModelValue]]:
 def _tensor_in(table: dict[str, Any], key: str) -> _ModelValue:
     def write(saved: Tensor) -> None:
         # A constant may lie in read-only memory.
-        if (own := table[key]).requires_grad or _digest(own) != _digest(saved):
+        if (own := table[key]).requires_grad or not _are_equal(own, saved):
             if own.layout is torch.strided:
                 local(own).detach().copy_(local(saved).detach())
             else:
@@ -109,7 +109,7 @@ def _tensor_in(table: dict[str, Any], key: str) -> _ModelValue:
 
 
 def _write_extra_state(module: nn.Module, saved: Any) -> None:
-    if _digest(module.get_extra_state()) != _digest(saved):
+    if not _are_equal(module.get_extra_state(), saved):
         module.set_extra_state(copy.deepcopy(saved))
 
 
@@ -120,6 +120,10 @@ def _is_as_pytorch_saves(model: nn.Module, name: str, unwrapped: Callable[[str],
         for prefix, module in model.named_modules()
         if name.startswith(unwrapped(prefix))
     )
+
+
+def _are_equal(one: Any, other: Any) -> bool:
+    return snapshot.are_equal(local(one), local(other))
 
 
 def _digest(value: Any) -> int:

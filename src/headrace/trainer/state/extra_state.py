@@ -55,5 +55,5 @@ class ExtraStates:
     def _set(self, extras: list[Any]) -> None:
         for module, extra in zip(self._modules, extras, strict=True):
             # The script may hold the present object, which a copy would part it from.
-            if snapshot.digest(module.get_extra_state()) != snapshot.digest(extra):
+            if not snapshot.are_equal(module.get_extra_state(), extra):
                 module.set_extra_state(extra)
