@@ -70,7 +70,7 @@ class SharedSettings:
             elif type(value) in (list, tuple):
                 value = type(value)(joined((*path, at), each) for at, each in enumerate(value))
             own = self._scripts.get(path)
-            if own is None or not is_wanted(path) or _form(own) != _form(value):
+            if own is None or not is_wanted(path) or _form(own) != _form(value) or _has_moved(own, value):
                 return value
             if id(own) in written:
                 return own if snapshot.are_equal(own, value) else value
@@ -100,6 +100,11 @@ def _mutables(path: SettingPath, value: Any) -> Iterator[tuple[SettingPath, Any]
 def _form(value: Any) -> list[Any]:
     kind = Tensor if isinstance(value, Tensor) else type(value)
     return [kind, *(getattr(local(value), name, None) for name in ("shape", "dtype", "layout"))]
+
+
+def _has_moved(own: Any, value: Any) -> bool:
+    """A load leaves a setting on the accelerator to which the script has taken it since."""
+    return isinstance(value, Tensor) and not value.is_cpu and value.device != own.device
 
 
 def _write(own: Any, value: Any) -> None:
