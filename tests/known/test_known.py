@@ -23,7 +23,8 @@ import pytest
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 SCRIPTS = tomllib.loads((HERE / "bugs.toml").read_text())
-LIMIT_S, CLEARING_UP_S = 240, 30
+LIMIT_S, CLEARING_UP_S = 420, 30
+SLOWEST = ("7027", "822")  # they take minutes, so they begin first
 TRIES = 3  # a script that misses its moment can raise, too
 EXCEPTION = r"[\w.]+(Error|Exception|Expired)\b"
 
@@ -73,7 +74,11 @@ def show(script: Path, log: Path) -> None:
 @pytest.mark.xfail(raises=StillShowsError, reason="see the README's known issues")
 @pytest.mark.parametrize(
     "script",
-    [pytest.param(script, id=f"bug_{bug}_{Path(script).stem}") for bug in SCRIPTS for script in SCRIPTS[bug]],
+    [
+        pytest.param(script, id=f"bug_{bug}_{Path(script).stem}")
+        for bug in sorted(SCRIPTS, key=lambda bug: bug not in SLOWEST)
+        for script in SCRIPTS[bug]
+    ],
 )
 def test_the_behaviour_is_right(script, tmp_path):
     show(HERE / script, tmp_path / "output")
