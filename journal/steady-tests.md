@@ -114,3 +114,17 @@ The test of windows from three languages kills the feeder, and wants every put i
 
 Seed 3 of the outside check once failed G4: such a gradient was called `missed`, and not `refused`. It was stepped 0.1 s after the run began to close, and its trainer probably withdrew it before looking at it. It is in no version, which is all that G4 promises.
 The judge now excuses that only for a gradient on the last version of a closed run, once that version was committed and no later `status` showed the run open.
+
+## Stories whose draws moved
+
+The fixes after cc3b1b97 added messages, which shifts every later draw of the simulator. Several stories then failed, though the code that they test had not changed.
+
+| Test | Cause | Cure |
+|---|---|---|
+| `test_capped.py` | The product: a judgement in mid-round lowered the estimate of the links' queues. Two seeds of six failed at cc3b1b97 too. | Only a whole round lowers it. |
+| `test_a_wrong_step_is_never_built_on` | The product: a restore raced a laggard that had just come back. | The laggard gets the whole wait, once. |
+| Seed 1600016 | The simulator's launcher started the trainers of a retrain that another had overtaken. | It no longer does. A wider excuse in the judge was tried first, and taken back. |
+| `test_under_overload_replays_take_no_time_from_fresh_samples` | The test: over 90 seeds the ratio is 0.997, but 3 of 15 sets of six fall under its bound of 0.97. | It has 24 seeds, and the same bound. |
+| The five jobs in `test_whole_run.py` | The test: 1 of 30 sets of ten seeds fails, with no bias in 180. | It has 20 seeds, and a bound of 0.07 for 0.1. |
+
+The 612 tests of `tests/system`, `watch`, `meshes` and `fanout`, with `test_strangers.py` and `test_new_run.py`, were run once with four workers on four cores, to make the unexplained failures above recur. None did, so their causes are still not known.
