@@ -1,4 +1,4 @@
-"""N93. A burst near a run's end gets too little of the training, even with replays.
+"""N93. A burst's steps get too few of the fresh samples.
 
 Promise (docs/reference/guarantees.md): what is kept, and each trainer's mix, match what was offered, by time too.
 
