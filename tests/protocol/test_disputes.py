@@ -8,6 +8,7 @@ import pytest
 
 from headrace.core.messages import GoBack
 from headrace.core.records import Phase
+from headrace.protocol.recovery.commits import PEERS_CHECK_S
 from tests.protocol.script import Run, story
 from tests.simulator.model import NOT_REPRODUCIBLE
 
@@ -125,11 +126,11 @@ def test_a_commit_does_not_wait_long_for_a_peer_that_stays_away():
 
 
 def test_nor_for_a_trainer_that_stays_away_while_its_stager_answers():
-    """Until it is found hung it may be asked to save, and each such try takes its own time."""
+    """Until it is found hung it may be asked to save: at most three times, in 10 s. Then comes the wait."""
     with story(homes=(0, 1), checkpoint_every_s=0.5) as run:
         run.pause("trainer-1")
         version = run.version
-        run.until("the next commit", lambda: run.committed > version, 7)
+        run.until("the next commit", lambda: run.committed > version, 0.5 + 10 + PEERS_CHECK_S)
         version = run.version
         run.until("another, which does not wait", lambda: run.committed > version, 2)
 
