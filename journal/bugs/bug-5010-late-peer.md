@@ -15,3 +15,6 @@
 **Cost.** With only one node in step, a commit can come 5 s late. A late trainer whose own two results differ now raises, where it was reloaded with a warning. One node against one is a split here, however many trainers each has.
 
 **Test.** `tests/protocol/test_disputes.py` and `tests/model/Dispute.tla`.
+
+**A regression, found by a second tester.** With two sound trainers on one node and a faulty one on the other, the loser of the vote disputed it and won: three restores, and then both sound trainers were dismissed.
+Disputes counted nodes alone. Between the run's only two nodes they now count replicas, as the vote does. If a third node may still come, the dispute is upheld as before. `Dispute.tla` has no count of a node's replicas, and is unchanged.

@@ -160,3 +160,17 @@ def test_a_third_node_that_is_later_still_outvotes_the_dispute():
         run.resume("trainer-2")
         run.until("all take part", lambda: len(run.contributors(run.version)) == 3)
         assert run.restores == []
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_faulty_trainer_does_not_overturn_two_sound_ones_on_the_other_node(is_late):
+    with story(homes=(0, 0, 1), checkpoint_every_s=1.0, update_log_mb=1.0) as run:
+        run.train(2)
+        replica, before = run.loop("trainer-2").replica, run.version
+        replica.bias = 0.5
+        if is_late:
+            run.pause("trainer-2")
+            run.train(2)
+            run.resume("trainer-2")
+        run.until("much is committed", lambda: run.pointer.commit.file.number > before + 40, 20)
+        assert run.errors == [] and run.restores == []
