@@ -23,6 +23,19 @@ bool gives_meaning(std::string name) {
     return starts_with(name, "grid") || name == "position";
 }
 
+// Whether one of the stream's own attributes is about the kind's values, and not another group's.
+bool is_about(const std::string &path, const Kind &kind, const std::set<std::string> &fields) {
+    size_t name_at = path.rfind('/') + 1;
+    std::string group = path.substr(0, name_at), name = path.substr(name_at);
+    auto is_in_group = [&](const std::string &field) { return is_under(field, group); };
+    if (group.find_first_not_of('/') == group.npos || std::any_of(fields.begin(), fields.end(), is_in_group) ||
+        std::any_of(kind.scalars.begin(), kind.scalars.end(), is_in_group))
+        return true;
+    for (const char *plain : {"unit", "units", "unitSI", "gridSpacing", "gridGlobalOffset", "gridUnitSI"})
+        if (name == plain) return kind.take.empty();
+    return false;
+}
+
 bool is_single(const Attribute &attribute) {
     return std::all_of(attribute.numbers.begin(), attribute.numbers.end(), [](double number) {
         return std::abs(number) < 1e38 && number == static_cast<float>(number);
@@ -95,7 +108,7 @@ void Description::note(adios2::IO io, const std::string &path, const std::string
     }
     Heard &one = found->second;
     one.noted_in = steps;
-    bool is_unit = gives_meaning(name);
+    bool is_unit = gives_meaning(name) && !one.is_dropped;
     if (!is_unit && (!one.other.empty() || one.first.json.size() > FIELD_BYTES)) return; // it is never given
     Attribute now(io, path);
     one.other.clear();
@@ -128,7 +141,8 @@ const std::string &Description::of_step(const Kind &kind, const Frame &frame,
                 value = zeros(one.first.numbers.size());
                 continue;
             }
-            if (gives_meaning(name)) check_unit(owner, name, one);
+            one.is_dropped |= owner == STREAM && !one.other.empty() && !is_about(name, kind, fields);
+            if (gives_meaning(name) && !one.is_dropped) check_unit(owner, name, one);
             one.is_given = true;
             if (!one.other.empty()) changed.insert({field, name});
             // Of one that has no room, enough to show that.

@@ -23,6 +23,7 @@ class Description {
         std::string other; // the JSON of what it has changed to, or "null"
         size_t noted_in = 0;
         bool is_given = false; // to a sample
+        bool is_dropped = false; // it is named like a unit, but has changed and is not this kind's
     };
     using Key = std::pair<std::string, std::string>; // an attribute's owner, and its name
 

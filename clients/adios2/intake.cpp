@@ -233,7 +233,9 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
         auto joined = std::find(first.axes.begin(), first.axes.end(), first[at].joined_axis);
         auto axis = static_cast<size_t>(joined == first.axes.end() ? 0 : joined - first.axes.begin());
         box.origin[axis] = rows;
-        rows += sizes[at][axis] - (kind.ghosts.empty() ? 0 : 2 * kind.ghosts[axis]);
+        box.local_axis = static_cast<int>(axis);
+        box.local_rows = sizes[at][axis] - (kind.ghosts.empty() ? 0 : 2 * kind.ghosts[axis]);
+        rows += box.local_rows;
     }
     for (size_t at = 0; at < boxes.size() && kind.target_after; at++) {
         int64_t start = tile_axes ? identity_of(boxes[at].origin) : boxes[at].origin[0];
@@ -281,6 +283,14 @@ std::vector<Box> match_followers(const Kind &kind, const Frame &frame, size_t ti
     return boxes;
 }
 
+// If only as empty blocks.
+bool has_puts(const Kind &kind, const Frame &frame) {
+    const auto &written = frame.blocks.by_variable;
+    return std::any_of(written.begin(), written.end(), [&](const auto &entry) {
+        return !name_in_kind(frame.io, frame.iteration, kind, entry.first).empty();
+    });
+}
+
 } // namespace
 
 std::string name_in_kind(adios2::IO io, const std::string &iteration, const Kind &kind,
@@ -295,7 +305,10 @@ std::string name_in_kind(adios2::IO io, const std::string &iteration, const Kind
 
 void Intake::follow(int64_t step) {
     rewinds += step < latest_step;
-    if (step != latest_step) places.clear();
+    if (step == latest_step) return;
+    places.clear();
+    local_rows = 0;
+    parts.begin_step();
     latest_step = step;
 }
 
@@ -361,11 +374,7 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
 // Several IOs may each write their own blocks of a step. Blocks in the same place are another attempt at it.
 bool Intake::is_again(const Kind &kind, const Frame &frame, const std::vector<Box> &boxes) {
     if (places.empty()) return false;
-    const auto &written = frame.blocks.by_variable;
-    if (boxes.empty()) // then its blocks may have become empty
-        return std::any_of(written.begin(), written.end(), [&](const auto &entry) {
-            return !name_in_kind(frame.io, frame.iteration, kind, entry.first).empty();
-        });
+    if (boxes.empty() || boxes[0].local_axis >= 0) return has_puts(kind, frame) && parts.is_again(frame.io.Name());
     std::sort(places.begin(), places.end(), [](Place one, Place other) { return one.last < other.last; });
     return std::any_of(boxes.begin(), boxes.end(), [&](const Box &box) {
         auto next = std::partition_point(places.begin(), places.end(),
@@ -374,15 +383,26 @@ bool Intake::is_again(const Kind &kind, const Frame &frame, const std::vector<Bo
     });
 }
 
-void Intake::join_history(const Kind &kind, std::vector<Box> &boxes, bool is_again) {
-    rewinds += is_again;
-    if (is_again) places.clear();
+void Intake::join_history(const Kind &kind, const Frame &frame, std::vector<Box> &boxes, bool is_again) {
+    if (!kind.target_after) return;
+    if (is_again) {
+        rewinds++;
+        places.clear();
+        local_rows = 0;
+    }
+    if (!is_again && !has_puts(kind, frame)) return;
+    const int64_t part = parts.add(frame.io.Name(), is_again), first_row = local_rows;
     for (Box &box : boxes) {
-        if (kind.target_after) places.push_back(box.place);
+        if (box.local_axis >= 0) {
+            box.origin[static_cast<size_t>(box.local_axis)] += first_row;
+            local_rows += box.local_rows;
+            if (is_matched_by_id(kind)) box.identity += part % 1024 << 22; // within the lower half
+            else if (part) box.identity = identity_of({box.identity, part, 0});
+        }
         if (rewinds && is_matched_by_id(kind)) // only the upper half is shared with targets: see docs/ring.md
-            box.identity = (static_cast<int64_t>(rewinds + 1) << 32) + (&box - boxes.data());
-        else if (rewinds && kind.target_after)
-            box.identity = identity_of({box.identity ? box.identity : &box - boxes.data(), rewinds});
+            box.identity = ((rewinds + 1) << 32) + static_cast<int64_t>(places.size());
+        else if (rewinds) box.identity = identity_of({box.identity ? box.identity : &box - boxes.data(), rewinds});
+        places.push_back(box.place);
     }
 }
 

@@ -6,6 +6,7 @@
 
 #include "description.h"
 #include "openpmd.h"
+#include "parts.h"
 
 namespace headrace_adios2 {
 
@@ -24,6 +25,8 @@ struct Box {
     Numbers origin;       // empty if each row is a sample
     int64_t identity = 0; // what it shares with its target, where its origin cannot tell
     Place place;
+    int local_axis = -1;    // along which local blocks lie end to end
+    int64_t local_rows = 0; // how far it reaches along that
     // A late box is only counted. So it has no fields, if an earlier one has the same shapes.
     const Box *stand_in = nullptr;
 };
@@ -44,7 +47,7 @@ class Intake {
     bool is_again(const Kind &kind, const Frame &frame, const std::vector<Box> &boxes);
 
     // Keeps the boxes from being the targets of steps that were thrown away.
-    void join_history(const Kind &kind, std::vector<Box> &boxes, bool is_again);
+    void join_history(const Kind &kind, const Frame &frame, std::vector<Box> &boxes, bool is_again);
 
     // For a kind that has had boxes. It points into the kind.
     headrace_declaration declaration(const Kind &kind) const;
@@ -59,6 +62,8 @@ class Intake {
     int64_t latest_step = 0, rewinds = 0; // the C client misses a rewind to steps that have no boxes
     Numbers tile;
     std::vector<Place> places; // of the latest step's boxes
+    int64_t local_rows = 0;    // of those boxes together
+    Parts parts;
     struct Filled {
         Scalar value;
         std::string like; // the array whose blocks' sizes it takes

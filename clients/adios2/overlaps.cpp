@@ -18,16 +18,37 @@ bool overlap(const Block &one, const Block &other) {
     return true;
 }
 
+size_t ghosts_axis(const Kind &kind, size_t at, int64_t ndim) {
+    return kind.axes.empty() ? at : static_cast<size_t>(kind.axes[at] + (kind.axes[at] < 0) * ndim);
+}
+
 // For blocks that overlap.
 bool share_inner_cells(const Block &one, const Block &other, const Kind &kind) {
     auto ndim = static_cast<int64_t>(one.count.size());
     for (size_t at = 0; at < kind.ghosts.size(); at++) {
-        size_t axis = kind.axes.empty() ? at : static_cast<size_t>(kind.axes[at] + (kind.axes[at] < 0) * ndim);
+        size_t axis = ghosts_axis(kind, at, ndim);
         if (axis >= one.count.size()) continue; // which is refused later
         int64_t first = std::max(one.start[axis], other.start[axis]);
         if (std::min(end_of(one, axis), end_of(other, axis)) - first <= 2 * kind.ghosts[at]) return false;
     }
     return true;
+}
+
+// The block without its ghosts.
+Block inner_cells(Block block, const Kind &kind) {
+    if (kind.ghosts.empty()) return block;
+    Numbers start = block.start, count = block.count;
+    auto ndim = static_cast<int64_t>(count.size());
+    for (size_t at = 0; at < kind.ghosts.size(); at++) {
+        size_t axis = ghosts_axis(kind, at, ndim);
+        if (axis >= count.size()) continue;
+        start[axis] += kind.ghosts[at];
+        count[axis] -= 2 * kind.ghosts[at];
+        if (!block.is_late) block.data += kind.ghosts[at] * block.strides[axis];
+    }
+    block.start = std::move(start);
+    block.count = std::move(count);
+    return block;
 }
 
 bool contains(const Block &outer, const Block &inner) {
@@ -93,7 +114,7 @@ void overwrite(Block &earlier, const Block &later, bool &is_own_copy, Blocks &bl
     each_run(earlier, later, earlier.data, later.data, 0, write);
 }
 
-void settle(std::vector<Block> &array, const Pairs &pairs, Blocks &blocks) {
+void settle(std::vector<Block> &array, const Pairs &pairs, const Kind &kind, Blocks &blocks) {
     std::vector<bool> is_gone(array.size()), is_own_copy(array.size());
     for (auto [later, earlier] : pairs) {
         if (is_gone[earlier]) continue;
@@ -102,7 +123,7 @@ void settle(std::vector<Block> &array, const Pairs &pairs, Blocks &blocks) {
             continue;
         }
         bool is_within = contains(array[earlier], array[later]), is_own = is_own_copy[earlier];
-        overwrite(array[earlier], array[later], is_own, blocks);
+        overwrite(array[earlier], is_within ? array[later] : inner_cells(array[later], kind), is_own, blocks);
         is_own_copy[earlier] = is_own;
         if (is_within) is_gone[later] = true;
     }
@@ -142,7 +163,7 @@ void settle_overlaps(Arrays &arrays, const Kind &kind, Blocks &blocks) {
     for (auto &[name, array] : arrays) {
         check_axes(name, array);
         if (!lie_alike(array, searched)) pairs = pairs_to_settle(name, searched = array, kind);
-        if (!pairs.empty()) settle(array, pairs, blocks);
+        if (!pairs.empty()) settle(array, pairs, kind, blocks);
     }
 }
 

@@ -7,8 +7,8 @@
 namespace headrace_adios2 {
 
 // Each array has a variable's blocks in the order of their Puts. Each takes the values of the later ones, and
-// one that lies wholly within another goes. Blocks that overlap only by their ghosts are left
-// alone: a ghost cell is no correction of its neighbour.
+// one that lies wholly within another goes. Of a block that overlaps another in part, only the inner
+// cells count: a ghost cell is no correction of its neighbour.
 void settle_overlaps(Arrays &arrays, const Kind &kind, Blocks &blocks);
 
 // Whether that has anything to do, for a variable that follows none.

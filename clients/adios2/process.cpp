@@ -165,7 +165,7 @@ void Process::put(const Frame &frame, int64_t step) {
         });
     for (size_t at = 0; at < boxes.size(); at++) {
         const Kind &kind = frame.settings.kinds[at];
-        intakes[kind.name].join_history(kind, boxes[at], is_again);
+        intakes[kind.name].join_history(kind, frame, boxes[at], is_again);
     }
     check_order(frame, step, std::any_of(boxes.begin(), boxes.end(), [](auto &own) { return !own.empty(); }));
     Blocks &blocks = frame.blocks;

@@ -15,3 +15,5 @@
 **Test.** The cases "a step that is done again" and "particles whose step is done again" of `tests/plugin/twins.py`, which `test_twins.py` runs through the bridge and the plugin.
 
 **What is left.** A plugin's rank that makes no `Put` of the IO's paired kinds in the second attempt, not even an empty one, cannot tell it from a step that is written in two parts.
+
+**The fix lost the pairs of a step in two parts.** A tester let two IOs write their own particles of each step as local arrays: 36 of 72 arrived, none with a target, and the run exited with 0. Local places counted from 0 in each IO, so each second part looked like another attempt. (Under cc3b1b97 that writer's run failed; nobody found out why.) Now the IO tells the two apart wherever blocks are local or empty (`parts.h`), and the parts of a paired kind lie end to end. The IO's name alone would not do, since some programs declare one for each file: a new IO follows the one that had its turn in the step before. So an IO that first writes local blocks after the kind's first step is taken for a new attempt, which costs pairs, or, if it takes another's turn, for that one's successor. The test is `test_local_blocks_of_several_ios_are_parts_of_a_step_or_attempts_at_it`.

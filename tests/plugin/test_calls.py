@@ -101,8 +101,9 @@ def test_the_value_that_was_put_last_arrives(rig):
 
 
 def test_so_it_does_where_blocks_overlap_by_more_than_their_ghosts(rig):
+    """In the second step, row 2 is an inner row of both blocks. Row 1 is only a ghost of the later."""
     calls = " ".join(f"begin at a 6 0 4 1 at a 6 {start} 4 2 end" for start in (2, 1))
-    rows = [(step, value) for step, own in enumerate([(1, 1, 2, 2), (2, 2, 2, 2)]) for value in own]
+    rows = [(step, value) for step, own in enumerate([(1, 1, 2, 2), (1, 2, 2, 2)]) for value in own]
     assert run_calls(rig, ROW | {"kinds.k.ghosts": "1, 0"}, calls) == rows
 
 
@@ -170,6 +171,25 @@ def run_ios(rig, ios, calls, closing=""):
         for kind in ("k", *ios)
         for sample in rig.samples(kind)
     )
+
+
+@pytest.mark.parametrize(
+    ("outputs", "pairs"),
+    [
+        ("a0 b10 a1 b11 a2 b12", [(0, 1), (1, 2), (10, 11), (11, 12)]),
+        ("a0 b10 c1 d11 e2 f12", [(0, 1), (1, 2), (10, 11), (11, 12)]),
+        ("a0 b10 a1 b11 a21 b31 a22 b32", [(0, 1), (10, 11), (21, 22), (31, 32)]),
+        ("a0 b1 c21 d22", [(0, 1), (21, 22)]),
+        ("a0 b10 b11 b12", [(11, 12)]),
+    ],
+)
+def test_local_blocks_of_several_ios_are_parts_of_a_step_or_attempts_at_it(rig, outputs, pairs):
+    """An output is an IO's name and a value, whose last digit is the step."""
+    ios = dict.fromkeys(["output", *"abcdef"], ROW | {"step": "n", "kinds.k.target_after": "1"})
+    calls = [f"io {one[0]} begin integer n {one[-1]} put a 1 {one[1:]} end" for one in outputs.split()]
+    closing = [f"io {name} close" for name in "abcdef" if name in outputs]
+    run_ios(rig, ios, " ".join(calls), " ".join([*closing, "io output"]))
+    assert sorted((s.fields["a"].max(), s.fields["target/a"].max()) for s in rig.samples("k")) == pairs
 
 
 def test_iterations_stream_though_their_files_stay_open(rig):

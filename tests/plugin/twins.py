@@ -91,6 +91,15 @@ CASES = {
         "at step 2. Keep steady",
         ending="aborted",
     ),
+    **{
+        f"a probe that moves, beside {what}": Case(
+            TILE | kind,
+            [(n, {"T": mesh(n), "@probe/position": at}) for n, at in enumerate([1.0, 2.0, 1.0])],
+            [(n, {"@/probe/position": at}) for n, at in enumerate([1.0, None, None])],
+            "has None for 'probe/position', which changed",
+        )
+        for what, kind in [("one array", {"take": ["T"]}), ("all arrays", {})]
+    },
     "an offset that comes late": Case(
         IONS,
         [(0, AT_ONE), (1, AT_ONE | constant("particles/e/positionOffset/x", 20, 4))],

@@ -28,13 +28,14 @@ MOST_NOTICES = 16
 # A difference of two large numbers may keep only half of their digits.
 SINGLE_ROUNDING, ROUNDING = (float(np.finfo(dtype).eps) ** 0.5 for dtype in ("f4", "f8"))
 GIVES_MEANING = re.compile("unit(?!y)|^grid|^position$", re.IGNORECASE)  # `immunity` is no unit
+PLAIN_UNITS = {"unit", "units", "unitSI", "gridSpacing", "gridGlobalOffset", "gridUnitSI"}
 
 Key = tuple[str, str]  # an attribute's owner, and its name
 
 
 class Description:
-    def __init__(self, kind: str) -> None:
-        self._kind = kind
+    def __init__(self, kind: str, *, takes_all: bool) -> None:
+        self._kind, self._takes_all = kind, takes_all
         self._first: dict[Key, Any] = {}  # as first heard, also those with no room in a sample
         self._changed: set[Key] = set()
         self._wanted: dict[Key, Any] = {}  # in the latest step
@@ -48,11 +49,11 @@ class Description:
             if not _gives_meaning(name) and self._first.setdefault((owner, name), now) != now:
                 self._changed.add((owner, name))
 
-    def of_step(self, owners: dict[str, Attributes]) -> dict[str, Attributes]:
-        """Raises ValueError if a unit or the grid has changed."""
+    def of_step(self, owners: dict[str, Attributes], paths: list[str]) -> dict[str, Attributes]:
+        """Raises ValueError if a unit or the grid has changed. `paths` are the fields' in the stream."""
         for owner, attributes in owners.items():
             self.note(owner, attributes)
-            self._check_units(owner, attributes)
+            self._check_units(owner, attributes, paths)
         keys = {(owner, name) for owner, attributes in owners.items() for name in attributes}
         if new := keys - self._wanted.keys():
             self._additions += 1
@@ -72,15 +73,25 @@ class Description:
             self._wanted, self._given = wanted, self._shortest(owners, wanted)
         return self._given
 
-    def _check_units(self, owner: str, attributes: Attributes) -> None:
+    def _check_units(self, owner: str, attributes: Attributes, paths: list[str]) -> None:
         for name, now in attributes.items():
             if not _gives_meaning(name):
                 continue
             if _differ(was := self._first.setdefault((owner, name), now), now, name, attributes):
+                if owner == STREAM_KEY and not self._is_about(name, paths):
+                    self._changed.add((owner, name))
+                    continue
                 has_moved = name == "gridGlobalOffset" and owner != STREAM_KEY
                 fix = "Set `moving = true` for" if has_moved else "Keep steady"
                 whose = "the stream" if owner == STREAM_KEY else repr(owner)
                 raise ValueError(f"{fix} the {name} of {whose}: it was {was}, and is now {now}.")
+
+    def _is_about(self, attribute: str, paths: list[str]) -> bool:
+        """Whether one of the stream's own is about the kind's values, and not another group's."""
+        group, _, name = attribute.rpartition("/")
+        if not group or any(f"{path.strip('/')}/".startswith(f"{group.strip('/')}/") for path in paths):
+            return True
+        return self._takes_all and name in PLAIN_UNITS
 
     def _shortest(self, owners: Iterable[str], wanted: dict[Key, Any]) -> dict[str, Attributes]:
         """As many as fit. A stream may carry its whole input file, and a mesh its coordinates."""

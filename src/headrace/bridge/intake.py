@@ -41,9 +41,10 @@ class PutArguments(NamedTuple):
 class Intake:
     def __init__(self, name: str, kind: Kind, share: RowShare) -> None:
         self.name, self._kind, self._share = name, kind, share
-        self._description = Description(name)
+        self._description = Description(name, takes_all=not kind.take)
         self._layout: dict[str, tuple[str, tuple[int, ...]]] = {}
         self._tile = kind.tile
+        self._paths: list[str] = []  # of its fields in the stream, before `rename`
 
     def read(self, frame: Frame) -> PutArguments | None:
         """None if the kind is optional and not in this frame, or is a mesh with no cells."""
@@ -53,6 +54,7 @@ class Intake:
         if not arrays or (is_mesh and all(0 in array.shape for array in arrays.values())):
             return None
         names = self._new_names([*arrays, *self._kind.scalars])
+        self._paths = list(names)
         arrays = {names[name]: array for name, array in arrays.items()}
         scalars = {names[name]: np.asarray(frame.scalar(name)) for name in self._kind.scalars}
         try:
@@ -181,7 +183,7 @@ class Intake:
         if self._kind.moving:
             for attributes in own.values():
                 attributes["gridGlobalOffset"] = [0.0] * np.size(attributes.get("gridGlobalOffset", ()))
-        return self._description.of_step(own | {STREAM_KEY: frame.attributes})
+        return self._description.of_step(own | {STREAM_KEY: frame.attributes}, self._paths)
 
 
 def _describe(field: tuple[str, tuple[int, ...]] | None) -> str:
