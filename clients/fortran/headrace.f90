@@ -19,6 +19,7 @@ module headrace
         type(c_ptr) :: handle = c_null_ptr
         logical :: has_given_up = .false.  ! a call without `stat` has failed
         logical :: has_doubt = .false.  ! such a put was refused, though its array may only have been empty
+        logical :: is_unclosed = .false.  ! `open` has been called, and no `close` since
         character(:), allocatable :: kinds_with_axes  ! each between two NULs of its own
     contains
         procedure :: open => open_producer, close => close_producer, member => member_of
@@ -47,7 +48,8 @@ contains
         its_member = any_member
         if (present(member)) its_member = wide(member)
         if (present(rank)) number = wide(rank)
-        if (c_associated(self%handle)) call forget_rank(self)
+        if (self%is_unclosed) call forget_rank(self)
+        self%is_unclosed = .true.
         call report(self, c_open(abi, self%handle, c_text(run, ""), its_member, number, c_text(node, "")), stat, errmsg)
         if (self%has_given_up) ignored = c_close(self%handle, aborted)  ! it failed before there was a rank to abort
     end subroutine
@@ -57,6 +59,7 @@ contains
         class(headrace_producer), intent(inout) :: self
         self%has_given_up = .false.
         self%has_doubt = .false.
+        self%is_unclosed = .false.
         if (allocated(self%kinds_with_axes)) deallocate (self%kinds_with_axes)
     end subroutine
 
@@ -325,7 +328,7 @@ contains
         if (present(abort)) how = merge(aborted, finished, abort)
         if (self%has_doubt) how = aborted
         call report(self, c_close(self%handle, how), stat, errmsg)
-        if (.not. c_associated(self%handle)) call forget_rank(self)  ! its `open` failed
+        call forget_rank(self)  ! a call that fails from now on was meant for the next
     end subroutine
 
     !> Optional, and without a deadline: gives the ring's address space back.

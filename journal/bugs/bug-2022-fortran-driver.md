@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_fortran_ranks_failure_does_not_pass_to_the_next_in_its_variable`.
+
+**A regression, found by a second tester.** `open` forgot a declaration that had failed since the last close, so a mesh went in as rows. A rank's failures are now forgotten at its close (`tests/clients/declares_first.f90`).

@@ -19,3 +19,4 @@ The same mistake was in another file: a keeper's mere start made a copied direct
 
 **Tried by a second tester.** A backup that was put into the existing directory, as by `rsync` or `tar`, kept that directory's inode, and vouched for a laggard: `export` wrote version 54 for 212.
 A directory is now also in doubt if its head.json was written before the file was made. A copy that keeps neither the times nor a directory of its own is still not seen.
+That check at first doubted such a copy again at every start, so it now looks only at what was made since the keeper last caught up.

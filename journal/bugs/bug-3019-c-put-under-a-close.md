@@ -11,3 +11,5 @@
 **Cost.** A program that leaves a put by `longjmp` can only close that producer afterwards.
 
 **Test.** `test_a_handler_closes_under_a_c_put_without_taking_memory_and_that_put_fails`.
+
+**A regression, found by a second tester.** After a handler had jumped out of a put, the next producer got the freed one's address, and all of its calls were refused. `headrace_free` now forgets that call (`tests/clients/jumping.c`). It is still open that 5 of 150 puts which failed under a close were trained on.

@@ -11,3 +11,5 @@
 **Cost.** A Python program that catches the error of a kind's first `declare` can no longer put that kind.
 
 **Test.** `test_a_mesh_whose_declaration_failed_does_not_go_in_as_rows`, now for Python and C, and `tests/clients/mistakes.f90`.
+
+**Tried by a second tester.** In Python, a second `declare` that raises now also stops the puts of a kind that had only attributes. A narrower rule was tried, and taken back, since C has always had this one.

@@ -13,3 +13,5 @@
 **Test.** `test_weights_that_cannot_be_given_end_it_and_not_the_simulation`.
 
 **The same elsewhere.** `held_out` took a handler's `OSError` for a lost connection, as in [bug 4004](bug-4004-timeout-gives-zeros.md), and no longer does. The threads that ask the keepers now start with all signals blocked.
+
+**A regression, found by a second tester.** A handler's `RuntimeError`, raised while weights were unpacked, was taken for damage, and ended the follower. It now passes.

@@ -344,3 +344,14 @@ def test_a_handler_closes_under_a_c_put_without_taking_memory_and_that_put_fails
     else:
         run(program, world.directory)
         assert [words.rank for words, _ in endings_of_node(world.run, "node")] == [0]
+
+
+@pytest.mark.parametrize(
+    ("compiler", "source", "library"),
+    [("cc", "jumping.c", "headrace"), ("gfortran", "declares_first.f90", "headrace-fortran")],
+)
+def test_a_mishap_counts_for_the_rank_that_it_was_meant_for(world, clients, compiler, source, library):
+    need(compiler, "pkg-config")
+    program = world.directory / "program"
+    run(compiler, HERE / source, "-o", program, *clients.flags(library))
+    assert not run(program, world.directory)

@@ -11,6 +11,7 @@ import pytest
 import headrace
 from headrace.core.run import Run
 from headrace.launch.rundir import create_run, free_keepers
+from headrace.storage import snapshot
 from tests.stored.test_runs import unpack
 from tests.system.rig import until
 
@@ -103,3 +104,13 @@ def test_weights_that_cannot_be_given_end_it_and_not_the_simulation(unbegun, mon
         assert follower.poll() is None and follower.ended and "has no average" in caplog.text
         with pytest.raises(headrace.HeadraceError, match="has no average"):
             list(follower)
+
+
+def test_a_handlers_error_is_not_taken_for_damaged_weights(monkeypatch):
+    def alarm(number, frame):
+        raise RuntimeError("the alarm")
+
+    data = snapshot.dumps({"model": {}})
+    monkeypatch.setattr(snapshot, "unflatten", lambda *_, **__: alarm(14, sys._getframe()))
+    with pytest.raises(RuntimeError, match="the alarm"):
+        snapshot.views(data, like=None)

@@ -142,6 +142,10 @@ def test_a_backup_that_is_put_into_its_own_directory_is_a_copy_too(run):
     backup, written_at = head.read_bytes(), head.stat().st_mtime - 60
     head.unlink()
     head.write_bytes(backup)
-    os.utime(head, (written_at, written_at))
+    for file in head, head.with_name("home"):
+        os.utime(file, (written_at, written_at))
     note_home(run.keeper_directory(0))
     assert "has yet to catch up" in Source(run, NOBODY).doubts()[0]
+    note_home(run.keeper_directory(0), has_caught_up=True)
+    note_home(run.keeper_directory(0))
+    assert not Source(run, NOBODY).doubts()

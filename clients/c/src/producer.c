@@ -372,6 +372,7 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
 void headrace_free(headrace *out) {
     if (!out) return;
     headrace_close(out, HEADRACE_ABORTED);
+    if (called == out) called = NULL; /* a handler jumped out of that call, and the address may be used again */
     lock();
     headrace **link = &producers;
     while (*link && *link != out) link = &(*link)->next;

@@ -24,9 +24,9 @@ def note_home(directory: Path, has_caught_up: bool = False) -> None:
     """The caller holds that keeper's lock. A keeper whose disk is full must still start."""
     with contextlib.suppress(OSError):
         noted, inode = _noted_home(directory), _inode(directory)
-        is_own = noted in (None, inode) and not _was_put_back(directory / POINTER_FILE)
+        is_own = noted in (None, inode) and not _was_put_back(directory)
         home = inode if has_caught_up or is_own else IN_DOUBT
-        if home != noted:
+        if home != noted or not is_own:
             replace_durably(directory / HOME_FILE, memoryview(home))
 
 
@@ -49,9 +49,11 @@ def outdated_copies(run: Run, newest: CommitPointer) -> set[int]:
     return {index for index, at in copied_at.items() if at < written_at}
 
 
-def _was_put_back(path: Path) -> bool:
+def _was_put_back(directory: Path) -> bool:
     """A backup may go back into its own directory. Its files were then written before they were made."""
-    return path.exists() and _made_at(path) > path.stat().st_mtime + 1
+    head, home = directory / POINTER_FILE, directory / HOME_FILE
+    written_at = (each.stat().st_mtime + slack_s for each, slack_s in [(head, 1), (home, 0)] if each.exists())
+    return head.exists() and _made_at(head) > max(written_at)
 
 
 def _made_at(path: Path) -> float:

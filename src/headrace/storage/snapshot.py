@@ -26,6 +26,7 @@ from torch import Tensor
 from headrace.core import migrations
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
+from headrace.core.handlers import raise_if_a_handlers
 from headrace.core.hashing import hash_arrays
 from headrace.core.messages.trainers import WeightsKind
 
@@ -317,6 +318,7 @@ def loads(data: Bytes | bytes, like: Any = ABSENT) -> Any:
     except (torch.OutOfMemoryError, HeadraceError):
         raise
     except Exception as error:  # safetensors and PyTorch have no narrower class for bad input
+        raise_if_a_handlers(error)
         raise ValueError(f"not a saved state: {error!r}") from None
 
 
@@ -326,6 +328,7 @@ def views(data: Bytes | bytes, like: Any, own: Callable[[Tensor], Tensor] = lamb
         contents, tensors = _parse(data, own)
         return unflatten(bytes(contents.tree), tensors, like)
     except (ValueError, TypeError, LookupError, RuntimeError, msgspec.MsgspecError) as error:
+        raise_if_a_handlers(error)
         raise ValueError(f"not a saved state: {error!r}") from None
 
 
