@@ -128,3 +128,9 @@ The fixes after cc3b1b97 added messages, which shifts every later draw of the si
 | The five jobs in `test_whole_run.py` | The test: 1 of 30 sets of ten seeds fails, with no bias in 180. | It has 20 seeds, and a bound of 0.07 for 0.1. |
 
 The 612 tests of `tests/system`, `watch`, `meshes` and `fanout`, with `test_strangers.py` and `test_new_run.py`, were run once with four workers on four cores, to make the unexplained failures above recur. None did, so their causes are still not known.
+
+## Eight ranks were no light load
+
+`test_eight_mpi_ranks_in_fortran_feed_a_training_run` wants nothing thinned, and now and then had some. Its ranks put for 23 s, and its trainer needs 37 s for that, at cc3b1b97 too.
+That is an overload, which the declared policy thins after 30 s, so the test passed only if the backlog was nearly gone by then. Our first guess, that the fixes had slowed the trainer, was wrong.
+Its run now has `stock = "memory"`, which is the setting for training on all of a short run. Its assertions are unchanged.

@@ -167,6 +167,7 @@ def test_eight_mpi_ranks_in_fortran_feed_a_training_run(clients, tmp_path, accid
         tmp_path / "run",
         simulation=[*held_back, *mpirun, tmp_path / "build" / "stir"], ranks=8, mpi=True,
         training=[sys.executable, example / "train.py"], env=ENV,
+        settings={"staging": {"stock": "memory"}},  # the ranks may outpace the trainer for over 30 s
     ) as running:  # fmt: skip
         until(lambda: all(running.status().get(role) for role in ("feeders", "trainers")))
         gate.touch()
