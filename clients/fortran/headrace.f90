@@ -19,7 +19,7 @@ module headrace
         type(c_ptr) :: handle = c_null_ptr
         logical :: has_given_up = .false.  ! a call without `stat` has failed
         logical :: has_doubt = .false.  ! such a put was refused, though its array may only have been empty
-        logical :: is_unclosed = .false.  ! `open` has been called, and no `close` since
+        logical :: is_unclosed = .false.  ! `open` has succeeded, and no `close` since
         character(:), allocatable :: kinds_with_axes  ! each between two NULs of its own
     contains
         procedure :: open => open_producer, close => close_producer, member => member_of
@@ -49,8 +49,8 @@ contains
         if (present(member)) its_member = wide(member)
         if (present(rank)) number = wide(rank)
         if (self%is_unclosed) call forget_rank(self)
-        self%is_unclosed = .true.
         call report(self, c_open(abi, self%handle, c_text(run, ""), its_member, number, c_text(node, "")), stat, errmsg)
+        self%is_unclosed = c_associated(self%handle)
         if (self%has_given_up) ignored = c_close(self%handle, aborted)  ! it failed before there was a rank to abort
     end subroutine
 

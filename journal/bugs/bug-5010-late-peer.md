@@ -17,4 +17,5 @@
 **Test.** `tests/protocol/test_disputes.py` and `tests/model/Dispute.tla`.
 
 **A regression, found by a second tester.** With two sound trainers on one node and a faulty one on the other, the loser of the vote disputed it and won: three restores, and then both sound trainers were dismissed.
-Disputes counted nodes alone. Between the run's only two nodes they now count replicas, as the vote does. If a third node may still come, the dispute is upheld as before. `Dispute.tla` has no count of a node's replicas, and is unchanged.
+Disputes counted nodes alone. Between the run's only two nodes, a digest is now beyond dispute if it had more ballots than the other node has trainers.
+The first try compared the two nodes' trainers, paused ones too. A third reader showed that one faulty trainer then outvoted two sound ones, and its step was committed. `Dispute.tla` has no count of a node's replicas, and is unchanged.

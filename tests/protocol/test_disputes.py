@@ -174,3 +174,12 @@ def test_a_faulty_trainer_does_not_overturn_two_sound_ones_on_the_other_node(is_
             run.resume("trainer-2")
         run.until("much is committed", lambda: run.pointer.commit.file.number > before + 40, 20)
         assert run.errors == [] and run.restores == []
+
+
+def test_a_paused_trainer_adds_no_weight_to_its_faulty_neighbour():
+    with story(homes=(0, 0, 1), checkpoint_every_s=0.5, update_log_mb=1.0) as run:
+        wrong = step_wrongly_without(run, "trainer-1", "trainer-2")
+        run.resume("trainer-2")
+        run.wait(2)
+        run.resume("trainer-1")
+        run.until("it is undone", lambda: run.restores == [wrong - 1], 15)

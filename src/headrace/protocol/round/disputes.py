@@ -5,8 +5,7 @@ bits twice. So the peer's computation counts when it does come. If it gets anoth
 copy back and *disputes* that version (protocol/replica/remote_replica.py).
 
     beyond dispute  a second node has reached the record too, at that version or a later one, or it is
-                    committed. Whoever disputes it is outvoted. So is the only other node, if it has fewer
-                    replicas.
+                    committed. Whoever disputes it is outvoted.
     upheld          that has not happened within a roll call. It is an even split: rounds stop, the copy is
                     committed, and a restore undoes all that was built on that version.
 
@@ -28,8 +27,6 @@ class Disputes:
         self._foremost = (0, "")  # the latest version that any node has checked, and that node
         self._raised_at: dict[int, float] = {}  # by version. A dispute outlives the trainer that raised it.
         self._upheld: list[int] = []
-        self._trainers: dict[str, int] = {}  # by node
-        self._disputers: set[str] = set()
         # By node: the version from which a replica there may go on by updates. It outlives their stager.
         self._coming = dict(commit_log.log_state.lost_nodes)
         self._coming |= {member.node: commit_log.version for member in commit_log.log_state.layout.members()}
@@ -58,24 +55,12 @@ class Disputes:
             self._coming[node] = status.node.holds
         elif not status.node.absent:
             self._coming.pop(node, None)
-        self._trainers[node] = status.node.trainers
         if status.node.disputes:
-            self._disputers.add(node)
             self._raised_at.setdefault(status.node.disputes, now)
 
     def review(self, now: float) -> None:
         self._raised_at = {each: at for each, at in self._raised_at.items() if each > self.beyond_dispute}
         self._upheld = [version for version, at in self._raised_at.items() if now - at >= ROLL_CALL_S]
-        if self._upheld and self._is_outweighed():
-            self.second(max(self._upheld))
-        if not self._raised_at:
-            self._disputers.clear()
-
-    def _is_outweighed(self) -> bool:
-        """As in a vote, between one node and another, that with more replicas wins."""
-        foremost = self._foremost[1]
-        others = self._disputers | (self._coming.keys() - {foremost})
-        return len(others) == 1 and 0 < self._trainers[min(others)] < self._trainers.get(foremost, 0)
 
     def bear_on(self, version: int) -> bool:
         """Whether this version is disputed, or builds on one that is."""

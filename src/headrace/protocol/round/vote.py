@@ -68,7 +68,7 @@ class Vote:
         """A new leader does not know the turnout."""
         self.version, self._turnout = version, turnout
         self.state = 0  # the agreed digest, once there is one
-        self.is_seconded = False  # it was agreed by two that check each other, and not by a repeat
+        self.is_seconded = False  # by two that check each other, or by more than could dispute it
         self.is_stuck = self.is_abandoned = False
         self.is_split = False  # two digests have each been computed twice, by as many replicas
         self.awaited_since: float | None = None  # something has been waiting for the digest since then
@@ -114,7 +114,7 @@ class Vote:
             or is_early  # I3: nor the first node that a new leader hears
             or (is_alone and self.awaited_since is None and self._is_a_peer_near(voters))
         ):
-            self.state, self.is_seconded = best, not is_alone
+            self.state, self.is_seconded = best, not is_alone or _cannot_be_beaten(tallies[best], voters)
         may_grow = any(self._may_add_a_computation(status) for status in voters.answering)
         self.is_stuck = bool(tallies) and not (self.state or may_grow or is_early)
 
@@ -144,6 +144,12 @@ class Vote:
         if status.version != self.version:
             return status.node.active > status.catch_up.blank
         return status.node.yet_to_vote > 0 or any(ballot.may_repeat for ballot in status.node.ballots)
+
+
+def _cannot_be_beaten(tally: _Computations, voters: Voters) -> bool:
+    """Whether one node's ballots outnumber all the trainers of the run's only other node."""
+    others = [status.node.trainers for node, status in voters.by_node.items() if node not in tally.nodes]
+    return voters.nodes == 2 and 0 < sum(others) < tally.replicas
 
 
 def _are_two(replicas: int, nodes: int, of_nodes: int) -> bool:
