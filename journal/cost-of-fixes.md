@@ -44,3 +44,15 @@ Commit 2af1b75 has the fixes of protocol 6 and format 5. It ran against ef7119d 
 | | Longest block, ms | 7 (6 to 14) | 32 (22 to 37) |
 
 The layered workload is about 4% slower, and its ranges do not overlap. Its longest block is some 25 ms longer. Neither was traced to one fix. The promises held in all runs.
+
+## The fixes after cc3b1b97
+
+`python -m benchmarks step --only general_25m --no-peer`, on 32 AMD EPYC cores that ran nothing else, with the two commits in turn:
+
+| Three runs each | cc3b1b97 | fcb98c51 |
+|---|---|---|
+| A version's median time, ms | 614, 606, 607 | 651, 646, 647 |
+| Its mean, allowing for missed rounds, ms | 688, 605, 608 | 728, 663, 685 |
+| Eight trainers' processor time for it, ms | 1,978, 1,930, 1,949 | 2,551, 2,607, 2,567 |
+
+A usual version takes about 7% longer, and trainers work about a third more. We take the causes to be the copy of the state, which is now kept at every size, and the check that reads the moments again. They were not timed apart.
