@@ -12,4 +12,6 @@
 
 **Test.** `test_a_handler_closes_under_a_c_put_without_taking_memory_and_that_put_fails`.
 
-**A regression, found by a second tester.** After a handler had jumped out of a put, the next producer got the freed one's address, and all of its calls were refused. `headrace_free` now forgets that call (`tests/clients/jumping.c`). It is still open that 5 of 150 puts which failed under a close were trained on.
+**A regression, found by a second tester.** After a handler had jumped out of a put, the next producer got the freed one's address, and all of its calls were refused. `headrace_free` now forgets that call (`tests/clients/jumping.c`).
+
+**The rest.** 5 of 150 puts that failed under a close were trained on: the put went on after the handler, and published before the feeder's last look. A check just before publishing would only narrow that gap. So such a close maps the ring's header privately over itself, and whatever the put stores there afterwards is seen by nobody. Python does the same, and no longer raises for a put that was published before the close (`test_a_put_under_which_a_handler_closes_is_offered_if_and_only_if_it_returns`).

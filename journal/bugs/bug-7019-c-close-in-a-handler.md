@@ -12,4 +12,6 @@
 
 **Test.** `test_a_handler_closes_under_a_c_put_without_taking_memory_and_that_put_fails`.
 
-**What is left.** A handler that interrupts the program's own `malloc`, and no call of the library, cannot be told from ordinary code. Its close can still wait for that lock.
+**A wrong guess.** We thought that a handler which interrupts the program's own `malloc` could not be told from ordinary code. But it runs with its signal blocked. So a close also takes that way if a signal that has a handler is blocked, and was not as the producer opened.
+
+**What is left.** A handler that was installed with `SA_NODEFER` shows nothing.

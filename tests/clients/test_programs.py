@@ -336,14 +336,17 @@ def test_a_fortran_ranks_failure_does_not_pass_to_the_next_in_its_variable(world
 
 
 @pytest.mark.parametrize("has_feeder", [True, False])
-def test_a_handler_closes_under_a_c_put_without_taking_memory_and_that_put_fails(world, clients, has_feeder):
+@pytest.mark.parametrize("under", ["put", "calloc"])
+def test_a_handler_closes_under_a_c_put_without_taking_memory_and_that_put_fails(
+    world, clients, has_feeder, under
+):
     program = world.directory / "interrupted"
     run("cc", HERE / "interrupted.c", "-o", program, *clients.flags("headrace"))
     if has_feeder:
-        finish(world, program, world.directory)
-        assert [row.put.step for row in world.keeper.of(Offered)][:1] == [0]
+        finish(world, program, world.directory, under)
+        assert [row.put.step for row in world.keeper.of(Offered)] == [0]
     else:
-        run(program, world.directory)
+        run(program, world.directory, under)
         assert [words.rank for words, _ in endings_of_node(world.run, "node")] == [0]
 
 

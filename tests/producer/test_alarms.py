@@ -4,14 +4,18 @@ import errno
 import signal
 import socket
 import sys
+from contextlib import nullcontext
 from itertools import count
 
 import numpy as np
 import pytest
 
+from headrace import HeadraceError
 from headrace.core.handlers import tolerating
-from headrace.core.records import RankClosed
+from headrace.core.records import Offered, RankClosed
 from headrace.ring import handover
+from headrace.ring.writer import RingWriter
+from tests.producer.test_ring import drained
 
 ERRORS = [TimeoutError(), OSError(errno.ETIME, "slow"), BrokenPipeError(errno.EPIPE, "mine"), RuntimeError()]
 
@@ -123,3 +127,15 @@ def test_a_handler_may_delete_its_arguments_and_a_sockets_timeout_is_no_handlers
     with one, other, tolerating(OSError):
         one.settimeout(1e-3)
         one.recv(1)
+
+
+@pytest.mark.parametrize(("closes_in", "fails"), [("begin", True), ("_take_slot", True), ("end", False)])
+def test_a_put_under_which_a_handler_closes_is_offered_if_and_only_if_it_returns(
+    world, monkeypatch, closes_in, fails
+):
+    (out, drain), method = drained(world), getattr(RingWriter, closes_in)
+    put(out, 0)
+    monkeypatch.setattr(RingWriter, closes_in, lambda writer: out.close() or method(writer))
+    with pytest.raises(HeadraceError, match="is closed") if fails else nullcontext():
+        put(out, 1)
+    assert [row.put.step for row in drain() if isinstance(row, Offered)] == ([0] if fails else [0, 1])

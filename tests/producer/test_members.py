@@ -7,7 +7,7 @@ import pytest
 
 from headrace import HeadraceError
 from headrace.core.config import MB
-from headrace.core.records import RankClosed
+from headrace.core.records import RankClosed, RankOpened
 from headrace.feeder import feeder
 from tests.producer.rig import each_client
 
@@ -53,23 +53,41 @@ def test_a_member_or_a_rank_that_the_run_lacks_is_refused(make_world, monkeypatc
         world.producer(member=0)
 
 
-def test_the_rings_of_members_that_have_gone_do_not_pile_up(make_world, monkeypatch):
+@pytest.mark.parametrize("is_ensemble", [True, False])
+def test_the_rings_of_ranks_that_have_gone_may_fill_the_nodes_memory_and_no_more(
+    make_world, monkeypatch, is_ensemble
+):
+    """The rings have 64 MB together, and each has 32."""
     monkeypatch.setattr(feeder, "DRAIN_S", 0.0)
-    world = make_world(f"{ENSEMBLE}ring_mb = 8")
+    world = make_world((ENSEMBLE if is_ensemble else "[simulation]\n") + "memory_mb = 128\nring_mb = 32")
     world.publish([])  # no stager takes anything
     world.feeder()
     receipts, ranks = [], []
     for member in range(8):
-        monkeypatch.setenv("HEADRACE_MEMBER", str(member))
+        monkeypatch.setenv("HEADRACE_MEMBER" if is_ensemble else "HEADRACE_START", str(member))
         out, path = world.producer_and_ring()
         ranks.append((out, path.open("rb")))
-        receipts.append(out.put(0, x=np.ones((3, MB), "u1")))
+        world.until(lambda member=member: len(world.keeper.of(RankOpened)) > member)
+        receipts.append(out.put(0, x=np.ones((3, 8 * MB), "u1")))
         out.close()
         world.until(lambda member=member: len(world.keeper.of(RankClosed)) > member)
     world.until(lambda: all(world.fates(receipt)["ring_full"] == {0, 1, 2} for receipt in receipts[2:]))
-    world.until(lambda: sum(os.fstat(ring.fileno()).st_blocks * 512 for _, ring in ranks) < 8 * MB)
+    world.until(lambda: sum(os.fstat(ring.fileno()).st_blocks * 512 for _, ring in ranks) < 64 * MB)
     world.publish(world.groups)
     world.until(lambda: receipts[0].staged and receipts[1].staged)
-    assert world.delivered(receipts[1]) == {index: {"x": b"\1" * MB} for index in range(3)}
+    assert world.delivered(receipts[1]) == {index: {"x": b"\1" * 8 * MB} for index in range(3)}
     for _, ring in ranks:
         ring.close()
+
+
+def test_a_ring_that_was_left_gives_way_as_a_running_ranks_fills_the_node(make_world, monkeypatch):
+    monkeypatch.setattr(feeder, "DRAIN_S", 0.0)
+    world, x = make_world("[simulation]\nmemory_mb = 128"), np.ones((5, 8 * MB), "u1")
+    world.publish([])
+    world.feeder()
+    with world.producer() as out:
+        earlier = out.put(0, x=x)
+    out = world.producer()
+    world.until(lambda: len(world.keeper.of(RankOpened)) == 2)
+    assert out.put(1, x=x).kept == 5
+    world.until(lambda: len(world.fates(earlier)["ring_full"]) == 5)

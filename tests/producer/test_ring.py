@@ -1,5 +1,6 @@
 """The rank and its reader over a plain bytearray, with a clock that ticks each time that it is read."""
 
+import mmap
 import tracemalloc
 from itertools import count
 from random import Random
@@ -37,16 +38,29 @@ class Drain:
         self.event_buffer, self.backlog = EventBuffer(9), Backlog()
         self.source = RingSource(RingReader(buffer), self.event_buffer, self.backlog, Config())
 
-    def __call__(self):
+    def blocks(self):
+        """All that there is to send, for the caller to answer."""
         while self.source.read():
             pass
+        blocks = []
         while self.backlog.load:
-            if outgoing := self.backlog.cut(0.5, 4):
-                outgoing.put.answered(outgoing, 5, taken=True)
+            blocks += filter(None, [self.backlog.cut(0.5, 4)])
+        return blocks
+
+    def __call__(self):
+        for outgoing in self.blocks():
+            outgoing.put.answered(outgoing, 5, taken=True)
         rows = [row for batch in self.event_buffer.batches_to_send(0) for row in unpack_rows(batch.rows)]
         self.event_buffer.confirm(self.event_buffer.open_batch, 0)
         self.source.confirm()
         return rows
+
+
+def drained(world):
+    """A rank of either library, and a `Drain` of its ring."""
+    out, path = world.producer_and_ring()
+    with path.open("r+b") as file:
+        return out, Drain(mmap.mmap(file.fileno(), 0))
 
 
 def test_the_deadline_cuts_the_worst_priorities_and_kinds_share_it():

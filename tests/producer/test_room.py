@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from tests.producer.rig import each_client
+from tests.producer.test_ring import drained
 
 pytestmark = each_client
 KB = 1 << 10
@@ -114,3 +115,25 @@ def test_a_pair_and_a_plain_kind_get_like_parts_of_a_ring_that_holds_two_puts(ma
         world.until(lambda due=due, last=marker: last.staged and all(r.staged for r in due if r.kept))
     parts = [np.mean([len(world.delivered(r)) for r in own[10:-1]]) / 100 for own in receipts.values()]
     assert 0.45 < min(parts) <= max(parts) < 0.67
+
+
+@pytest.mark.parametrize("setting", ["ring_mb = 200", "memory_mb = 300"])
+def test_a_burst_of_small_steps_may_fill_all_that_the_settings_allow(make_world, setting):
+    out, x = make_world(f"[simulation]\n{setting}").producer(), np.ones((4, KB * KB), "u1")
+    assert [out.put(step, x=x).dropped for step in range(40)] == [{}] * 40
+
+
+@pytest.mark.parametrize("order", [("small", "whole"), ("whole", "small")])
+def test_room_is_saved_up_for_a_large_whole_kind_behind_a_feeder_that_is_a_step_late(make_world, order):
+    out, drain = drained(make_world("[simulation]\nring_mb = 1"))
+    out.declare("whole", bunch=600)
+    sent, kept = [], Counter()
+    for step in range(1000):
+        for kind in order:
+            receipt = out.put(step, kind, x=np.ones((600, KB), "u1"))
+            kept[kind] += receipt.kept / receipt.offered
+        for block in sent:
+            block.put.answered(block, 5, taken=True)
+        sent = drain.blocks()
+        drain()
+    assert min(kept.values()) > max(150, max(kept.values()) / 3)

@@ -102,6 +102,16 @@ def test_members_that_a_paused_feeder_has_not_read_share_one_ring_of_memory(make
     assert fill(out, range(1, 6)) == 20
 
 
+@pytest.mark.parametrize("ring_mb", [0, 24])
+def test_so_do_the_starts_of_a_rank_however_small_each_ring_is(make_world, ring_mb):
+    world, kept = make_world(f"{SETTING}ring_mb = {ring_mb}\n"), []
+    world.feeder()
+    for _ in range(6):
+        with world.producer() as out:
+            kept.append(fill(out, range(5)))
+    assert kept[:2] == [20, 20] and 56 < sum(kept) <= 64
+
+
 def test_a_member_reads_the_run_directory_only_as_it_opens(make_world):
     """That may be on a file system that hangs."""
     world = make_world(SETTING + "ranks_per_member = 1\n")

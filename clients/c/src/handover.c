@@ -254,6 +254,10 @@ Errand *hr_sum_bytes_left_behind(const Settings *settings) {
     return hr_start_summing(settings->directory, name_notes((char[64]){0}, settings, ".left"));
 }
 
+void hr_let_go_of_header(const Handover *handover) {
+    mmap(handover->memory, PAGE_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED, handover->file, 0);
+}
+
 void hr_hang_up(Handover *handover) {
     take_down_sign(handover);
     close_descriptor(&handover->socket); /* second, so that the feeder is still looking if that took long */

@@ -29,6 +29,9 @@ typedef struct {
 
 Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings, double most_s);
 
+/* As let_go_of_header in ring/handover.py. */
+void hr_let_go_of_header(const Handover *handover);
+
 /* Closes the descriptors, and leaves the memory mapped. */
 void hr_hang_up(Handover *handover);
 

@@ -12,6 +12,7 @@ typedef struct {
 typedef struct {
     int64_t last_turn, due_turn, granted;
     int64_t target_turn; /* in which a chain waits for it */
+    int64_t saving_turn; /* in which it holds back, to save room up */
     Need need;
     double part;
 } Claim;

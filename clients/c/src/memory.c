@@ -79,9 +79,9 @@ void hr_start_share(Share *share, const Settings *settings, const Handover *hand
     int64_t most = settings->has_ring_mb ? MIN(settings->ring_bytes, ram_bytes) : ram_bytes;
     most = within_address_space(most, settings);
     *share = (Share){.handover = handover, .bytes = most, .mappable_bytes = most, .ranks = MAX(1, count_in(ranks))};
-    if (settings->has_ring_mb && !total) return;
     if (!total) total = machine_bytes(ram_bytes) / MAX(1, count_in(nodes)) / 4;
     share->for_rings_bytes = total - MAX(FEEDER_BYTES, total / 8);
+    if (!(share->heeds_node = !settings->has_ring_mb || settings->memory_bytes)) return;
     share->counts_ranks = !count_in(ranks);
     share->bytes = MIN(most, share_of(share, share->ranks));
 }
@@ -95,14 +95,13 @@ static void look(Share *share, const Settings *settings) {
 }
 
 void hr_read_notes(Share *share, const Settings *settings) {
-    if (settings->ranks_per_member && share->handover->socket >= 0)
-        share->left_bytes = hr_sum_bytes_left_behind(settings);
+    if (share->handover->socket >= 0) share->left_bytes = hr_sum_bytes_left_behind(settings);
 }
 
 static void count_marks(Share *share, const Ring *ring) {
     share->marks_bytes = 0;
     for (int n = 0; n < MOST_ATTACHED; n++) share->marks_bytes += load(ring->attached[n]) ? MARKS_BYTES : 0;
-    if (share->marks_bytes && share->for_rings_bytes) share->bytes = MIN(share->bytes, share_of(share, share->ranks));
+    if (share->marks_bytes && share->heeds_node) share->bytes = MIN(share->bytes, share_of(share, share->ranks));
 }
 
 int64_t hr_most_bytes(Share *share, const Settings *settings, const Writer *writer) {
@@ -115,6 +114,6 @@ int64_t hr_most_bytes(Share *share, const Settings *settings, const Writer *writ
         look(share, settings);
     }
     if (share->handover->socket < 0 || load(&writer->ring->header.feeder)) return share->bytes;
-    int64_t bytes = share->bytes - hr_errand_sum(share->left_bytes) / share->ranks;
-    return MAX(0, bytes);
+    int64_t untaken = MAX(share_of(share, share->ranks), share->bytes) - hr_errand_sum(share->left_bytes) / share->ranks;
+    return MAX(0, MIN(share->bytes, untaken));
 }

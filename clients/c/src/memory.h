@@ -12,7 +12,8 @@ typedef struct {
     bool counts_ranks;               /* since no launcher has said how many there are */
     double looked_at;
     int64_t top;                     /* the ring's highest at any look */
-    Errand *left_bytes;              /* by earlier members */
+    Errand *left_bytes;              /* by earlier starts and members */
+    bool heeds_node;                 /* unless `ring_mb` alone is set */
 } Share;
 
 void hr_start_share(Share *share, const Settings *settings, const Handover *handover);

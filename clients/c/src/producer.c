@@ -1,5 +1,6 @@
 /* The public calls: a shell of memory, sockets and forks around rank.c. */
 #include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -30,6 +31,7 @@ struct headrace {
     atomic_bool is_closed; /* and its close has returned, so any thread may unmap its ring under the lock */
     bool has_feeder;       /* as it closed */
     int64_t last_serial;   /* that it had published by then */
+    sigset_t blocked;      /* as it opened */
     Handover handover;
     Footprint footprint;
     Rank rank;
@@ -195,6 +197,7 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
     hr_may_sleep(true); /* it reads files */
     unmap_closed_rings();
     out->rank.stopwatch = stopwatch;
+    pthread_sigmask(SIG_BLOCK, NULL, &out->blocked);
     headrace_status status = start(out, run, member, rank, node);
     if (status) {
         hr_may_sleep(false);
@@ -303,7 +306,7 @@ headrace_status headrace_put_at(headrace *out, int64_t step, const char *kind, c
     called = out;
     headrace_status status = put(out, step, kind, origin, origin_axes, fields, field_count, &got);
     called = interrupted;
-    /* If a handler closed it before the put was published, the feeder may have stopped reading. */
+    /* If a handler closed it before the put was published, no feeder sees it. */
     if (out->refusal && !(0 < got.serial && got.serial <= out->last_serial)) return check_open(out);
     if (receipt) *receipt = got;
     return status;
@@ -326,6 +329,18 @@ bool headrace_staged(headrace *out, const headrace_receipt *receipt) {
     return false;
 }
 
+/* A handler runs with its signal blocked. To take other code for one costs only a thread for the notes. */
+static bool seems_in_handler(const headrace *out) {
+    sigset_t blocked;
+    pthread_sigmask(SIG_BLOCK, NULL, &blocked);
+    for (int number = 1; number < NSIG; number++) {
+        struct sigaction action;
+        if (sigismember(&blocked, number) <= sigismember(&out->blocked, number) || sigaction(number, NULL, &action)) continue;
+        if (action.sa_handler == SIG_DFL ? action.sa_flags & (int)SA_RESETHAND : action.sa_handler != SIG_IGN) return true;
+    }
+    return false;
+}
+
 headrace_status headrace_close(headrace *out, headrace_ending how) {
     if (how != HEADRACE_FINISHED && how != HEADRACE_ABORTED)
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Close with HEADRACE_FINISHED or HEADRACE_ABORTED.");
@@ -334,7 +349,7 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     if (!out) return status;
     headrace *interrupted = called;
     bool was_in_handler = hr_is_in_handler;
-    hr_is_in_handler = interrupted;
+    hr_is_in_handler = interrupted || seems_in_handler(out);
     called = out;
     double began = hr_start(&out->rank.stopwatch), give_up_at = began + hr_left_s(out) - 2 * RETRY_S;
     Header *header = &out->rank.writer.ring->header;
@@ -348,7 +363,7 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     /* The note comes before the last offer, so that a feeder that starts now gets one or the other. */
     if (!hr_is_answered(&out->handover, answer_by) && !load(&header->refused)) {
         hr_leave_ending(&out->rank.settings, header);
-        if (has_feeder && out->rank.settings.ranks_per_member) hr_leave_bytes(&out->rank.settings, &out->handover);
+        if (has_feeder) hr_leave_bytes(&out->rank.settings, &out->handover);
         hr_await_errands(MIN(ERRAND_S, last_wait_at - now_s()));
     }
     hr_may_sleep(false); /* so short a nap is never taken for a freeze */
@@ -359,6 +374,7 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     /* The memory stays mapped until a later open: unmapping gigabytes would break the deadline.
      * The feeder empties it. */
     out->refusal = "This producer is closed: put before closing it, or open a new one.";
+    if (interrupted == out) hr_let_go_of_header(&out->handover);
     hr_hang_up(&out->handover);
     hr_may_sleep(false);
     spend(&out->rank);

@@ -8,7 +8,7 @@
 #include "status.h"
 #include "whole.h"
 
-enum { STEPS_OF_ROOM = 3, MIN_CAPACITY_BYTES = 64 * MB };
+enum { STEPS_OF_ROOM = 3, MIN_CAPACITY_BYTES = 64 * MB, UNASKED_PART = 8 };
 
 typedef struct {
     Kind *kind;
@@ -81,7 +81,10 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
 
 void hr_heed_share(Rank *rank) {
     hr_limit(&rank->writer, hr_most_bytes(&rank->share, &rank->settings, &rank->writer));
-    hr_grow(&rank->writer, MIN_CAPACITY_BYTES);
+    /* As burst_bytes in producer/share.py. */
+    int64_t most = rank->writer.most_bytes;
+    bool is_stated = rank->settings.has_ring_mb || rank->settings.memory_bytes;
+    hr_grow(&rank->writer, is_stated ? most : MAX(MIN_CAPACITY_BYTES, most / UNASKED_PART));
 }
 
 static headrace_status move_to_step(Rank *rank, Put *put) {

@@ -3,6 +3,9 @@
 #include <stdlib.h>
 #include <xxhash.h>
 
+#define SAVING_CHANCE 0.5
+#define SAVING_PART 0.125
+
 typedef struct {
     double place;
     Claim *claim;
@@ -36,11 +39,12 @@ static int by_place(const void *one, const void *other) {
     return (first > second) - (first < second);
 }
 
-static void ration(Room *room, Series *all, size_t due, int64_t left) {
+static void ration(Room *room, Series *all, size_t due, int64_t left, int64_t most) {
     InLine *line = malloc(due * sizeof *line), *end = line;
     if (!line) return;
     double asked = 0, all_asked = 0;
     bool has_unpaired = false;
+    int64_t starved = 0;
     room->granted = 0;
     for (Series *series = all; series; series = series->next) {
         Claim *claim = &series->claim;
@@ -56,14 +60,20 @@ static void ration(Room *room, Series *all, size_t due, int64_t left) {
         if (claim->due_turn != room->turn || claim->granted) continue;
         has_unpaired |= !claim->need.is_paired;
         all_asked += (double)claim->need.bytes;
+        int64_t piece = claim->need.bytes / claim->need.pieces;
+        if (!claim->need.is_paired && left < piece && piece <= most) starved = MAX(starved, piece);
         if (!scaled(claim->need.pieces, left, claim->need.bytes)) continue;
         *end++ = (InLine){(claim->need.pieces > FEW_PIECES) + draw(room), claim};
         asked += (double)claim->need.bytes;
     }
     if (has_unpaired) room->chance = (double)left / MAX(1, all_asked);
+    double spare = SAVING_PART * (double)(most - starved);
+    bool saves = starved && asked > spare && draw(room) < SAVING_CHANCE;
+    room->saving_part = MIN(spare, (double)left) / MAX(1, asked);
     qsort(line, (size_t)(end - line), sizeof *line, by_place);
     for (InLine *next = line; next < end; next++) {
         Need need = next->claim->need;
+        if (saves) next->claim->saving_turn = room->turn;
         int64_t pieces = round_by_chance(room, need.pieces, (double)left / MAX(1, asked));
         pieces = MIN(pieces, scaled(need.pieces, left, need.bytes));
         next->claim->part = (double)pieces / (double)need.pieces;
@@ -99,7 +109,7 @@ void hr_plan_room(Room *room, Series *all, const Chains *chains, const Writer *w
     }
     room->due = (int64_t)due;
     int64_t left = free_bytes(room, &writer->extents) + room->expected;
-    if (room->granted > left) ration(room, all, due, left);
+    if (room->granted > left) ration(room, all, due, left, writer->extents.capacity - chains->bytes);
 }
 
 int64_t hr_allowed_pieces(Room *room, Series *series, Need need, const Writer *writer) {
@@ -113,6 +123,7 @@ int64_t hr_allowed_pieces(Room *room, Series *series, Need need, const Writer *w
     room->came_in_time = MIN(came_back, room->came_in_time + need.bytes);
     int64_t left = free_bytes(room, &writer->extents) + MAX(0, room->expected - came_back);
     int64_t held = MIN(room->granted, room->most_asked - room->asked);
+    if (planned.saving_turn == room->turn) return round_by_chance(room, need.pieces, room->saving_part);
     if (held <= 0 || !need.pieces || need.bytes <= left - held) return need.pieces;
     double part = is_due ? planned.part : 1;
     part *= MIN(1, (double)left / (part * (double)need.bytes + (double)held));

@@ -15,6 +15,7 @@ typedef struct {
     int64_t large_piece;       /* the bytes of the largest that is due, if it is large */
     int64_t asked, most_asked; /* by this step so far, and by any before it */
     double chance;             /* that a target begins another window */
+    double saving_part;        /* of its pieces, that a kind which holds back may take */
 } Room;
 
 void hr_plan_room(Room *room, Series *all, const Chains *chains, const Writer *writer);

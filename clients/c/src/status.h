@@ -12,5 +12,5 @@ headrace_status hr_no_memory(void);
         if (tried != HEADRACE_OK) return tried;                                                              \
     } while (0)
 
-/* This close interrupts another call, which may hold any lock: so it must take no memory and start no thread. */
+/* This close is a handler's, under which any lock may be held: so it must take no memory and start no thread. */
 extern _Thread_local bool hr_is_in_handler;

@@ -31,13 +31,21 @@ class Backlog:
 
     def __init__(self, now: Callable[[], float] = lambda: 0.0) -> None:
         self._now, self.cut_at = now, 0.0  # when a link last had room for a block
+        self._loaded_at = 0.0  # when it last ceased to be empty
         self._puts: deque[HeldPut] = deque()
         self._block_samples: dict[HeldPut, int] = {}
         self._unfinished: HeldPut | None = None  # it goes first, so that only one block is ever half cut
         self.affordable_bytes = 0.0  # see FeederAssignment.block_bytes
         self.load = 0  # bytes, and one more for each sample so that empty ones weigh something
 
+    @property
+    def stuck_s(self) -> float:
+        """For how long it has had something to send, and sent nothing."""
+        return self._now() - max(self.cut_at, self._loaded_at) if self.load else 0.0
+
     def add(self, put: HeldPut) -> None:
+        if not self.load:
+            self._loaded_at = self._now()
         self._puts.append(put)
         self.load += _load(put)
 

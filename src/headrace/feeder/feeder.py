@@ -6,7 +6,9 @@ the event buffer, and the uplink carries that to the keeper and brings back what
 
 from collections.abc import Callable, Iterable
 from functools import lru_cache
+from math import inf
 from statistics import median
+from typing import NamedTuple
 
 import msgspec
 
@@ -14,6 +16,7 @@ from headrace.core.config import Config
 from headrace.core.event_buffer import EventBuffer
 from headrace.core.host import Host, new_id
 from headrace.core.layout import Layout
+from headrace.core.memory_budget import share_bytes
 from headrace.core.messages import FeederAssignment, FeederReport
 from headrace.core.messages.relay import cycle_s
 from headrace.core.records import Ended, Followed, Phase, Reason, Sighting, Started
@@ -25,9 +28,21 @@ from headrace.ring.endings import LastWords
 from headrace.ring.reader import RingReader
 
 LINGER_S = 0.2  # for the last assignment to reach the children
-DRAIN_S = 2.0  # for which the ring of a rank that has gone is kept in any case
+DRAIN_S = 2.0  # for which the ring of a rank that has gone is kept in any case, if stagers take anything
 OVERDUE_S = 0.5  # or a step, if that is longer: samples unsent for so long are queueing
 DRIFT = 1e-3  # between two monotonic clocks: NTP may slew each by half of this
+
+
+class RingMemory(NamedTuple):
+    """What the data of all of a node's rings may take."""
+
+    nbytes: float = inf
+    is_ceiling: bool = True  # or else `ring_mb` alone is set, which may allow the running ranks more
+
+    @classmethod
+    def of(cls, config: Config, node_bytes: float) -> "RingMemory":
+        settings = config.simulation
+        return cls(share_bytes(config, node_bytes, 1, 0), bool(settings.memory_mb or not settings.ring_mb))
 
 
 class Feeder:
@@ -61,6 +76,7 @@ class Feeder:
         self._is_leaving = False  # before the run closes
         self.foreign_ranks = 0  # as in FeederReport
         self._left_at: dict[RingSource, float] = {}  # when each ring that still has data was left by its rank
+        self.ring_memory = RingMemory()
         self._most_ring_bytes = 0  # that running ranks have had room for at one time
         # Refuses further rings, so that their ranks leave notes, and attaches those that have been offered.
         self.take_last_rings: Callable[[], None] = lambda: None
@@ -175,7 +191,7 @@ class Feeder:
     def hung_up(self, source: RingSource) -> None:
         """The rank has closed its socket, or died."""
         source.hung_up = True
-        if self._config.simulation.ranks_per_member and source in self._sources:
+        if source in self._sources:
             self._left_at[source] = self._host.now()
         self.wake()
 
@@ -205,6 +221,8 @@ class Feeder:
             self.wake()
         if max_age_s := self._config.drops.max_age_s:
             self._backlog.drop(Reason.TOO_OLD, put_before=self._host.now() - max_age_s)
+        if self._left_at:
+            self._bound_left_rings(self._host.now())
         if self._sender.busy and self._news is not None:
             if not self._steered:
                 self._steered, news = True, self._news
@@ -262,19 +280,20 @@ class Feeder:
         self._event_buffer.sign_off()
 
     def _bound_left_rings(self, now: float) -> None:
-        """An ensemble's members leave their rings behind, which would pile up if nothing could be sent.
+        """Earlier starts and members leave their rings behind, which would pile up if nothing could be sent.
 
-        Together they may keep as much as the running ranks' rings could. Beyond that, the latest are dropped,
+        They may keep what the running ranks leave of the node's memory. Beyond that, the latest are dropped,
         as in a ring that is full. One that has no samples left is emptied without waiting for the ledger.
         """
-        room = self._most_ring_bytes
+        room = max(self.ring_memory.nbytes, 0 if self.ring_memory.is_ceiling else self._most_ring_bytes)
+        room -= sum(source.reader.touched_bytes for source in self._sources if not source.hung_up)
         for source, left_at in list(self._left_at.items()):
             if not source.ended:
                 continue
-            if source.holds_samples and now - left_at > DRAIN_S:
-                room -= source.reader.touched_bytes
-                if room < 0:
+            if source.holds_samples and max(now - left_at, self._backlog.stuck_s) > DRAIN_S:
+                if source.reader.touched_bytes > room:
                     self._backlog.drop(Reason.RING_FULL, ring=source.reader)
+                room -= source.holds_samples * source.reader.touched_bytes
             if not source.holds_samples:
                 del self._left_at[source]
                 self._sources[source]()

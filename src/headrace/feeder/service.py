@@ -18,7 +18,7 @@ from headrace.core.atomics import require_ordering
 from headrace.core.ensemble import launched_ranks
 from headrace.core.records import Started
 from headrace.core.run import Run, check_settled, node_name
-from headrace.feeder.feeder import Feeder
+from headrace.feeder.feeder import Feeder, RingMemory
 from headrace.feeder.note_taker import NoteTaker
 from headrace.feeder.outlets import Outlets
 from headrace.feeder.source import RingSource
@@ -32,6 +32,7 @@ from headrace.ring.reader import OtherVersion, RingReader
 from headrace.transport import local
 from headrace.transport.host import RealHost, own_address
 from headrace.transport.logs import ThrottledLog, start_logging
+from headrace.transport.machine import node_bytes
 from headrace.transport.role_names import RoleNames
 
 MAX_UNPROVED, PROOF_S = 64, 5.0
@@ -105,6 +106,7 @@ class FeederService:
         self._notes, self._warmer = NoteTaker(run, node), Warmer(host, run.config)
         self.feeder = Feeder(host, run.config, node_name(node), on_closed, launched_ranks(run))
         self.feeder.clock = clock_of_node(node_name(node)) or self.feeder.id
+        self.feeder.ring_memory = RingMemory.of(run.config, node_bytes())
         self.feeder.take_last_rings = self._take_last_rings
         self.outlets = Outlets(host, run, node, ip, self.feeder)
         # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
@@ -237,8 +239,7 @@ class FeederService:
         if alive:
             self.outlets.wake()
         else:
-            if self._run.config.simulation.ranks_per_member:
-                self._notes.forget_bytes()  # it is awake, and bounds those rings itself
+            self._notes.forget_bytes()  # it is awake, and bounds those rings itself
             self.outlets.hung_up(source)
             self._hang_up(peer)
 

@@ -157,15 +157,15 @@ class Producer:
         self._rank.writer.note_time(OPENED_NS, time.monotonic())
         self._rank.writer.note_start(start)
         self._leave_ending = partial(leave_ending, opened, node)
-        is_member = opened.config.simulation.ranks_per_member > 0
-        self._leave_bytes = partial(leave_bytes, opened, node) if is_member else None
+        self._leave_bytes = partial(leave_bytes, opened, node)
         self._refusal = ""
+        self._last_serial = 0  # that it had published as it closed
         self._footprint = Footprint()
         _open_producers.add(self)
         # Nothing else would show that a rank ran if it is not declared, and its node is never heard of.
         if not doorbell.ring() or 0 < opened.config.simulation.ranks <= rank:
             start_errand(partial(leave_note, opened, node, rank, self._rank.incarnation))
-        if is_member and doorbell.is_connected:
+        if doorbell.is_connected:
             start_errand(share.read_notes)
         await_errands()
 
@@ -302,8 +302,8 @@ class Producer:
                 receipt = self._rank.put(step, kind, fields, layout, self._after_put)
             finally:
                 self._busy = False
-            if self._refusal:
-                raise HeadraceError(self._refusal)
+            if self._refusal and not (receipt._entry and receipt._entry.serial <= self._last_serial):
+                raise HeadraceError(self._refusal)  # a handler closed it first, so no feeder sees this put
             return receipt
 
     def _after_put(self) -> float:
@@ -356,6 +356,7 @@ class Producer:
             writer = self._rank.writer
             writer.note_time(CLOSED_NS, time.monotonic())
             self._rank.close(how)
+            self._last_serial = writer.published
             give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
             last_wait_at = began + LAST_ANSWER_S - self._rank.budget.spent_s
             answer_by = min(began + ANSWER_S, last_wait_at)
@@ -364,7 +365,7 @@ class Producer:
                 # The note comes before the last offer, so a feeder that starts now gets one or the other.
                 if not self._doorbell.is_answered(answer_by) and not writer.refused:
                     start_errand(partial(self._leave_ending, writer.last_words))
-                    if has_feeder and self._leave_bytes:
+                    if has_feeder:
                         start_errand(partial(self._leave_bytes, self._doorbell.resident_bytes))
                     await_errands(min(ERRAND_S, last_wait_at - time.monotonic()))
             while not self._doorbell.ring(self._stopwatch.watched) and time.monotonic() < give_up_at:
@@ -372,6 +373,8 @@ class Producer:
             self._rank.spend()
             # The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it.
             with self._stopwatch.watched():
+                if self._busy and not self._refusal:
+                    self._doorbell.let_go_of_header(self._memory)
                 self._disown("This Producer is closed: put before closing it, or open a new one.")
             self._rank.spend()
             step, unexcused_us = writer.longest_unexcused

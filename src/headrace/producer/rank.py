@@ -30,6 +30,7 @@ from headrace.producer.gather import Fields
 from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds
 from headrace.producer.outline import Outline, Outlines, has_plain_origin
 from headrace.producer.room import FEW_PIECES, Need, Room
+from headrace.producer.share import burst_bytes
 from headrace.producer.turns import Crowds, Earlier, Turns
 from headrace.producer.whole import Whole, split_origin
 from headrace.ring import layout as ring
@@ -219,7 +220,7 @@ class Rank:
             self._reclaim()
         if is_first:
             own = {series} if chain else set()  # this put has taken its chain already
-            self._room.begin_step(self._chains.due_series | own)
+            self._room.begin_step(self._chains.due_series | own, self._chains.nbytes)
             self._passing_bytes = 0
         if is_left_out:
             return self._count(put)
@@ -284,7 +285,7 @@ class Rank:
     def heed_share(self) -> None:
         if self._share:
             self.writer.limit(self._share(self.writer))
-            self.writer.grow(MIN_CAPACITY_BYTES)
+            self.writer.grow(burst_bytes(self._config, self.writer.most_bytes))
 
     def is_out_of_time(self, step: Any) -> bool:
         """Whether this is the present step, beyond its first few puts, and without time for all the rest."""

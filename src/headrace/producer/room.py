@@ -9,6 +9,10 @@ from headrace.producer.budget import Series
 from headrace.ring.writer import RingWriter
 
 FEW_PIECES = 8  # such kinds are granted first, since finer ones can fill what they leave
+SAVING_CHANCE, SAVING_PART = (
+    1 / 2,
+    1 / 8,
+)  # the others then take this part of what a starved piece would leave
 
 GRAIN_BYTES = 1 << 20
 MOST_AT_ONCE_BYTES = 32 << 20
@@ -34,6 +38,9 @@ class Room:
     A target comes before all that, or the room that its earlier steps have held would be wasted. In return it
     begins another window only with the chance that the kinds without targets have of room.
 
+    Behind a feeder that is always late, fine kinds could fill every gap before it is large enough for a whole
+    array. So if one finds too little room, the others hold back in some steps, and save it up.
+
     Room also comes back between the puts of a step. As much is expected as came in time in the step before.
     """
 
@@ -46,12 +53,16 @@ class Room:
         self._grants: dict[Series, tuple[float, int]] = {}  # part and bytes, until the kind is put
         self._needs: dict[Series, Need] = {}  # of those that are due in this step
         self._granted = 0
+        self._saving: dict[
+            Series, float
+        ] = {}  # the most of its pieces that each may take, while room is saved
         self._chance = 1.0  # that a target begins another window
         self._asked = self._most_asked = 0  # by this step so far, and by any before it
         self._expected = self._came_back = self._came_in_time = 0
 
-    def begin_step(self, targets: set[Series]) -> None:
-        self._chance = 1.0
+    def begin_step(self, targets: set[Series], chained_bytes: int) -> None:
+        """`chained_bytes` may wait for targets however quick the feeder is."""
+        self._chance, self._saving = 1.0, {}
         self._turn += 1
         self._expected, self._came_back, self._came_in_time = self._came_in_time, 0, 0
         self._asked, self._most_asked = 0, max(self._asked, self._most_asked)
@@ -62,7 +73,7 @@ class Room:
         self._large_piece = piece if FEW_PIECES * piece > extents.capacity - extents.in_use else 0
         self._grants = {series: (1.0, need.nbytes) for series, need in needs.items()}
         if sum(need.nbytes for need in needs.values()) > self._free() + self._expected:
-            self._ration(needs, targets, self._free() + self._expected)
+            self._ration(needs, targets, self._free() + self._expected, extents.capacity - chained_bytes)
         self._granted = sum(nbytes for _, nbytes in self._grants.values())
 
     @property
@@ -89,6 +100,8 @@ class Room:
         self._came_in_time = min(self._came_back, self._came_in_time + need.nbytes)
         left = self._free() + max(0, self._expected - self._came_back)
         held = min(self._granted, self._most_asked - self._asked)
+        if series in self._saving:
+            return self._round(need.pieces, self._saving[series])
         if held <= 0 or not need.pieces or need.nbytes <= left - held:
             return need.pieces
         part *= min(1, left / (part * need.nbytes + held))  # in case it is larger than planned
@@ -111,7 +124,7 @@ class Room:
         gaps = [len(gap) for gap in extents.free(self._large_piece) if len(gap) >= self._large_piece]
         return sum(gaps) or extents.capacity - extents.in_use
 
-    def _ration(self, needs: dict[Series, Need], targets: set[Series], left: int) -> None:
+    def _ration(self, needs: dict[Series, Need], targets: set[Series], left: int, most: int) -> None:
         self._grants, others = dict.fromkeys(needs, (0.0, 0)), {}
         for series, need in needs.items():
             if series in targets and need.nbytes <= left:
@@ -122,6 +135,14 @@ class Room:
             self._chance = left / sum(need.nbytes for need in others.values())
         fitting = [series for series, need in others.items() if need.nbytes <= left * need.pieces]
         asked = sum(needs[series].nbytes for series in fitting)
+        sizes = (need.nbytes // need.pieces for need in others.values() if not need.is_paired)
+        starved = max((nbytes for nbytes in sizes if left < nbytes <= most), default=0)
+        if (
+            starved
+            and asked > (spare := SAVING_PART * (most - starved))
+            and self._random.random() < SAVING_CHANCE
+        ):
+            self._saving = dict.fromkeys(fitting, min(spare, left) / asked)
         for series in sorted(
             fitting, key=lambda series: (needs[series].pieces > FEW_PIECES) + self._random.random()
         ):

@@ -2,8 +2,8 @@
 
 A node has one memory setting, and no process that is sure to be awake to divide it. So each rank looks for
 the others by itself. Those that run show by their signs (ring/handover.py), which matters if no launcher has
-said how many there are. An ensemble's members that have gone show by their notes (ring/endings.py), for as
-long as their rings wait for a paused feeder. The marks of attached runs come out of the share too.
+said how many there are. Those that have gone show by their notes (ring/endings.py), for as long as their
+rings wait for a paused feeder. The marks of attached runs come out of the share too.
 
 clients/c/src/memory.c does the same.
 """
@@ -11,16 +11,24 @@ clients/c/src/memory.c does the same.
 import math
 import time
 
-from headrace.core.config import MB
+from headrace.core.config import MB, Config
 from headrace.core.memory_budget import LEAST_RING_BYTES, ring_bytes, share_bytes
 from headrace.core.run import Run
 from headrace.ring.endings import bytes_left_behind
 from headrace.ring.handover import Doorbell, list_signs, signed_ring_bytes
+from headrace.ring.layout import LEAST_ROOM_MB
 from headrace.ring.writer import RingWriter
 from headrace.transport.machine import knows_local_ranks, local_ranks, node_bytes
 
 LOOK_EVERY_S = 1.0  # and whenever the ring has grown
+UNASKED_PART = 8  # the simulation may need the memory, so a backlog gets only one part in so many by default
 LOOK_S = 0.02  # the most for finding the signs, and again for reading them
+
+
+def burst_bytes(config: Config, most_bytes: int) -> int:
+    """How much of its ring a rank may fill, however small its steps are."""
+    is_stated = config.simulation.ring_mb or config.simulation.memory_mb
+    return most_bytes if is_stated else max(LEAST_ROOM_MB * MB, most_bytes // UNASKED_PART)
 
 
 class RingShare:
@@ -32,11 +40,11 @@ class RingShare:
         self._others: dict[str, int] = {}  # the bytes that each running rank's ring takes, by its sign
         self._looked_at, self._top = -math.inf, 0
         self._marks_bytes = 0  # of attached runs, as far as `_tables_bytes` has them
-        self._left_bytes = 0  # by earlier members
+        self._left_bytes = 0  # by earlier starts and members
         self._share_bytes = self._share_of(self._told_ranks)
 
     def read_notes(self) -> None:
-        """An errand for an ensemble's rank, as it opens beside a feeder."""
+        """An errand for a rank, as it opens beside a feeder."""
         self._left_bytes = bytes_left_behind(self._run, self._node)
 
     def most_bytes(self, writer: RingWriter) -> int:
@@ -48,8 +56,10 @@ class RingShare:
         if self._counts_ranks and (now - self._looked_at > LOOK_EVERY_S or top > self._top + MB):
             self._looked_at, self._top = now, max(top, self._top)
             self._look()
-        if self._doorbell.is_connected and not writer.is_taken:
-            return max(0, self._share_bytes - self._left_bytes // self._ranks)
+        if self._left_bytes and self._doorbell.is_connected and not writer.is_taken:
+            by_node = share_bytes(self._run.config, self._node_bytes, self._ranks, self._tables_bytes)
+            untaken = max(by_node, self._share_bytes) - self._left_bytes // self._ranks
+            return max(0, min(self._share_bytes, untaken))
         return self._share_bytes
 
     @property

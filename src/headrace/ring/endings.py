@@ -4,7 +4,7 @@ How it ended is written in its ring, which goes with the rank and its feeder. Wi
 wait for that rank for ever. A feeder that does answer writes the note itself. The node's next feeder reports
 the notes, and whichever gets them into the ledger removes them.
 
-In an ensemble the rank also notes its ring's size, as a paused feeder keeps that memory from later members.
+The rank also notes its ring's size, as a paused feeder keeps that memory from later starts and members.
 
 Each kind of note is one file for a node, with a line for each. As in notes.py, it is never synced.
 """
@@ -77,7 +77,7 @@ def leave_bytes(run: Run, node: str | None, nbytes: int) -> None:
 
 
 def bytes_left_behind(run: Run, node: str | None) -> int:
-    """In the rings of members that have closed since the node's feeder last saw one go."""
+    """In the rings of ranks that have closed since the node's feeder last saw one go."""
     return sum(map(int, _BYTES.findall(_read(_path(run, node, ".left")))))
 
 

@@ -32,13 +32,14 @@ from pathlib import Path
 
 from headrace.core.handlers import raise_if_a_handlers, tolerating
 from headrace.core.run import Run, node_name
-from headrace.ring.layout import MAGIC, OPENING, OTHER_SETTINGS, REFUSED
+from headrace.ring.layout import MAGIC, OPENING, OTHER_SETTINGS, PAGE_BYTES, REFUSED
 from headrace.transport.local import same_user
 
 TOKEN_BYTES = 32
 NAP_S = 0.001
 UNPROVED = "it did not prove that it knows the secret, the seed and ranks_per_member"
 HUGE_PAGE_BYTES = 2 << 20
+MAP_FIXED = 0x10
 
 _libc = ctypes.PyDLL(None)  # its calls keep the interpreter lock, which a busy thread would keep for 5 ms
 
@@ -140,6 +141,12 @@ class Doorbell:
             if isinstance(error, ConnectionError):
                 self._hang_up()
         return self._has_offered  # a feeder that is paused, or missed the byte, looks at its next tick
+
+    def let_go_of_header(self, memory: mmap.mmap) -> None:
+        """For a close that interrupts a put. The rest of that put then publishes only in a private copy."""
+        header, flags = ctypes.byref(ctypes.c_char.from_buffer(memory)), mmap.MAP_PRIVATE | MAP_FIXED
+        size, access = ctypes.c_size_t, mmap.PROT_READ | mmap.PROT_WRITE
+        _libc.mmap(header, size(PAGE_BYTES), access, flags, self._file.fileno(), size(0))
 
     def close(self) -> None:
         if self._sign is not None:

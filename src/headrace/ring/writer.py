@@ -85,6 +85,10 @@ class RingWriter:
         return bool(self._header[ring.FEEDER])
 
     @property
+    def published(self) -> int:
+        return self._header[ring.PUBLISHED]
+
+    @property
     def refused(self) -> int:
         """0, unless a feeder has turned the ring down: then OTHER_SETTINGS, or its own version."""
         return self._header[ring.REFUSED]
