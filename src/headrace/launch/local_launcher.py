@@ -251,8 +251,9 @@ class LocalLauncher(Launcher):
     def _are_feeders_ready(self) -> bool:
         """Not if one is paused with the memory that the next member needs, in the rings of earlier ones."""
         most_bytes = ring_bytes(self.run.config, machine_bytes() // max(1, self._spec.feeders), 1) // 2
+        is_lone = not self.run.config.simulation.ranks_per_member
         return all(
-            self._listens(feeder) and bytes_left_behind(self.run, feeder.name) <= most_bytes
+            self._listens(feeder) and (is_lone or bytes_left_behind(self.run, feeder.name) <= most_bytes)
             for feeder in self.children("feeder")
             if not (feeder.done or feeder.keeps_failing)
         )
