@@ -11,6 +11,7 @@ namespace {
 // ADIOS2's default engine copies a smaller block at once even if its Put is deferred, and programs rely on
 // that.
 constexpr int64_t LEAST_DEFERRED_BYTES = 4 * MB;
+constexpr int MOST_HALVINGS = 4;
 
 // False for a GPU's memory, which ADIOS2's own engines accept.
 bool is_readable(const char *data) {
@@ -144,7 +145,7 @@ void Blocks::copy_borrowed() {
 
 bool Blocks::would_copy(int64_t bytes, int64_t number) const {
     bool may_be_light = turns->may_be_light(effort.asked_bytes + static_cast<double>(bytes));
-    return !effort.ran_out && (may_be_light || turns->has_turn(number));
+    return !effort.is_over && ((may_be_light && !effort.halvings) || turns->has_turn(number, effort.halvings));
 }
 
 void Blocks::note_asked(int64_t bytes, int64_t number) {
@@ -160,8 +161,25 @@ void Blocks::copy_in_turn(Block &block) {
     note_asked(block.bytes(), block.number);
     if (block.is_late) return;
     block.is_early = !turns->has_turn(block.number);
+    block.is_gathered = true;
+    const Block given = block;
     effort.copied_bytes += static_cast<double>(copy(block));
-    effort.ran_out = block.is_late;
+    if (!block.is_late) return;
+    effort.ran_out = true;
+    if ((effort.is_over = !halve())) return;
+    effort.asked_bytes -= static_cast<double>(block.bytes());
+    copy_in_turn(block = given);
+}
+
+bool Blocks::halve() {
+    if (effort.halvings == MOST_HALVINGS || effort.most_puts < 2 << effort.halvings || may_buy_s <= 0) return false;
+    stop_at -= bought_s();
+    effort.halvings++;
+    stop_at += bought_s();
+    for (auto &[name, variable] : by_variable)
+        for (Block &block : variable.blocks)
+            block.is_late |= block.is_gathered && !turns->has_turn(block.number, effort.halvings);
+    return true;
 }
 
 // To keep them would favour the part of the domain that is put first.

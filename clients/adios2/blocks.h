@@ -42,6 +42,7 @@ struct Block {
     const char *data = nullptr;
     bool is_borrowed = false; // `data` is the simulation's
     bool is_late = false;     // there was no time to copy it, so `data` must not be read
+    bool is_gathered = false; // it had to be copied before the step's end
     bool is_early = false;    // it was copied out of turn, while its step could still be a light one
     int joined_axis = -1;     // of a joined array, which is otherwise local: no rank knows its blocks' starts
 
@@ -100,12 +101,15 @@ class Blocks {
     std::map<std::string, Written> by_variable;
     Buffers buffers;
     double stop_at = 0; // when copying must stop, by hr_own_now_s
+    double may_buy_s = 0; // the time of which halving buys a part
     int64_t latest_step = -1; // that this engine has put
 
     Turns *turns = nullptr;
     Effort effort; // of this step's copying
 
     bool is_short() const { return effort.ran_out || turns->are_taken(); } // of time
+
+    double bought_s() const { return may_buy_s * effort.bought_part(); }     // which is in `stop_at`
 
     // The block that the variable's next most likely lies as: another variable's, of the same number.
     const Block &likely_next(const Written &variable) const;
@@ -122,6 +126,7 @@ class Blocks {
     void follow(Written &variable, const Block &block);
     void copy_in_turn(Block &block);
     void drop_early();
+    bool halve();
     std::vector<Block> latest; // by number
     const Written *latest_leader = nullptr;
 };

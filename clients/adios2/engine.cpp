@@ -64,8 +64,6 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
             process.open(settings = Settings(m_IO.Parameters()));
             process.note_io(m_IO.Name(), settings);
             blocks.turns = &process.turns[settings.kinds.empty() ? "" : settings.kinds[0].name];
-            for (const Kind &kind : settings.kinds)
-                for (const auto &[name, value] : process.scalars[kind.name]) single_values[name] = value;
         });
     }
 
@@ -138,7 +136,9 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         Stopwatch call = process.stopwatch;
         try {
             double began = call.since - call.excused_s; // by hr_own_now_s
-            blocks.stop_at = began - process.spent_s + passing_s + process.gathering_allowance_s(settings);
+            double allowed_s = process.gathering_allowance_s(settings);
+            blocks.may_buy_s = std::max(0.0, allowed_s - 2 * passing_s);
+            blocks.stop_at = began - process.spent_s + passing_s + allowed_s + blocks.bought_s();
             work();
         } catch (const std::exception &error) {
             process.give_up(error.what());
@@ -272,6 +272,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     // As in ADIOS2's files, a step keeps each Put of a local value, and the last of a global value or cell.
     void keep_scalar(const internals::Selection &put, const Scalar &value) {
         const std::string &name = put.name;
+        own_scalars.insert(name);
         std::shared_ptr<ScalarPuts> &puts = single_values[name];
         bool is_again = put.shape_id == adios2::ShapeID::GlobalValue ||
                         (put.shape_id == adios2::ShapeID::GlobalArray && puts && puts->start == put.start);
@@ -395,10 +396,13 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         put_in_order(frames, latest);
         if (!frames.empty()) return;
         process.note_attributes(frame_of(openpmd::is_series(m_IO) ? openpmd::latest_iteration(m_IO) : ""));
-        if (single_values.count(settings.step)) process.follow(settings, step_of(frame_of("")));
+        if (single_values.count(settings.step)) process.put_nothing(frame_of(""), step_of(frame_of("")));
     }
 
     Frame frame_of(const std::string &iteration) {
+        for (const Kind &kind : settings.kinds)
+            for (const auto &[name, value] : process.scalars[kind.name])
+                if (!own_scalars.count(name)) single_values[name] = value;
         return {m_IO, settings, blocks, single_values, adios2_step, iteration};
     }
 
@@ -426,6 +430,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     Written *passed = nullptr;                        // of those, the last that `pass_over` looked for
     size_t passes = 0;                                // in this step
     SingleValues single_values;
+    std::set<std::string> own_scalars; // the rest are as another of the kind's engines last wrote them
     std::set<std::string> checked_values;
     struct InGroup {
         std::string value, group;

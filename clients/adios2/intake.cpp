@@ -306,6 +306,7 @@ std::string name_in_kind(adios2::IO io, const std::string &iteration, const Kind
 void Intake::follow(int64_t step) {
     rewinds += step < latest_step;
     if (step == latest_step) return;
+    if (!places.empty() || ends_empty) ended_empty = std::exchange(ends_empty, false);
     places.clear();
     local_rows = 0;
     parts.begin_step();
@@ -371,10 +372,17 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t ran
     return boxes;
 }
 
-// Several IOs may each write their own blocks of a step. Blocks in the same place are another attempt at it.
+// Several IOs may each write their own blocks of a step. Blocks in the same place, or of the same IO, are
+// another attempt at it.
 bool Intake::is_again(const Kind &kind, const Frame &frame, const std::vector<Box> &boxes) {
     if (places.empty()) return false;
-    if (boxes.empty() || boxes[0].local_axis >= 0) return has_puts(kind, frame) && parts.is_again(frame.io.Name());
+    if (!has_puts(kind, frame)) return false;
+    if (parts.has_written(frame.io.Name())) return true;
+    bool has_places = !boxes.empty() && boxes[0].local_axis < 0;
+    // Rows would find targets in any part. To lose a step's pairs does less harm than false ones.
+    bool is_doubtful = is_matched_by_id(kind) ? !has_places || !parts.has_lasting_io() : !has_places && !parts.has_lasting_io();
+    if (is_doubtful && parts.is_extra(frame.io.Name())) return true;
+    if (!has_places) return false;
     std::sort(places.begin(), places.end(), [](Place one, Place other) { return one.last < other.last; });
     return std::any_of(boxes.begin(), boxes.end(), [&](const Box &box) {
         auto next = std::partition_point(places.begin(), places.end(),
@@ -383,15 +391,26 @@ bool Intake::is_again(const Kind &kind, const Frame &frame, const std::vector<Bo
     });
 }
 
+void Intake::begin_again() {
+    rewinds++;
+    places.clear();
+    local_rows = 0;
+    parts.begin_again();
+}
+
+// A program that ends each step so is only writing something else.
+void Intake::note_empty(const Frame &frame) {
+    if (!parts.has_written(frame.io.Name())) return;
+    ends_empty = true;
+    if (!ended_empty) begin_again();
+}
+
 void Intake::join_history(const Kind &kind, const Frame &frame, std::vector<Box> &boxes, bool is_again) {
     if (!kind.target_after) return;
-    if (is_again) {
-        rewinds++;
-        places.clear();
-        local_rows = 0;
-    }
+    if (is_again) begin_again();
     if (!is_again && !has_puts(kind, frame)) return;
-    const int64_t part = parts.add(frame.io.Name(), is_again), first_row = local_rows;
+    rewinds += parts.doubts_first_step(frame.io.Name());
+    const int64_t part = parts.add(frame.io.Name()), first_row = local_rows;
     for (Box &box : boxes) {
         if (box.local_axis >= 0) {
             box.origin[static_cast<size_t>(box.local_axis)] += first_row;

@@ -46,6 +46,9 @@ class Intake {
     // Whether the step has had a frame before, which this one replaces and does not only add to.
     bool is_again(const Kind &kind, const Frame &frame, const std::vector<Box> &boxes);
 
+    // For a frame with no array. Other ranks may be doing the step again.
+    void note_empty(const Frame &frame);
+
     // Keeps the boxes from being the targets of steps that were thrown away.
     void join_history(const Kind &kind, const Frame &frame, std::vector<Box> &boxes, bool is_again);
 
@@ -53,6 +56,7 @@ class Intake {
     headrace_declaration declaration(const Kind &kind) const;
 
   private:
+    void begin_again();
     void check_names(const Kind &kind, const Frame &frame, const std::string &root);
     Numbers find_constants(const Kind &kind, const Frame &frame, const std::string &root, const Arrays &arrays);
     void complete(const Kind &kind, const Frame &frame, const std::string &root, Box &box);
@@ -64,6 +68,7 @@ class Intake {
     std::vector<Place> places; // of the latest step's boxes
     int64_t local_rows = 0;    // of those boxes together
     Parts parts;
+    bool ends_empty = false, ended_empty = false; // this step and the one before: an IO came again, with no array
     struct Filled {
         Scalar value;
         std::string like; // the array whose blocks' sizes it takes

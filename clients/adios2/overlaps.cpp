@@ -12,12 +12,6 @@ using Pairs = std::vector<std::pair<size_t, size_t>>;
 
 int64_t end_of(const Block &block, size_t axis) { return block.start[axis] + block.count[axis]; }
 
-bool overlap(const Block &one, const Block &other) {
-    for (size_t axis = 0; axis < one.count.size(); axis++)
-        if (one.start[axis] >= end_of(other, axis) || other.start[axis] >= end_of(one, axis)) return false;
-    return true;
-}
-
 size_t ghosts_axis(const Kind &kind, size_t at, int64_t ndim) {
     return kind.axes.empty() ? at : static_cast<size_t>(kind.axes[at] + (kind.axes[at] < 0) * ndim);
 }
@@ -57,28 +51,79 @@ bool contains(const Block &outer, const Block &inner) {
     return true;
 }
 
-// Each (later, earlier) that overlap, in order. It sweeps along the axis that is cut most finely.
-Pairs overlapping(const std::string &name, const std::vector<Block> &array) {
-    const Block &first = array[0];
-    size_t axis = 0;
-    for (size_t other = 1; other < first.count.size(); other++)
-        if (first.shape[other] / first.count[other] > first.shape[axis] / first.count[axis]) axis = other;
-    std::vector<size_t> order(array.size());
-    std::iota(order.begin(), order.end(), 0);
-    std::sort(order.begin(), order.end(),
-              [&](size_t one, size_t other) { return array[one].start[axis] < array[other].start[axis]; });
-    Pairs pairs;
-    for (auto one = order.begin(); one != order.end(); ++one) {
-        int64_t end = end_of(array[*one], axis);
-        for (auto other = one + 1; other != order.end() && array[*other].start[axis] < end; ++other)
-            if (overlap(array[*one], array[*other]))
-                pairs.emplace_back(std::max(*one, *other), std::min(*one, *other));
-        if (pairs.size() > std::max(MOST_OVERLAPS, OR_FOR_EACH_BLOCK * array.size()))
-            throw Mistake("Put " + quoted(name) + " in blocks that overlap less often.");
+// Finds each (later, earlier) that overlap. It halves the space wherever the blocks themselves part best, until
+// few are left to compare.
+class Search {
+  public:
+    Pairs pairs; // in order
+
+    Search(const std::string &its_name, const std::vector<Block> &blocks)
+        : name(its_name), count(blocks.size()), axes(blocks[0].count.size()) {
+        for (const Block &block : blocks)
+            for (size_t axis = 0; axis < axes; axis++) reaches.push_back({block.start[axis], end_of(block, axis)});
+        Some all(count);
+        std::iota(all.begin(), all.end(), 0);
+        search(all, Numbers(axes, INT64_MIN));
+        std::sort(pairs.begin(), pairs.end());
     }
-    std::sort(pairs.begin(), pairs.end());
-    return pairs;
-}
+
+  private:
+    using Some = std::vector<size_t>;
+    struct Reach {
+        int64_t start, end;
+    };
+    static constexpr size_t FEW = 32;
+
+    Reach reach(size_t block, size_t axis) const { return reaches[block * axes + axis]; }
+
+    // The pairs whose shared cells begin at `low` or beyond. The others are found in another part.
+    void search(const Some &some, Numbers low) {
+        size_t best_axis = axes, least_work = some.size() * some.size() / 8 * 7;
+        int64_t best_cut = 0;
+        for (size_t axis = 0; axis < axes && some.size() > FEW; axis++) {
+            std::vector<Reach> along;
+            along.reserve(some.size());
+            for (size_t block : some) along.push_back(reach(block, axis));
+            auto middle = along.begin() + static_cast<ptrdiff_t>(along.size() / 2);
+            std::nth_element(along.begin(), middle, along.end(), [](Reach a, Reach b) { return a.start < b.start; });
+            for (int64_t cut : {middle->start, middle->end}) {
+                size_t below = 0, above = 0;
+                for (Reach one : along) below += one.start < cut, above += one.end > cut;
+                if (size_t work = below * below + above * above; work < least_work)
+                    least_work = work, best_axis = axis, best_cut = cut;
+            }
+        }
+        if (best_axis == axes) return compare(some, low);
+        Some below, above;
+        for (size_t block : some) {
+            if (reach(block, best_axis).start < best_cut) below.push_back(block);
+            if (reach(block, best_axis).end > best_cut) above.push_back(block);
+        }
+        search(below, low);
+        low[best_axis] = std::max(low[best_axis], best_cut);
+        search(above, low);
+    }
+
+    void compare(const Some &some, const Numbers &low) {
+        auto overlap = [&](size_t one, size_t other) {
+            for (size_t axis = 0; axis < axes; axis++) {
+                int64_t first = std::max(reach(one, axis).start, reach(other, axis).start);
+                if (first < low[axis] || first >= std::min(reach(one, axis).end, reach(other, axis).end)) return false;
+            }
+            return true;
+        };
+        for (auto later = some.begin(); later != some.end(); ++later) {
+            for (auto earlier = some.begin(); earlier != later; ++earlier)
+                if (overlap(*later, *earlier)) pairs.emplace_back(*later, *earlier);
+            if (pairs.size() > std::max(MOST_OVERLAPS, OR_FOR_EACH_BLOCK * count))
+                throw Mistake("Put " + quoted(name) + " in blocks that overlap less often.");
+        }
+    }
+
+    const std::string &name;
+    size_t count, axes;
+    std::vector<Reach> reaches; // by block, and then by axis
+};
 
 // Calls `visit(at, from, bytes)` for each run of cells that the blocks share, until it returns false. A
 // block's last axis is always contiguous.
@@ -135,7 +180,7 @@ void settle(std::vector<Block> &array, const Pairs &pairs, const Kind &kind, Blo
 
 Pairs pairs_to_settle(const std::string &name, const std::vector<Block> &array, const Kind &kind) {
     if (array.size() < 2 || array[0].shape.empty()) return {};
-    Pairs pairs = overlapping(name, array);
+    Pairs pairs = Search(name, array).pairs;
     auto is_only_ghosts = [&](auto pair) {
         const Block &one = array[pair.first], &other = array[pair.second];
         return !contains(one, other) && !contains(other, one) && !share_inner_cells(one, other, kind);

@@ -50,6 +50,11 @@ struct Outline {
     }
 };
 
+bool is_late(const Box &box) {
+    return box.stand_in ||
+           std::any_of(box.fields.begin(), box.fields.end(), [](auto &field) { return field.second.is_late; });
+}
+
 int64_t longest_span(const Settings &settings) {
     int64_t span = 0;
     for (const Kind &kind : settings.kinds)
@@ -114,6 +119,12 @@ void Process::follow(const Settings &settings, int64_t step) {
     for (const Kind &kind : settings.kinds) intakes[kind.name].follow(step);
 }
 
+void Process::put_nothing(const Frame &frame, int64_t step) {
+    follow(frame.settings, step);
+    // With several kinds, other ranks may be writing another of them.
+    if (frame.settings.kinds.size() == 1) intakes[frame.settings.kinds[0].name].note_empty(frame);
+}
+
 void Process::note_attributes(const Frame &frame) {
     for (const Kind &kind : frame.settings.kinds) intakes[kind.name].note_attributes(kind, frame);
 }
@@ -158,8 +169,10 @@ void Process::put(const Frame &frame, int64_t step) {
             is_again |= intakes[kind.name].is_again(kind, frame, boxes.back());
             if (boxes.back().empty()) return;
             headrace_declaration declaration = intakes[kind.name].declaration(kind);
-            if (!declared.insert(kind.name).second)
-                return check(hr_revise_attributes(out, kind.name.c_str(), declaration.attributes));
+            auto [first, is_new] = declared.try_emplace(kind.name, kind);
+            if (first->second.cut() != kind.cut())
+                throw Mistake("Cut and pair it alike in every IO, or give this IO a kind of its own.");
+            if (!is_new) return check(hr_revise_attributes(out, kind.name.c_str(), declaration.attributes));
             lap();
             check(headrace_declare(out, kind.name.c_str(), &declaration));
         });
@@ -170,22 +183,23 @@ void Process::put(const Frame &frame, int64_t step) {
     check_order(frame, step, std::any_of(boxes.begin(), boxes.end(), [](auto &own) { return !own.empty(); }));
     Blocks &blocks = frame.blocks;
     double allowed_s = gathering_allowance_s(frame.settings);
-    blocks.turns->learn(std::exchange(blocks.effort, {}), allowed_s + hr_own_now_s() - blocks.stop_at,
-                        allowed_s, step, longest_span(frame.settings));
+    double gathering_s = allowed_s + blocks.bought_s() + hr_own_now_s() - blocks.stop_at;
+    blocks.stop_at -= blocks.bought_s();
+    blocks.turns->learn(std::exchange(blocks.effort, {}), gathering_s, allowed_s, step, longest_span(frame.settings));
     if (step != latest_step) kinds_in_latest_step.clear();
     latest_step = step;
     for (size_t at = 0; at < boxes.size(); at++) {
         const Kind &kind = frame.settings.kinds[at];
         kinds_in_latest_step.insert(kind.name);
         std::map<const Box *, Outline> outlines;
+        auto late = static_cast<double>(std::count_if(boxes[at].begin(), boxes[at].end(), is_late));
         for (const Box &box : boxes[at]) {
             const Outline *outline =
                 box.stand_in ? &outlines.try_emplace(box.stand_in, *box.stand_in, kind).first->second : nullptr;
             std::vector<headrace_field> fields = outline ? outline->fields : fields_of(box);
-            bool is_late = box.stand_in || std::any_of(box.fields.begin(), box.fields.end(),
-                                                       [](auto &field) { return field.second.is_late; });
             lap();
-            hr_note_gathering(out, {spent_s, excused_s, is_late, box.identity, outline ? outline->bytes : 0});
+            hr_note_gathering(out, {spent_s, excused_s, is_late(box), box.identity, outline ? outline->bytes : 0,
+                                    late / static_cast<double>(boxes[at].size())});
             for_kind(kind, step, [&] {
                 check(headrace_put_at(out, step, kind.name.c_str(),
                                       box.origin.empty() ? nullptr : box.origin.data(),

@@ -23,7 +23,7 @@ class Process {
     Stopwatch stopwatch{}; // during a call: for what is not yet in those
     void lap();            // adds it
 
-    // By kind, the latest of its scalars. They hold in the kind's next file too.
+    // By kind, the latest of its scalars. They hold in the kind's next file too, and in its other IOs.
     std::map<std::string, SingleValues> scalars;
 
     std::map<std::string, Turns> turns; // by an IO's first kind, since they too outlast its files
@@ -43,16 +43,17 @@ class Process {
     void note_io(const std::string &name, const Settings &settings); // as each engine opens
 
     void put(const Frame &frame, int64_t step);
-    void follow(const Settings &settings, int64_t step); // in place of `put`, if the step has no array
+    void put_nothing(const Frame &frame, int64_t step);  // in place of `put`, if the step has no array
     void note_attributes(const Frame &frame);            // likewise
 
   private:
+    void follow(const Settings &settings, int64_t step);
     void check_order(const Frame &frame, int64_t step, bool has_boxes);
 
     headrace *out = nullptr;
     bool gave_up = false;
     std::map<std::string, Intake> intakes;
-    std::set<std::string> declared;
+    std::map<std::string, Kind> declared;
     int64_t reserved_mb = 0, latest_step = -1;
     std::set<std::string> kinds_in_latest_step;
     int64_t producers_step = -1;                 // the latest that had any box

@@ -2,6 +2,7 @@
 // explains each.
 #pragma once
 #include <map>
+#include <tuple>
 
 #include "common.h"
 
@@ -14,6 +15,10 @@ struct Kind {
     bool optional = false, moving = false, local = false, repeats_edge = false;
     Numbers tile, axes, halo, ghosts, periodic; // the last three have a value for each axis of the tile
     int64_t bunch = 0, target_after = 0, targets = 0;
+
+    auto cut() const {
+        return std::tie(tile, axes, halo, ghosts, periodic, repeats_edge, bunch, target_after, targets, match);
+    }
 
     // `E` takes `E` itself, and `E/x`, `E/y` and so on. With no `take`, every array is taken.
     bool takes(const std::string &array) const;

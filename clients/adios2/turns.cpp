@@ -8,6 +8,8 @@ namespace headrace_adios2 {
 namespace {
 
 constexpr double GOLDEN = 0.6180339887498949;
+constexpr double SILVER = 0.4142135623730951;
+constexpr double MOST_BOUGHT = 0.7; // of the gathering's time, by any number of halvings
 constexpr double MARGIN = 0.8;     // to run out may cost every sample its last variable
 constexpr double SPANS_A_TURN = 4; // so that most of a turn's samples meet their targets
 constexpr double LIGHT = 0.5;      // of what fits, since a heavy step may copy that much in vain
@@ -15,7 +17,10 @@ constexpr double GROWTH = 1.25;    // of one light step over those before it
 
 } // namespace
 
-bool Turns::has_turn(int64_t number) const {
+double Effort::bought_part() const { return MOST_BOUGHT * (1 - std::pow(0.7, halvings)); }
+
+bool Turns::has_turn(int64_t number, int halvings) const {
+    if (halvings && std::fmod(kept_half + SILVER * static_cast<double>(number), 1) * (1 << halvings) >= 1) return false;
     auto from = static_cast<int64_t>(first * static_cast<double>(places));
     return granted == places || (number % places * stride + places - from) % places < granted;
 }
@@ -33,6 +38,7 @@ void Turns::learn(const Effort &effort, double spent_s, double allowed_s, int64_
     double passed = static_cast<double>(std::max<int64_t>(1, step - std::min(step, latest_step)));
     double turned = span ? std::min(1.0, passed / SPANS_A_TURN / static_cast<double>(span)) : 1;
     first = std::fmod(first + share * turned, 1);
+    kept_half = std::fmod(kept_half + GOLDEN, 1);
     // One slow step says little: the first has fresh pages to touch.
     bool is_short = share < 1 || (ran_out && effort.ran_out);
     if (effort.copied_bytes > 0 && spent_s > 0) {

@@ -6,6 +6,9 @@
 //
 // Light steps may come between the heavy ones, and a step's size is known only at its end. So each step is
 // copied whole for as long as it could be a light one. Once it outgrows those, the turn holds from its start.
+//
+// A step that runs out all the same *halves* its turn, a few times at most. What it gives up need not be copied
+// into the ring, so that buys some more time, and the part that is kept still lies all over the domain.
 #pragma once
 #include "common.h"
 
@@ -15,12 +18,16 @@ struct Effort {
     double asked_bytes = 0, copied_bytes = 0;
     int64_t most_puts = 1; // of one variable
     bool ran_out = false;
+    int halvings = 0;
+    bool is_over = false; // it ran out after the last of those
+
+    double bought_part() const; // of its time
 };
 
 class Turns {
   public:
     bool are_taken() const { return granted < places; }
-    bool has_turn(int64_t number) const;
+    bool has_turn(int64_t number, int halvings = 0) const;
     bool may_be_light(double asked_bytes) const { return asked_bytes <= light_bytes; }
 
     // After a step's gathering. `span` is how many steps a sample's targets reach on, or 0.
@@ -36,6 +43,7 @@ class Turns {
     double light_bytes = 0;   // somewhat more than the largest light step since then
     double heavy_bytes = 0;   // of the latest step that was not light, while time is short
     int64_t latest_step = 0;
+    double kept_half = 0; // where it begins, as a part of the circle
 };
 
 } // namespace headrace_adios2

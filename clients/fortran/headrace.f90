@@ -20,6 +20,8 @@ module headrace
         logical :: has_given_up = .false.  ! a call without `stat` has failed
         logical :: has_doubt = .false.  ! such a put was refused, though its array may only have been empty
         logical :: is_unclosed = .false.  ! `open` has succeeded, and no `close` since
+        logical :: has_failed_to_open = .false.  ! at the latest `open`, which was for this member and rank:
+        integer(c_int64_t) :: opened_as(2) = 0
         character(:), allocatable :: kinds_with_axes  ! each between two NULs of its own
     contains
         procedure :: open => open_producer, close => close_producer, member => member_of
@@ -49,8 +51,11 @@ contains
         if (present(member)) its_member = wide(member)
         if (present(rank)) number = wide(rank)
         if (self%is_unclosed) call forget_rank(self)
+        if (self%has_failed_to_open .and. any(self%opened_as /= [its_member, number])) call forget_rank(self)
+        self%opened_as = [its_member, number]
         call report(self, c_open(abi, self%handle, c_text(run, ""), its_member, number, c_text(node, "")), stat, errmsg)
         self%is_unclosed = c_associated(self%handle)
+        self%has_failed_to_open = .not. self%is_unclosed
         if (self%has_given_up) ignored = c_close(self%handle, aborted)  ! it failed before there was a rank to abort
     end subroutine
 
@@ -60,6 +65,7 @@ contains
         self%has_given_up = .false.
         self%has_doubt = .false.
         self%is_unclosed = .false.
+        self%has_failed_to_open = .false.
         if (allocated(self%kinds_with_axes)) deallocate (self%kinds_with_axes)
     end subroutine
 

@@ -13,4 +13,12 @@ program declares_first
     call out%open(trim(directory), 1, "node")
     call out%put(0, "u", mesh, kind="mesh", stat=stat)
     if (stat == 0) error stop "the mesh went in as rows"
+    call out%close()
+
+    ! But one after a rank's failed open is that rank's.
+    call out%open(trim(directory)//"/nowhere", 2, "node", stat=stat)
+    call out%declare("mesh", tile=[2, 2])
+    call out%open(trim(directory), 3, "node")
+    call out%put(0, "u", mesh, stat=stat)
+    if (stat /= 0) error stop "it was aborted for another rank's mistake"
 end program

@@ -181,6 +181,8 @@ def run_ios(rig, ios, calls, closing=""):
         ("a0 b10 a1 b11 a21 b31 a22 b32", [(0, 1), (10, 11), (21, 22), (31, 32)]),
         ("a0 b1 c21 d22", [(0, 1), (21, 22)]),
         ("a0 b10 b11 b12", [(11, 12)]),
+        ("a0 a1 b11 a2 b12", [(0, 1), (1, 2), (11, 12)]),
+        ("a0 a1 b12 a2 b13 a3", [(0, 1), (2, 3), (12, 13)]),
     ],
 )
 def test_local_blocks_of_several_ios_are_parts_of_a_step_or_attempts_at_it(rig, outputs, pairs):
@@ -190,6 +192,48 @@ def test_local_blocks_of_several_ios_are_parts_of_a_step_or_attempts_at_it(rig, 
     closing = [f"io {name} close" for name in "abcdef" if name in outputs]
     run_ios(rig, ios, " ".join(calls), " ".join([*closing, "io output"]))
     assert sorted((s.fields["a"].max(), s.fields["target/a"].max()) for s in rig.samples("k")) == pairs
+
+
+@pytest.mark.parametrize(
+    ("outputs", "pairs"),
+    [
+        (["a 0 at a 9 0 1 0", "a 0 at a 9 1 1 20", "a 1 at a 9 0 1 21 at a 9 1 1 21"], [(20, 21)]),
+        (["f1 0 put a 1 0", "f2 0 put a 1 20", "f3 1 put a 1 21", "f4 2 put a 1 22"], [(21, 22)]),
+        (["a 0 put a 1 0", "a 0 ", "a 1 put a 1 21", "a 2 put a 1 22"], [(21, 22)]),
+        (["a 0 put a 1 0", "a 0 ", "a 1 put a 1 1", "a 1 ", "a 2 put a 1 2"], [(1, 2)]),
+    ],
+    ids=["in another place", "the first, with an IO for each file", "with nothing", "or is only a habit"],
+)
+def test_a_step_that_is_done_again_leaves_the_first_attempt_no_target(rig, outputs, pairs):
+    """An output is an IO's name, a step and calls."""
+    outputs = [one.split(" ", 2) for one in outputs]
+    ios = {name: ROW | {"step": "n", "kinds.k.target_after": "1"} for name, *_ in [*outputs, ["output"]]}
+    calls = [f"io {name} begin integer n {step} {puts} end" for name, step, puts in outputs]
+    run_ios(rig, ios, " ".join(calls), " close ".join(f"io {name}" for name in ios))
+    assert sorted((s.fields["a"].max(), s.fields["target/a"].max()) for s in rig.samples("k")) == pairs
+
+
+def test_a_scalar_holds_in_the_kinds_other_ios_unless_they_write_their_own(rig):
+    ios = dict.fromkeys(["output", "b", "c"], ROW | {"step": "n", "kinds.k.scalars": "t"})
+    scalars = {("output", 0): "scalar t 5", ("output", 1): "scalar t 6", ("c", 0): "scalar t 9"}
+    calls = [
+        f"io {io} begin integer n {step} {scalars.get((io, step), '')} put a 1 0 end"
+        for step in (0, 1)
+        for io in ios
+    ]
+    had = run_ios(rig, ios, " ".join(calls), "close io b close io output")
+    assert [one[1:] for one in had] == [(0, 5), (0, 5), (0, 9), (1, 6), (1, 6), (1, 9)]
+
+
+def test_a_kind_that_another_io_cuts_otherwise_is_refused(rig):
+    rig.directory.mkdir(0o700)
+    create_run(rig.directory, {})
+    own = ROW | {"step": "n"}
+    writer = rig.rank(0, rig.built / "calls", rig.xml(0, output=own, b=own | {"kinds.k.ghosts": "1, 0"}))
+    writer.write(
+        line="begin integer n 0 put a 1 0 end io b begin integer n 0 put a 3 0 end close io output ack"
+    )
+    assert "Cut and pair it alike in every IO" in writer.close()
 
 
 def test_iterations_stream_though_their_files_stay_open(rig):

@@ -50,6 +50,12 @@ def test_heavy_steps_among_light_ones_take_turns_and_the_light_ones_lose_nothing
     assert len(times) == blocks and max(times.values()) <= 2 * min(times.values())
 
 
+@pytest.mark.parametrize("variables", [1, 4])
+def test_a_first_heavy_step_keeps_blocks_from_all_over_the_domain(rig, variables):
+    write(rig, steps=1, variables=variables, blocks=64, work_s=0.35 / 64 / variables)
+    assert {sample.position[0] // 64 for sample in rig.samples("k")} == {0, 1, 2, 3}
+
+
 def test_the_turns_begin_no_later_for_heavy_steps_that_are_slow_at_first(rig):
     write(rig, steps=13, variables=4, blocks=25, work_s=0.01, every=3, cold=4)
     assert {6, 9, 12} <= {sample.step for sample in rig.samples("k")}

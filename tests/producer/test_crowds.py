@@ -8,6 +8,8 @@ import pytest
 
 from headrace.core.records import Offered, RankClosed, Unrecorded
 from headrace.producer.budget import Stopwatch
+from headrace.producer.turns import MOST_PUTS
+from headrace.ring.declaration import declare
 from tests.producer.rig import each_client
 from tests.producer.test_late import BOX, costed_rank
 from tests.producer.test_unruly import at_each_call
@@ -82,3 +84,25 @@ def test_later_steps_hold_time_back_for_counting_and_still_keep_some_boxes():
         for _ in range(12_000):
             rank.put(2, "a", {"x": BOX})
     assert next(calls) < 12_000 * 50
+
+
+class Tensor:
+    dtype, shape = "float32", BOX.shape
+
+    def __array__(self, dtype=None, copy=None):
+        return BOX
+
+
+@pytest.mark.parametrize(
+    ("step", "more"),
+    [(np.int64(0), {}), (0, {"flag": True}), (0, {"x": Tensor()}), (0, {"origin": np.array([0, 4])})],
+    ids=["NumPy's step", "a flag", "a tensor", "NumPy's origin"],
+)
+def test_a_put_that_is_only_counted_goes_the_short_way_whatever_its_types(step, more):
+    (rank, _), calls = costed_rank(0.0), count()
+    rank.declare("mesh", declare(tile=(2, 2)))
+    for _ in range(MOST_PUTS + 2):
+        rank.put(step, "mesh", {"x": BOX} | more)
+    with at_each_call(lambda: next(calls)):
+        rank.put(step, "mesh", {"x": BOX} | more)
+    assert next(calls) < 45

@@ -7,10 +7,28 @@
 #define MOST_HELD 0.875 /* of the deadline, for puts that are only counted */
 #define FEW_PUTS 8
 #define LEAST_NEED_S 1e-9
+#define GOLDEN UINT64_C(0x9E3779B97F4A7C15)
+enum { SPANS_A_PLACE = 3, EVEN_MOVES = 8, MANY_UNEXPECTED = 2048 };
 
-static int place_of(const Budget *budget, const Series *series) {
-    return (int)(XXH3_64bits_withSeed(&series->hash, sizeof series->hash, budget->turns) % PLACES);
+/* Its own, whether or not it is a target. */
+static int place_of(const Budget *budget, const Series *series, int64_t step) {
+    Ticket ticket = series->ticket;
+    if (!ticket.span) return 1 + (int)(XXH3_64bits_withSeed(&series->hash, sizeof series->hash, budget->turns) % PLACES);
+    uint64_t steps = SPANS_A_PLACE * (uint64_t)ticket.span, moves = ((uint64_t)step + ticket.box % steps) / steps;
+    uint64_t start = XXH3_64bits((uint64_t[]){ticket.box, moves / EVEN_MOVES}, 16);
+    return 1 + (int)(((start + moves % EVEN_MOVES * GOLDEN) >> 32) * PLACES >> 32);
 }
+
+static bool has_place(const Budget *budget, const Series *series) {
+    return budget->turns && series->placed_in == budget->number;
+}
+
+static double margin_of(const Budget *budget, const Series *series) {
+    return series->ticket.span ? budget->paired_margin : MARGIN;
+}
+
+/* As Order._least_s. */
+static double least_s(const Budget *budget, double need_s) { return MIN(need_s, budget->most_by_place_s[0] / MARGIN); }
 
 static bool is_forgotten(const Budget *budget, const Series *series) {
     return budget->forgets && series->charged_in == budget->number - 1;
@@ -27,7 +45,35 @@ static bool guessed_wrong(const Budget *budget) {
     return budget->starved && budget->spent_s < budget->deadline_s / 2;
 }
 
-void hr_next_budget(Budget *next, const Budget *budget, const Series *all, uint64_t random, double counting_s) {
+static void seat(Budget *budget, Series *series, int place) {
+    series->placed_in = budget->number;
+    budget->owed_by_place_s[series->place = place] += owed_s(budget, series);
+}
+
+static void draw_order(Budget *budget, Series *all, const Chains *chains, int64_t step) {
+    int units[NO_TIME] = {0};
+    double costs_s[NO_TIME] = {0}, spare_s = budget->deadline_s - PUT_S * budget->owed_series;
+    budget->paired_margin = MARGIN * (1 + (1 - MAX(0, spare_s) / MARGIN / budget->all_owed_s) / SPANS_A_PLACE);
+    for (Series *series = all; series; series = series->next) series->unit_s = 0, series->is_awaited = false;
+    for (const Chain *chain = chains->list; chain < chains->list + chains->count; chain++)
+        chain->series->unit->is_awaited |= hr_needs_step(chain, step);
+    for (Series *series = all; series; series = series->next) {
+        if (!owed_s(budget, series)) continue;
+        int place = place_of(budget, series, step);
+        units[place] += !series->unit->unit_s;
+        series->unit->unit_s += owed_s(budget, series);
+        costs_s[place] += owed_s(budget, series) * margin_of(budget, series);
+        seat(budget, series, series->unit->is_awaited ? TARGETS : place);
+    }
+    budget->most_by_place_s[0] = spare_s;
+    for (int place = 0; place < NO_TIME; place++) {
+        budget->most_by_place_s[place + 1] = budget->most_by_place_s[place] - costs_s[place];
+        budget->units_before[place + 1] = budget->units_before[place] + units[place];
+    }
+}
+
+void hr_next_budget(Budget *next, const Budget *budget, Series *all, const Chains *chains, int64_t step,
+                    uint64_t random, double counting_s) {
     *next = (Budget){.whole_s = budget->whole_s,
                      .deadline_s = budget->whole_s - MIN(counting_s, MOST_HELD * budget->whole_s),
                      .number = budget->number + 1,
@@ -47,10 +93,7 @@ void hr_next_budget(Budget *next, const Budget *budget, const Series *all, uint6
     bool is_indivisible = has_whole || next->owed_series > PLACES;
     if (!is_indivisible || MARGIN * next->all_owed_s <= next->deadline_s) return;
     next->turns = random;
-    for (; all; all = all->next) next->owed_by_place_s[place_of(next, all)] += owed_s(next, all);
-    double most_s = next->deadline_s - PUT_S * next->owed_series;
-    for (int place = 0; place < PLACES; most_s -= MARGIN * next->owed_by_place_s[place++])
-        next->most_by_place_s[place] = most_s;
+    draw_order(next, all, chains, step);
 }
 
 void hr_adopt_budget(Budget *budget, const Budget *next, Series *all) {
@@ -59,12 +102,38 @@ void hr_adopt_budget(Budget *budget, const Budget *next, Series *all) {
         if (is_forgotten(budget, all)) all->due_in = 0;
 }
 
+bool hr_has_time(Budget *budget, Series *series, Ticket ticket, int64_t step, bool is_target) {
+    series->ticket = ticket;
+    if (!budget->turns) return true;
+    int place = place_of(budget, series, step);
+    bool has_turn = budget->most_by_place_s[place] > least_s(budget, series->unit->unit_s);
+    if (has_place(budget, series)) budget->owed_by_place_s[series->place] -= owed_s(budget, series);
+    seat(budget, series, is_target ? TARGETS : has_turn ? place : NO_TIME);
+    return has_turn;
+}
+
+bool hr_lacks_turn(const Budget *budget, const Series *series) {
+    return has_place(budget, series) && (series->place == NO_TIME || budget->most_by_place_s[series->place] <= 0);
+}
+
+double hr_odds_of_time(const Budget *budget, const Series *series, int64_t step) {
+    if (!has_place(budget, series)) return 1;
+    double own_s = series->unit->unit_s;
+    double enough_s = series->is_whole * least_s(budget, own_s) - margin_of(budget, series) * own_s;
+    int last = place_of(budget, series, step) + 1;
+    while (last < NO_TIME && budget->most_by_place_s[last + 1] >= enough_s) last++;
+    return (double)MAX(1, budget->units_before[last]) / budget->units_before[NO_TIME];
+}
+
 double hr_allowance_s(const Budget *budget, const Series *series) {
-    double left_s = budget->deadline_s - budget->spent_s, own_s = owed_s(budget, series);
-    if (budget->turns && own_s) {
-        for (int place = place_of(budget, series); place--;)
-            left_s -= MARGIN * budget->owed_by_place_s[place];
-        return MIN(left_s, budget->most_by_place_s[place_of(budget, series)]);
+    /* Any number of puts may follow those that nobody expected, and to count them takes time too. */
+    double held_s = budget->deadline_s / 2 * MIN(budget->unexpected, MANY_UNEXPECTED) / MANY_UNEXPECTED;
+    double left_s = budget->deadline_s - budget->spent_s - held_s, own_s = owed_s(budget, series);
+    if (hr_lacks_turn(budget, series)) return 0;
+    if (has_place(budget, series)) {
+        for (int place = series->place; place--;) left_s -= budget->owed_by_place_s[place];
+        if (series->place != TARGETS) left_s -= (MARGIN - 1) * budget->owed_by_place_s[TARGETS];
+        return MIN(left_s, budget->most_by_place_s[series->place]);
     }
     double later_s = budget->all_owed_s - own_s;
     if (later_s <= 0 || budget->owed_series == (own_s > 0)) return left_s; /* the sum has been rounded */
@@ -84,7 +153,8 @@ void hr_charge(Budget *budget, Series *series, double spent_s, double done, int6
     double own_s = owed_s(budget, series);
     budget->owed_series -= own_s > 0;
     budget->all_owed_s -= own_s;
-    if (budget->turns) budget->owed_by_place_s[place_of(budget, series)] -= own_s;
+    budget->unexpected += !own_s;
+    if (has_place(budget, series)) budget->owed_by_place_s[series->place] -= own_s;
     budget->spent_s += spent_s;
     budget->starved |= !done;
     double untried_s = budget->turns && own_s ? own_s : guess_s(budget, spent_s, bytes);

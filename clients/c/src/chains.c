@@ -34,6 +34,20 @@ void hr_reset_chains(Chains *chains, const Writer *writer) {
     chains->random = (uint64_t)writer->incarnation;
 }
 
+/* How many more such chains would fit: beside the largest step so far, and beside this one with them. */
+static int64_t places_for(const Chains *chains, int64_t cost, int64_t targets) {
+    int64_t left = chains->ring_bytes - chains->promised;
+    int64_t beside_largest = (left - chains->most_arriving) / (targets * cost);
+    int64_t beside_this = (left - chains->arriving) / ((targets + 1) * cost);
+    return MAX(0, MIN(beside_largest, beside_this));
+}
+
+bool hr_needs_step(const Chain *chain, int64_t step) {
+    int64_t passed = step - chain->due, after = chain->by_id_after;
+    if (!chain->steps_left || passed < 0) return false;
+    return after ? !(passed % after) && passed / after < chain->steps_left : !passed;
+}
+
 void hr_begin_chains_step(Chains *chains, int64_t step, int64_t ring_bytes) {
     if (ring_bytes != chains->ring_bytes) resize(chains, ring_bytes);
     int64_t arriving = 0;
@@ -56,17 +70,21 @@ void hr_begin_chains_step(Chains *chains, int64_t step, int64_t ring_bytes) {
     chains->most_arriving = waiting ? MAX(chains->most_arriving, chains->arriving) : 0;
     chains->arriving = arriving;
     chains->promised = chains->cost_held;
+    Refusals last = chains->refused;
+    int64_t having_room = last.count ? due_now + places_for(chains, last.cost, last.targets) : chains->puts;
+    chains->odds = having_room < chains->puts ? (double)MAX(1, having_room) / (double)chains->puts : 1;
     chains->rivals = chains->puts - due_now;
     chains->puts = 0;
     chains->crowded_out = chains->refused;
     chains->refused = (Refusals){0};
 }
 
-Chain hr_take_chain(Chains *chains, Box box) {
+Chain hr_take_chain(Chains *chains, Box box, bool is_empty) {
     for (int looked = 0, at = chains->next; looked < chains->count; looked++, at++) {
         if (at >= chains->count) at = 0;
         Chain *listed = &chains->list[at];
         if (!same(listed->box, box) || listed->due != chains->step || !listed->steps_left) continue;
+        if (is_empty && listed->by_id_after) break; /* as if its box had gone */
         Chain chain = *listed;
         listed->steps_left = 0;
         chains->next = at + 1;
@@ -90,17 +108,13 @@ bool hr_admit_chain(Chains *chains, Box box, const headrace_declaration *declare
                     bool fits_now) {
     int64_t cost = cost_of(chains, bytes), targets = MAX(1, declared->targets);
     if (cost > chains->ring_bytes / (targets + 1)) return false; /* taking turns would not help it */
-    /* How many more such chains would fit: beside the largest step so far, and beside this one with them. */
-    int64_t left = chains->ring_bytes - chains->promised;
-    int64_t beside_largest = (left - chains->most_arriving) / (targets * cost);
-    int64_t beside_this = (left - chains->arriving) / ((targets + 1) * cost);
-    int64_t places = fits_now ? MIN(beside_largest, beside_this) : 0;
+    int64_t places = fits_now ? places_for(chains, cost, targets) : 0;
     int64_t rivals = MAX(1, chains->rivals);
     chains->rivals--;
     chains->puts++;
     /* Selection sampling: each that asks has the same chance, wherever it comes in the step. */
     if (draw(chains) * (double)rivals >= (double)places) {
-        chains->refused = (Refusals){chains->refused.count + 1, box};
+        chains->refused = (Refusals){chains->refused.count + 1, box, cost, targets};
         return false;
     }
     chains->promised += targets * cost;

@@ -26,7 +26,8 @@ typedef struct {
 
 typedef struct {
     int64_t count;
-    Box box; /* the last one's */
+    Box box; /* the last one's, as are these: */
+    int64_t cost, targets;
 } Refusals;
 
 /* One incarnation's. Costs are bytes, but at least a put's share of the ring, so that slots count too. */
@@ -42,13 +43,17 @@ typedef struct {
     int64_t rivals;                  /* those that are still expected to ask, going by the last step */
     Refusals refused, crowded_out;   /* in this step, and in the last */
     uint64_t random;
+    double odds;                     /* the part of the boxes that the ring has room for, in this step */
 } Chains;
 
 void hr_reset_chains(Chains *chains, const Writer *writer);
 void hr_begin_chains_step(Chains *chains, int64_t step, int64_t ring_bytes);
 
 /* The chain that waits for this put. It ends unless it is passed to hr_extend_chain. */
-Chain hr_take_chain(Chains *chains, Box box);
+Chain hr_take_chain(Chains *chains, Box box, bool is_empty);
+
+/* Ask before that step begins. */
+bool hr_needs_step(const Chain *chain, int64_t step);
 
 /* Whether rows that are matched by id wait for this step, so that each of the kind's puts is a target. */
 bool hr_is_awaited_whole(const Chains *chains, const struct Kind *kind);

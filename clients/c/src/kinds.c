@@ -64,6 +64,7 @@ headrace_status hr_add_series(Kinds *kinds, Kind *kind, int64_t earlier_puts) {
     if (list) kind->series = list;
     if (!list || !(series = calloc(1, sizeof *series))) return hr_no_memory();
     series->hash = XXH3_64bits_withSeed(kind->name, strlen(kind->name), count);
+    series->unit = earlier_puts && hr_is_matched_by_id(&kind->declared) ? list[0] : series;
     series->next = kinds->series;
     kinds->series = list[kind->series_count++] = series;
     return HEADRACE_OK;
@@ -194,7 +195,21 @@ static void write_schema(FILE *text, const Fields *fields, const headrace_declar
     if (is_object) fputc('}', text);
 }
 
+static uint64_t hash_of(const Fields *fields, int skipped_axes) {
+    uint64_t hash = 0;
+    for (const Field *field = fields->list; field < fields->scalars + fields->scalar_count; field++) {
+        const headrace_field *given = &field->given;
+        int64_t words[4 + HEADRACE_MAX_AXES] = {given->ndim, !given->offsets};
+        memcpy(words + 2, given->dtype, strlen(given->dtype));
+        for (int axis = skipped_axes; axis < given->ndim; axis++) words[4 + axis] = given->shape[axis];
+        hash = XXH3_64bits_withSeed(words, sizeof words, XXH3_64bits_withSeed(given->name, strlen(given->name), hash));
+    }
+    return hash;
+}
+
 headrace_status hr_learn_schema(Kind *kind, const Fields *fields, Writer *writer) {
+    uint64_t hash = hash_of(fields, MAX(1, hr_cut_axes(&kind->declared))); /* to print it takes far longer */
+    if (kind->schema && hash == kind->fields_hash) return HEADRACE_OK;
     char *schema = NULL;
     size_t bytes;
     FILE *text = open_memstream(&schema, &bytes);
@@ -210,7 +225,7 @@ headrace_status hr_learn_schema(Kind *kind, const Fields *fields, Writer *writer
                          "another kind.",
                          kind->name, kind->schema, schema);
     if (status || kind->schema) free(schema);
-    else kind->schema = schema;
+    else kind->schema = schema, kind->fields_hash = hash;
     return status;
 }
 

@@ -19,6 +19,12 @@ typedef struct {
 
 enum { MAX_KINDS = 256 }; /* so that each can have its part of the ring's slots in every step */
 
+/* As Ticket in producer/order.py. With `span` at 0, the put is not paired. */
+typedef struct {
+    uint64_t box; /* a hash of it, its kind and the incarnation */
+    int64_t span;
+} Ticket;
+
 /* A kind's first put that is looked at in each step, or its second, and so on. They share time and room. */
 typedef struct Series {
     struct Series *next; /* of any kind */
@@ -26,6 +32,12 @@ typedef struct Series {
     double need_s; /* see budget.h */
     int64_t charged_in, due_in;
     bool is_whole;
+    Ticket ticket;        /* with which it was last put */
+    int place;            /* in the order of the budget that is numbered `placed_in` */
+    int64_t placed_in;
+    struct Series *unit;  /* stands for those that are kept or dropped with it: itself, or its kind's first */
+    double unit_s;        /* a unit's need, */
+    bool is_awaited;      /* and whether windows wait for it, as the latest order was drawn */
     Claim claim;
 } Series;
 
@@ -56,6 +68,7 @@ typedef struct Kind {
     char *schema;                  /* NULL until the first put */
     bool is_misdeclared;           /* its arrays were meant to be cut, and must not go in as rows */
     int64_t name_at;
+    uint64_t fields_hash;            /* of what the schema says of its fields */
     int64_t axes[HEADRACE_MAX_AXES]; /* what `declared.axes` points to */
     int64_t put_in, puts, samples;   /* the last budget's number in which it was put, and how much */
     int64_t looked_at, last_looked_at; /* of those puts, and in its latest step that had any */

@@ -24,6 +24,7 @@
 #define UNMAPPING_S 0.02 /* of an open, for the rings of closed producers */
 #define UNMAPPED_AT_ONCE_BYTES (32 * MB)
 #define LIMIT_US 500000
+#define RINGING_PUTS 32 /* of a step; then only one in so many rings. The feeder also looks at each tick. */
 
 struct headrace {
     headrace *next;
@@ -282,7 +283,8 @@ static headrace_status put(headrace *out, int64_t step, const char *kind, const 
                            const headrace_field *fields, int field_count, headrace_receipt *receipt) {
     bool new_step = step != out->rank.step;
     TRY(hr_put(&out->rank, step, kind, origin, origin_axes, fields, field_count, receipt));
-    if (!out->rank.was_only_counted) hr_ring_doorbell(&out->handover); /* the feeder also looks at each tick */
+    int64_t puts = out->rank.crowds.looked_at;
+    if (!out->rank.was_only_counted && (puts < RINGING_PUTS || !(puts % RINGING_PUTS))) hr_ring_doorbell(&out->handover);
     const Writer *writer = &out->rank.writer;
     int64_t warmed = MIN(load(&writer->ring->header.warmed), out->handover.bytes - (int64_t)offsetof(Ring, data));
     hr_note_footprint(&out->footprint, new_step, writer->extents.top, out->rank.stopwatch.since, warmed);

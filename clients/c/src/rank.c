@@ -21,7 +21,8 @@ typedef struct {
     Budget *budget;
     bool is_first; /* of its step */
     Chain chain;   /* that waits for it, as a target */
-    double stop_at;
+    double began, stop_at; /* by hr_own_now_s */
+    bool has_time;         /* to begin windows */
     PutEntry entry;
 } Put;
 
@@ -49,16 +50,16 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     put->is_first = rank->step != step;
     put->budget = &rank->budget; /* opening counts towards the first step */
     if (put->is_first && rank->step != NO_STEP)
-        hr_next_budget(put->budget = &rank->next_budget, &rank->budget, rank->kinds.series,
+        hr_next_budget(put->budget = &rank->next_budget, &rank->budget, rank->kinds.series, &rank->chains, step,
                        (uint64_t)(rank->writer.incarnation ^ step), hr_expected_counting_s(&rank->crowds));
-    if (kind->put_in == put->budget->number) put->earlier_puts = kind->puts, put->entry.first = kind->samples;
+    if (kind->put_in == put->budget->number) put->earlier_puts = kind->puts, put->entry.first = (int32_t)kind->samples;
     put->number = put->earlier_puts ? kind->looked_at : 0;
     const Series unknown = {0}, *series = &unknown;
     if (put->number < kind->series_count) series = kind->series[put->number];
     put->budget->spent_s += rank->gathering.spent_s;
     put->budget->excused_s += rank->gathering.excused_s;
-    double began = rank->stopwatch.since - rank->stopwatch.excused_s; /* by hr_own_now_s */
-    put->stop_at = rank->gathering.is_late ? 0 : began + hr_allowance_s(put->budget, series);
+    put->began = rank->stopwatch.since - rank->stopwatch.excused_s;
+    put->stop_at = rank->gathering.is_late ? 0 : put->began + hr_allowance_s(put->budget, series);
     TRY(hr_check_fields(&put->fields, given, count, put->stop_at));
     const headrace_declaration *declared = &kind->declared;
     if (!name && !kind->schema && !hr_cut_axes(declared) && !declared->attributes)
@@ -118,7 +119,7 @@ static void make_room(Rank *rank, const Put *put) {
     hr_grow(&rank->writer, STEPS_OF_ROOM * rank->step_bytes + 2 * rank->chains.bytes);
     hr_reclaim(&rank->writer);
     if (!put->is_first) return;
-    hr_plan_room(&rank->room, rank->kinds.series, &rank->chains, &rank->writer);
+    hr_plan_room(&rank->room, rank->kinds.series, &rank->chains, &rank->budget, &rank->writer);
     rank->passing_bytes = 0;
 }
 
@@ -172,6 +173,7 @@ static double copy(Rank *rank, Put *put, const Permutation *permutation, int64_t
         return entry->cut_reason == CUT_DEADLINE ? (double)entry->kept / (double)allowed : 1;
     }
     if (!entry->wanted && !(is_target && entry->samples)) return 1;
+    if (!is_target && !put->has_time) return 0;
     int64_t bytes = hr_whole_bytes(&put->fields, declared);
     if (!is_target && !may_copy(rank, put, bytes, allowed)) {
         entry->cut_reason = CUT_RING_FULL; /* it would take the room that other kinds or the targets need */
@@ -179,12 +181,14 @@ static double copy(Rank *rank, Put *put, const Permutation *permutation, int64_t
     }
     put->series->is_whole = true;
     int64_t keep = put->chain.ending || (is_target && !hr_may_renew(&rank->room)) ? 0 : entry->wanted;
-    if (is_target && !put->chain.steps_left) keep = entry->wanted && may_copy(rank, put, bytes, allowed) ? entry->wanted : 0;
+    if (!put->has_time) keep = 0;
+    else if (is_target && !put->chain.steps_left) keep = entry->wanted && may_copy(rank, put, bytes, allowed) ? entry->wanted : 0;
     /* In the middle of a small ring, it could leave no gap for its target on either side. */
     rank->writer.takes_last = declared->target_after && !is_target && bytes > rank->writer.most_bytes / FEW_PIECES;
     double done =
         hr_copy_whole(&rank->writer, &put->fields, declared, put->origin, entry, keep, put->stop_at);
     rank->writer.takes_last = false;
+    if (!put->has_time) entry->cut_reason = CUT_DEADLINE;
     put->chain.series = put->series;
     if (rank->writer.chunk_count && declared->target_after)
         hr_extend_chain(&rank->chains, put->chain, declared, bytes, entry->kept > 0);
@@ -209,8 +213,10 @@ static headrace_receipt make_receipt(int64_t rank, const PutEntry *entry, const 
     };
 }
 
-static void tally(Writer *writer, headrace_receipt *receipt) {
-    hr_tally(writer, receipt->step, receipt->offered);
+static void tally(Writer *writer, const Kind *kind, headrace_receipt *receipt) {
+    bool has_ids = receipt->offered && hr_is_matched_by_id(&kind->declared);
+    hr_tally(writer, receipt->step, receipt->offered,
+             has_ids ? INT64_C(1) << XXH3_64bits(kind->name, strlen(kind->name)) % 63 : 0);
     receipt->serial = -writer->tallied.serial; /* negated, as no entry's is */
     receipt->slot = writer->tallied.samples;
 }
@@ -224,11 +230,33 @@ static headrace_receipt only_count(Rank *rank, Put *put) {
     entry->wanted = entry->samples;
     entry->cut_reason = CUT_RING_FULL;
     headrace_receipt receipt = make_receipt(rank->settings.rank, entry, &(Permutation){.stride = 1});
-    tally(&rank->writer, &receipt);
+    tally(&rank->writer, put->kind, &receipt);
     double own_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
     hr_charge_counting(&rank->budget, own_s);
     rank->crowds.counting_s += own_s;
     return receipt;
+}
+
+/* For a paired put, whose time goes by its box. */
+static void find_time(Rank *rank, Put *put, bool is_target) {
+    const Kind *kind = put->kind;
+    int64_t targets = MAX(1, kind->declared.targets);
+    int64_t words[] = {hr_is_matched_by_id(&kind->declared) ? 0 : put->entry.box, rank->writer.incarnation};
+    Ticket ticket = {XXH3_64bits_withSeed(words, sizeof words, kind->series[0]->hash),
+                     MIN(kind->declared.target_after, INT64_MAX / 4 / targets) * targets};
+    put->has_time = hr_has_time(&rank->budget, put->series, ticket, rank->step, is_target);
+    if (!rank->gathering.is_late) put->stop_at = put->began + hr_allowance_s(&rank->budget, put->series);
+}
+
+/* That a put which was kept had in the draws for time, for a slot and for room. */
+static double odds_of(const Rank *rank, const Put *put) {
+    const Kind *kind = put->kind;
+    double odds = hr_odds_of_time(&rank->budget, put->series, rank->step) * (1 - rank->gathering.late_part);
+    if (kind->thinning.granted < kind->thinning.puts) odds *= (double)kind->thinning.granted / (double)kind->thinning.puts;
+    if (kind->declared.target_after) return odds * MIN(rank->room.odds, rank->chains.odds);
+    if (put->number < kind->turns.puts && kind->turns.granted < kind->turns.puts)
+        odds *= (double)MAX(1, kind->turns.granted) / (double)kind->turns.puts;
+    return hr_cut_axes(&kind->declared) ? odds * rank->room.odds : odds;
 }
 
 static headrace_receipt carry_out(Rank *rank, Put *put) {
@@ -236,9 +264,11 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
     PutEntry *entry = &put->entry;
     make_room(rank, put);
     if (put->kind->declared.target_after)
-        put->chain = hr_take_chain(&rank->chains, (Box){put->kind, entry->box});
+        put->chain = hr_take_chain(&rank->chains, (Box){put->kind, entry->box}, !entry->samples);
     bool is_target = put->chain.steps_left > 0 ||
                      (hr_is_matched_by_id(&put->kind->declared) && hr_is_awaited_whole(&rank->chains, put->kind));
+    put->has_time = true;
+    if (put->kind->declared.target_after) find_time(rank, put, is_target);
     entry->incarnation = writer->incarnation;
     entry->wanted = entry->samples;
     entry->bytes = put->fields.bytes;
@@ -265,6 +295,7 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
     for (int i = 0; i < writer->chunk_count && !put->kind->declared.target_after; i++)
         rank->passing_bytes += writer->chunks[i].bytes;
     hr_finish_copying();
+    entry->odds = entry->kept ? (float)odds_of(rank, put) : 1;
     double own_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
     /* What was never gathered shows no need of time, and to keep some for it would starve the rest. */
     hr_charge(&rank->budget, put->series, own_s, rank->gathering.is_late ? 1 : done, entry->bytes);
@@ -276,7 +307,7 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
         receipt.slot = hr_publish_put(writer, *entry);
         receipt.serial = writer->serial;
     } else {
-        tally(writer, &receipt);
+        tally(writer, put->kind, &receipt);
     }
     return receipt;
 }

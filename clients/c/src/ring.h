@@ -8,9 +8,9 @@
 #error "Headrace needs 64-bit little-endian Linux."
 #endif
 
-#define RING_MAGIC "HEADRNG7" /* a new one for every change of layout */
+#define RING_MAGIC "HEADRNG8" /* a new one for every change of layout */
 #define OTHER_SETTINGS 1      /* in `refused`, where otherwise the feeder's magic would be */
-enum { SLOTS = 8192, NAMES_BYTES = 1084 << 10, NO_SLOT = -1, PAGE_BYTES = 4096, SHOWN_UNOPENED = 119 };
+enum { SLOTS = 8192, NAMES_BYTES = 1084 << 10, NO_SLOT = -1, PAGE_BYTES = 4096, SHOWN_UNOPENED = 118 };
 enum { MOST_ATTACHED = 7, MARKS_BYTES = 16 * 8 * SLOTS };
 typedef enum { OPEN_ENTRY = 1, PUT_ENTRY, CHUNK_ENTRY, TALLY_ENTRY } EntryType;
 typedef enum { CUT_DEADLINE, CUT_RING_FULL, CUT_RUN_ENDED } CutReason;
@@ -34,6 +34,7 @@ typedef struct {
     _Alignas(32) Word latest_unopened[4]; /* the last of those that do not fit below */
     Word start;                           /* the number in HEADRACE_START, or 0 */
     Word unread[2], warmed;               /* the feeder's again */
+    Word tally_id_kinds;                  /* and the rank's */
     _Alignas(32) Word unopened[SHOWN_UNOPENED][4];
 } Header;
 
@@ -54,7 +55,7 @@ typedef struct {
 
 _Static_assert(offsetof(Header, keep_rate) == 16 * 8 && sizeof(Slot) == 24 * 8, "see docs/ring.md");
 _Static_assert(offsetof(Header, latest_unopened) == 28 * 8, "see docs/ring.md");
-_Static_assert(offsetof(Header, unopened) == 36 * 8 && sizeof(Header) == PAGE_BYTES, "see docs/ring.md");
+_Static_assert(offsetof(Header, unopened) == 40 * 8 && sizeof(Header) == PAGE_BYTES, "see docs/ring.md");
 _Static_assert(offsetof(Ring, data) % (64 << 10) == 0, "madvise needs whole pages, which may have 64 KiB");
 _Static_assert(ATOMIC_LONG_LOCK_FREE == 2, "a lock would not be shared with the feeder");
 
@@ -65,7 +66,9 @@ typedef struct {
 typedef struct {
     int64_t incarnation, step, samples, wanted, kept, cut_reason, bytes, name_at, first_chunk;
     double keep_share, blocked_ms, put_at, excused_ms;
-    int64_t first, box;
+    int32_t first;
+    float odds;
+    int64_t box;
 } PutEntry;
 
 typedef struct {
@@ -73,5 +76,5 @@ typedef struct {
 } ChunkEntry;
 
 typedef struct {
-    int64_t incarnation, first_step, last_step, samples;
+    int64_t incarnation, first_step, last_step, samples, id_kinds;
 } TallyEntry;

@@ -57,7 +57,7 @@ static void ration(Room *room, Series *all, size_t due, int64_t left, int64_t mo
     }
     for (; all; all = all->next) {
         Claim *claim = &all->claim;
-        if (claim->due_turn != room->turn || claim->granted) continue;
+        if (claim->due_turn != room->turn || claim->granted || !claim->need.bytes) continue;
         has_unpaired |= !claim->need.is_paired;
         all_asked += (double)claim->need.bytes;
         int64_t piece = claim->need.bytes / claim->need.pieces;
@@ -67,6 +67,7 @@ static void ration(Room *room, Series *all, size_t due, int64_t left, int64_t mo
         asked += (double)claim->need.bytes;
     }
     if (has_unpaired) room->chance = (double)left / MAX(1, all_asked);
+    if (asked > 0 && asked > (double)left) room->odds = (double)left / asked;
     double spare = SAVING_PART * (double)(most - starved);
     bool saves = starved && asked > spare && draw(room) < SAVING_CHANCE;
     room->saving_part = MIN(spare, (double)left) / MAX(1, asked);
@@ -87,13 +88,14 @@ static void ration(Room *room, Series *all, size_t due, int64_t left, int64_t mo
 
 bool hr_may_renew(Room *room) { return room->chance >= 1 || draw(room) < room->chance; }
 
-void hr_plan_room(Room *room, Series *all, const Chains *chains, const Writer *writer) {
+void hr_plan_room(Room *room, Series *all, const Chains *chains, const Budget *budget, const Writer *writer) {
     *room = (Room){.turn = room->turn + 1,
                    .most_asked = MAX(room->asked, room->most_asked),
                    .expected = room->came_in_time,
                    .reclaimed_before = writer->reclaimed_bytes,
                    .random = (uint64_t)writer->incarnation,
-                   .chance = 1};
+                   .chance = 1,
+                   .odds = 1};
     for (const Chain *chain = chains->list; chain < chains->list + chains->count; chain++)
         if (chain->due == chains->step) chain->series->claim.target_turn = room->turn;
     size_t due = 0;
@@ -101,6 +103,7 @@ void hr_plan_room(Room *room, Series *all, const Chains *chains, const Writer *w
     for (Series *series = all; series; series = series->next) {
         if (series->claim.due_turn != room->turn) continue;
         series->claim.part = 1;
+        if (hr_lacks_turn(budget, series)) series->claim.need.bytes = 0; /* so it needs no room */
         series->claim.granted = series->claim.need.bytes;
         room->granted = MIN(MAX_PUT_BYTES, room->granted + series->claim.granted);
         int64_t piece = series->claim.need.bytes / series->claim.need.pieces;

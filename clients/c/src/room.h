@@ -1,7 +1,6 @@
 /* A ring's free room, shared among the kinds of one step by the rules of producer/room.py. */
 #pragma once
-#include "chains.h"
-#include "kinds.h"
+#include "budget.h"
 
 enum { FEW_PIECES = 8 }; /* such kinds are granted first, since finer ones can fill what they leave */
 
@@ -15,10 +14,11 @@ typedef struct {
     int64_t large_piece;       /* the bytes of the largest that is due, if it is large */
     int64_t asked, most_asked; /* by this step so far, and by any before it */
     double chance;             /* that a target begins another window */
+    double odds;               /* that whole arrays have of a grant */
     double saving_part;        /* of its pieces, that a kind which holds back may take */
 } Room;
 
-void hr_plan_room(Room *room, Series *all, const Chains *chains, const Writer *writer);
+void hr_plan_room(Room *room, Series *all, const Chains *chains, const Budget *budget, const Writer *writer);
 
 /* Whether a target may begin another window. */
 bool hr_may_renew(Room *room);

@@ -46,10 +46,11 @@ static int publish(Writer *writer, EntryType type, const void *body, size_t byte
 static TallyEntry load_tally(const Writer *writer) {
     const Header *header = &writer->ring->header;
     return (TallyEntry){writer->recorded_incarnation, load(&header->tally_first), load(&header->tally_last),
-                        load(&header->tally_samples)};
+                        load(&header->tally_samples), load(&header->tally_id_kinds)};
 }
 
 static void store_tally(Writer *writer, TallyEntry tally) {
+    store(&writer->ring->header.tally_id_kinds, tally.id_kinds);
     store(&writer->ring->header.tally_first, tally.first_step);
     store(&writer->ring->header.tally_last, tally.last_step);
     store(&writer->ring->header.tally_samples, tally.samples);
@@ -196,10 +197,11 @@ bool hr_catch_up(Writer *writer, bool wants_slot) {
     return true;
 }
 
-void hr_tally(Writer *writer, int64_t step, int64_t samples) {
+void hr_tally(Writer *writer, int64_t step, int64_t samples, int64_t id_kinds) {
     TallyEntry tally = writer->unopened ? writer->last_unopened->tally : load_tally(writer);
     tally.first_step = tally.samples ? MIN(tally.first_step, step) : step;
     tally.last_step = tally.samples ? MAX(tally.last_step, step) : step;
+    tally.id_kinds = id_kinds | (tally.samples ? tally.id_kinds : 0);
     tally.samples += samples;
     if (writer->unopened) { /* the header's tally is an earlier incarnation's */
         writer->last_unopened->tally = tally;

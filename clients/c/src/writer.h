@@ -68,7 +68,7 @@ bool hr_catch_up(Writer *writer, bool wants_slot);
 int hr_slots_for_puts(const Writer *writer);
 
 /* Counts a put for which there is no slot. */
-void hr_tally(Writer *writer, int64_t step, int64_t samples);
+void hr_tally(Writer *writer, int64_t step, int64_t samples, int64_t id_kinds);
 
 /* Whether two puts of this size would fit beside what is held, if the ring grew as far as it can. */
 bool hr_has_room_for_two(const Writer *writer, int64_t held_bytes, int64_t bytes);

@@ -286,7 +286,7 @@ class Feeder:
         as in a ring that is full. One that has no samples left is emptied without waiting for the ledger.
         """
         room = max(self.ring_memory.nbytes, 0 if self.ring_memory.is_ceiling else self._most_ring_bytes)
-        room -= sum(source.reader.touched_bytes for source in self._sources if not source.hung_up)
+        room -= sum(source.reader.touched_bytes for source in self._sources if not source.ended)
         for source, left_at in list(self._left_at.items()):
             if not source.ended:
                 continue

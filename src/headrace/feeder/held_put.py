@@ -77,7 +77,7 @@ class HeldPut:
         self.schema, self.put_at, self._on_read = schema, entry.put_at, on_read
         # If the deadline or the ring cut the copy short, that decided each sample's chance.
         chance = entry.keep_share if entry.kept == entry.wanted else entry.kept / max(1, put.count)
-        self.chance = min(1.0, max(LEAST_CHANCE, chance))
+        self.chance = min(1.0, max(LEAST_CHANCE, chance * entry.odds))
         self._chunks = deque(chunks)
         self.kept = self.unsent = self._held = sum(chunk.entry.hi - chunk.sent for chunk in chunks)
         self.kept_bytes = self.unsent_bytes = sum(chunk.unsent_bytes for chunk in chunks)

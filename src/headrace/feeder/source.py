@@ -277,7 +277,7 @@ class RingSource:
         self._windows.skip(tally)
         if (serial, tally.samples) == self._tallied:
             return
-        self._event_buffer.write(Unrecorded(self.reader.rank, *tally, serial))
+        self._event_buffer.write(Unrecorded(self.reader.rank, *tally[:4], serial))
         more = max(0, tally.samples - (self._tallied[1] if serial == self._tallied[0] else 0))
         if serial <= self._inherited_to and not (self._tally_batch and serial == self._tallied[0]):
             more = 0  # the running totals may be too low after a loss, but never too high

@@ -24,7 +24,7 @@ from headrace.feeder.cutter import Arrays, Cutter
 from headrace.feeder.held_put import HeldPut
 from headrace.feeder.matching import Population
 from headrace.ring.declaration import PLACE_BITS, Recipe
-from headrace.ring.layout import TallyEntry
+from headrace.ring.layout import TallyEntry, kind_bit
 
 
 class WholeCopy:
@@ -136,6 +136,9 @@ class Windows:
         self._arriving: dict[tuple[str, int], WholeStep] = {}  # in the present step, likewise
         self._incarnation = self._step = 0
         self._tallied = range(0)  # the last steps for which the rank had no slot
+        self._torn = (
+            0  # the bits of the kinds, matched by id, that had no slot for some rows in the last of those
+        )
 
     def reach(self, incarnation: int, step: int) -> None:
         """The rank has come this far, so earlier targets will never be put."""
@@ -162,8 +165,11 @@ class Windows:
         if tally.incarnation == self._incarnation and tally.last_step + 1 >= self._tallied.stop:
             if tally.first_step > self._step:
                 self.end_step()
-            for box in list(self._arriving):  # some of its puts may be among those that had no slot
+            self._torn = tally.id_kinds | (self._torn if tally.last_step in self._tallied else 0)
+            for box in [box for box in self._arriving if tally.id_kinds & kind_bit(box[0])]:
                 self._drop_oldest(box, Reason.TARGET_DROPPED)
+            if tally.last_step > self._step:
+                self.end_step()
             self.give_up(before=tally.first_step)  # some may have waited for the last tally's last step
             self._tallied = range(tally.first_step, tally.last_step + 1)
             self.give_up(before=tally.last_step)
@@ -200,7 +206,7 @@ class Windows:
         if not copy.put.count:
             return
         target = self._arriving.setdefault(box, WholeStep())
-        if copy.put.step in self._tallied:
+        if copy.put.step in self._tallied and self._torn & kind_bit(copy.put.kind):
             self._drop_oldest(box, Reason.TARGET_DROPPED)
         elif copy.box in target.copies or (
             target.copies and not copy.recipe.is_like(target.counterpart(copy).recipe)

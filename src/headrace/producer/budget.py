@@ -8,24 +8,24 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from itertools import accumulate
 from random import Random
 
+from headrace.producer.order import MARGIN, PLACES, Order, Series, Ticket
 from headrace.producer.witness import GRACE_S, Witness
 
 BRIEF_S = 1e-3
 MOST_READINGS = 3
 
-MARGIN = 1.25  # on a need that must be met in full
 PUT_S = 20e-6  # about what a put takes that copies nothing, until that has been measured. It cannot be cut.
 UNTIMED_S = 8e-6  # of each put, before the stopwatch starts and after its last lap
 UNTIMED_COUNTING_S = 2e-6  # likewise, of a put that is only counted
 MOST_HELD = 7 / 8  # of the deadline, for such puts
-MANY_UNEXPECTED = 2048  # puts. Any number more may follow, so half the deadline is held back to count them.
+MANY_UNEXPECTED = (
+    2048  # puts. Any number more may follow, so by then half the deadline is held to count them.
+)
 FEW_PUTS, MEASURED_PUTS = 8, 32
 SMALL_BYTES = 64 << 10  # the copy is next to nothing of such a put's time
 HELD_PUTS = 16
-PLACES = 256  # in the order of turns. More kinds than this share places, so that a put's work has a bound.
 
 
 def work_done() -> tuple[float, int]:
@@ -137,11 +137,6 @@ class Stopwatch:
             self._worked_s, self._faults = self._work()
 
 
-Series = (
-    str  # how many puts of a kind come earlier in the step, and that kind. Text is not for the collector.
-)
-
-
 @dataclass
 class BudgetHistory:
     """What a rank's budgets share. They are numbered from 0."""
@@ -150,6 +145,7 @@ class BudgetHistory:
     due_in: dict[Series, int] = field(default_factory=dict)  # once its period is known
     due_s: defaultdict[int, dict[Series, float]] = field(default_factory=lambda: defaultdict(dict))
     whole: set[Series] = field(default_factory=set)
+    tickets: dict[Series, Ticket] = field(default_factory=dict)  # with which the paired ones were last put
     longest_s: float = 0.0  # the most that a step has needed
     put_s: float = PUT_S
 
@@ -163,9 +159,7 @@ class TimeBudget:
     are due are owed no more in all than the longest step yet has needed.
 
     Whole arrays cannot be cut short, so a fair part of their time would be none. Nor can the small puts of a
-    step that has hundreds. Where such a step is too much, the kinds take turns instead: each step draws the
-    order in which their needs are met. What each may take is settled as the step begins. If what was left
-    over went to those still to come, the last would be kept more often than the first.
+    step that has hundreds. Where such a step is too much, the kinds take turns instead: see order.py.
 
     A put that copies nothing takes time too. That is held back for each kind that is due or, if they are
     more, for as many again as have come unexpectedly. So is HELD_PUTS times what a small put has lately
@@ -190,12 +184,11 @@ class TimeBudget:
         self._timed, self._timed_s, self._timed_bytes = 0, 0.0, 0  # those that got some, and their needs
         self._timed_owed_s = 0.0
         self._small_put_s = 0.0
+        self._planning_s = 0.0  # of the first put, which takes it with or without a turn
         # What each kind needed last time, until it is put in this one. A step may have thousands.
         self._owed_s: dict[Series, float] = {}
         self._all_owed_s = self._most_owed_s = 0.0
-        self._places: dict[Series, int] = {}  # first to last, if the kinds take turns
-        self._owed_by_place_s: list[float] = []
-        self._most_by_place_s: list[float] = []
+        self._order: Order | None = None  # if the kinds take turns
 
     @property
     def left_s(self) -> float:
@@ -210,8 +203,29 @@ class TimeBudget:
     def puts(self) -> int:
         return len(self._needs_s)
 
+    @property
+    def is_crowded(self) -> bool:
+        return len(self._owed_s) > PLACES
+
+    def note_planning(self, spent_s: float) -> None:
+        self._planning_s = min(spent_s, self._deadline_s / 4)
+
     def note_whole(self, series: Series) -> None:
         self._past.whole.add(series)
+
+    def has_turn(self, series: Series, ticket: Ticket, is_target: bool) -> bool:
+        """Whether a paired put may begin windows. Ask before `allowance_s`, which this changes."""
+        self._past.tickets[series] = ticket
+        return not self._order or self._order.seat(series, ticket, is_target)
+
+    def ticket(self, series: Series, box: str) -> Ticket | None:
+        """That with which it was expected, if it has the same box again."""
+        ticket = self._past.tickets.get(series)
+        return ticket if ticket and ticket.box == box else None
+
+    def odds(self, series: Series, ticket: Ticket | None) -> float:
+        """That a put which got time had of getting it."""
+        return self._order.odds(series, ticket, series in self._past.whole) if self._order else 1.0
 
     def note_counted(self, elapsed_s: float, excused_s: float) -> float:
         """Spends the lap of a put that was only counted. Returns its own time, with its untimed part."""
@@ -221,8 +235,8 @@ class TimeBudget:
             self._deadline_s += spent_s
         return spent_s + UNTIMED_COUNTING_S
 
-    def next_step(self, random: Random, counting_s: float = 0.0) -> "TimeBudget":
-        """It may be called again, if the put that would have begun that step is refused."""
+    def next_step(self, random: Random, counting_s: float, step: int, targets: set[str]) -> "TimeBudget":
+        """`targets` are as in `Order`. It may be called again, if that step's first put is refused."""
         past, number = self._past, self._number + 1
         following = TimeBudget(self._whole_s, number, past, counting_s)
         following._small_put_s = self._small_put_s * 3 / 4
@@ -243,49 +257,52 @@ class TimeBudget:
         following._most_owed_s = max(needs_s.values(), default=0.0)
         is_indivisible = len(needs_s) > PLACES or not past.whole.isdisjoint(needs_s)
         if is_indivisible and MARGIN * following._all_owed_s > self._deadline_s:
-            following._draw_turns(random)
+            spare_s = following._deadline_s - (past.put_s + UNTIMED_S) * len(needs_s)
+            spare_s -= HELD_PUTS * following._small_put_s + self._planning_s
+            # What it would take even with no turn is held back already.
+            more_s = {
+                series: s - past.put_s if s > 2 * past.put_s else s / 2 for series, s in needs_s.items()
+            }
+            following._order = Order(more_s, past.tickets, targets, spare_s, step, random)
         return following
 
     def _guessed_wrong(self) -> bool:
-        if self._places and self._timed >= FEW_PUTS and 2 * self._timed_s > self._timed_owed_s:
+        if self._order and self._timed >= FEW_PUTS and 2 * self._timed_s > self._timed_owed_s:
             return (
                 False  # those that had a turn bear the plan out, and a step with none favours its first puts
             )
         return self._starved > 0 and self.left_s > (self._deadline_s - self._starved_s) / 2
 
-    def _draw_turns(self, random: Random) -> None:
-        count, self._owed_by_place_s = len(self._owed_s), [0.0] * PLACES
-        for drawn, series in enumerate(random.sample(list(self._owed_s), count)):
-            self._places[series] = place = drawn * PLACES // max(PLACES, count)
-            self._owed_by_place_s[place] += self._owed_s[series]
-        spare_s = self._deadline_s - (self._past.put_s + UNTIMED_S) * count
-        earlier_s = accumulate(self._owed_by_place_s, initial=0.0)
-        self._most_by_place_s = [spare_s - MARGIN * owed_s for owed_s in earlier_s]
-
     @property
     def is_short(self) -> bool:
         """Whether some kinds may get no time at all."""
-        return bool(self._places) or self._spare_s() <= 0
+        return bool(self._order) or self._spare_s() <= 0
+
+    @property
+    def is_spent(self) -> bool:
+        return self._spare_s() <= 0
+
+    def lacks_turn(self, series: Series) -> bool:
+        return self._order is not None and self._order.is_late(series)
 
     def is_late(self, series: Series) -> bool:
         """Whether this one gets none. It is quicker than `allowance_s`."""
-        place = self._places.get(series)
-        return (place is not None and self._most_by_place_s[place] <= 0) or self._spare_s() <= 0
+        return (self._order is not None and self._order.is_late(series)) or self._spare_s() <= 0
 
     def _spare_s(self) -> float:
         to_come = len(self._owed_s) - 1
         if to_come < self._unexpected:
             to_come = self._unexpected
         held_s = self._past.put_s * to_come + UNTIMED_S * len(self._needs_s) + HELD_PUTS * self._small_put_s
-        if self._unexpected > MANY_UNEXPECTED and held_s < self._deadline_s / 2:
-            held_s = self._deadline_s / 2
+        many = self._unexpected / MANY_UNEXPECTED if self._unexpected < MANY_UNEXPECTED else 1.0
+        if held_s < many * self._deadline_s / 2:
+            held_s = many * self._deadline_s / 2
         return self._deadline_s - self.spent_s - held_s
 
     def allowance_s(self, series: Series) -> float:
         left_s, most_s = self.left_s, self._spare_s()
-        if (place := self._places.get(series)) is not None:
-            earlier_s = sum(self._owed_by_place_s[:place])
-            return min(most_s - MARGIN * earlier_s, self._most_by_place_s[place])
+        if self._order and series in self._order.places:
+            return self._order.allowance_s(series, most_s)
         later_s = self._all_owed_s - self._owed_s.get(series, 0.0)
         if later_s <= 0 or len(self._owed_s) == (series in self._owed_s):  # the sum has been rounded
             return most_s
@@ -294,12 +311,13 @@ class TimeBudget:
 
     def note_need(self, series: Series, spent_s: float, done: float | None, nbytes: int) -> None:
         """`done` is the fraction of the kind's copying that there was time for, or None if it never began."""
+        if not self._needs_s:
+            spent_s -= self._planning_s
         if owed_s := self._owed_s.pop(series, 0.0):
             self._all_owed_s -= owed_s
         else:
             self._unexpected += 1
-        if (place := self._places.get(series)) is not None:
-            self._owed_by_place_s[place] -= owed_s
+        had_place = self._order is not None and self._order.leave(series)
         if done:
             need_s = spent_s / done
             self._timed += 1
@@ -313,7 +331,7 @@ class TimeBudget:
             self._starved += 1
             self._starved_s += spent_s * (done is None)
             tried_s = 0.0 if done is None else spent_s
-            need_s = max(tried_s, owed_s if place is not None else self._guess_s(tried_s, nbytes))
+            need_s = max(tried_s, owed_s if had_place else self._guess_s(tried_s, nbytes))
         self._needs_s[series] = need_s
         if need_s > self._most_s:
             self._most_s = need_s

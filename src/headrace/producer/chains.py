@@ -18,7 +18,7 @@ from collections import defaultdict
 from random import Random
 from typing import NamedTuple
 
-from headrace.producer.budget import Series
+from headrace.producer.order import Series, all_boxes
 from headrace.ring.declaration import Cut
 
 TURN_WINDOWS = 8  # a turn lasts for this many times K steps. Ending it costs the samples of K steps.
@@ -52,6 +52,8 @@ class Chains:
         self._rivals = 0  # those that are still expected to ask, going by the last step
         self._refused: set[Box] = set()  # the boxes that were refused in this step
         self._crowded_out: set[Box] = set()  # and in the last
+        self._refused_size = (1, 1)  # the cost and targets of the last of those
+        self.odds = 1.0  # the part of the boxes that the ring has room for, in this step
         self.kinds_awaited_whole: set[str] = set()  # each of their puts in this step is a target
 
     def begin_step(self, step: int, ring_bytes: int) -> None:
@@ -75,6 +77,8 @@ class Chains:
         self._step, self._promised = step, self._cost_held
         self._most_arriving = max(self._most_arriving, self._arriving) if self._promised else 0
         self._arriving = sum(self._cost(chain.nbytes) for chain in due_now)
+        having_room = max(1, len(due_now) + self._places(*self._refused_size))
+        self.odds = min(1.0, having_room / self._puts) if self._refused else 1.0
         self._rivals, self._puts = self._puts - len(due_now), 0
         self._crowded_out, self._refused = self._refused, set()
 
@@ -87,11 +91,26 @@ class Chains:
     def due_series(self) -> set[Series]:
         return {chain.series for chain in self._by_step.get(self._step, {}).values()}
 
-    def take(self, box: Box) -> Chain | None:
+    def targets_of(self, step: int) -> set[str]:
+        """Before that step begins, as `Order` wants them."""
+        by_id = {
+            all_boxes(kind)
+            for due, chains in self._by_step.items()
+            if due <= step
+            for (kind, _), chain in chains.items()
+            if step in range(due, due + chain.steps_left * chain.by_id_after, chain.by_id_after or 1)
+        }
+        return by_id | {chain.series for chain in self._by_step.get(step, {}).values()}
+
+    def awaits(self, box: Box) -> bool:
+        return box[0] in self.kinds_awaited_whole or box in self._by_step.get(self._step, ())
+
+    def take(self, box: Box, is_empty: bool) -> Chain | None:
         """The chain that waits for this put, if there is one. It ends unless it is passed to `extend`."""
-        chain = self._by_step.get(self._step, {}).pop(box, None)
-        if chain is None:
+        chain = self._by_step.get(self._step, {}).get(box)
+        if chain is None or (is_empty and chain.by_id_after):  # as if its box had gone
             return None
+        del self._by_step[self._step][box]
         self._count(chain, -1)
         self._puts += 1
         others_wait = len(self._crowded_out) > (box in self._crowded_out)
@@ -104,11 +123,7 @@ class Chains:
         cost, targets = self._cost(nbytes), cut.later_steps
         if (targets + 1) * cost > self._ring_bytes:
             return False  # taking turns would not help it
-        # How many more such chains would fit: beside the largest step so far, and beside this one with them.
-        left = self._ring_bytes - self._promised
-        beside_largest = (left - self._most_arriving) // (targets * cost)
-        beside_this = (left - self._arriving) // ((targets + 1) * cost)
-        places = max(0, min(beside_largest, beside_this)) if fits_now else 0
+        places = self._places(cost, targets) if fits_now else 0
         rivals, self._rivals, self._puts = max(1, self._rivals), self._rivals - 1, self._puts + 1
         # Selection sampling: each that asks has the same chance, wherever it comes in the step.
         if places >= rivals or (places and self._random.random() * rivals < places):
@@ -116,7 +131,15 @@ class Chains:
             self._arriving += cost
             return True
         self._refused.add(box)
+        self._refused_size = cost, targets
         return False
+
+    def _places(self, cost: int, targets: int) -> int:
+        """How many more such chains fit: beside the largest step so far, and beside this one with them."""
+        left = self._ring_bytes - self._promised
+        beside_largest = (left - self._most_arriving) // (targets * cost)
+        beside_this = (left - self._arriving) // ((targets + 1) * cost)
+        return max(0, min(beside_largest, beside_this))
 
     def extend(
         self, box: Box, series: Series, cut: Cut, chain: Chain | None, nbytes: int, kept: bool

@@ -35,19 +35,21 @@ class Outlines:
         self._by_form: dict[Hashable, Outline] = {}  # without the bytes of ragged fields
 
     def of(self, cut: Cut | None, values: Mapping[str, Any]) -> Outline | None:
-        """None unless all are NumPy's arrays or numbers. Raises TypeError or ValueError if they are wrong."""
+        """None unless all are arrays or numbers. Raises TypeError or ValueError if they are wrong."""
         form: list[Hashable] = [cut]
         ragged = []
         for name, value in values.items():
             kind = type(value)
             if kind is np.ndarray or isinstance(value, np.generic):
                 form += name, value.dtype, value.shape
-            elif kind is float or (kind is int and abs(value) < 1 << 63):
+            elif kind in (float, bool, complex) or (kind is int and abs(value) < 1 << 63):
                 form += name, kind.__name__, None
             elif kind is Ragged and type(value.values) is type(value.offsets) is np.ndarray:
                 rows, offsets = value.values, value.offsets
                 form += name, (rows.dtype, offsets.dtype), (rows.ndim, rows.shape[1:], offsets.shape)
                 ragged.append(name)
+            elif foreign := _foreign_form(value):
+                form += name, kind.__name__, foreign
             else:
                 return None
         if (outline := self._by_form.get(key := tuple(form))) is None:
@@ -59,6 +61,16 @@ class Outlines:
         if ragged:  # whose offsets must be read each time
             return Outline(outline.samples, outline.nbytes + _ragged_bytes(values, ragged), outline.schema)
         return outline
+
+
+def _foreign_form(value: Any) -> Hashable:
+    """That of a tensor or the like, which is not read. None if it tells none, or has a masked cell."""
+    dtype, shape = getattr(value, "dtype", None), getattr(value, "shape", None)
+    if dtype is None or type(dtype).__hash__ is None or not isinstance(shape, tuple):
+        return None
+    if isinstance(value, np.ndarray) and np.count_nonzero(getattr(value, "mask", 0)):
+        return None
+    return dtype, shape, getattr(value, "is_cpu", True)
 
 
 def _ragged_bytes(values: Mapping[str, Any], names: list[str]) -> int:

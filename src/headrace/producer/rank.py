@@ -8,7 +8,6 @@ until the end of the put. Memory, clock and randomness are handed in; producer.p
 import operator
 import struct
 from collections.abc import Callable, Mapping, Sequence
-from functools import partial
 from random import Random
 from typing import Any
 
@@ -23,25 +22,23 @@ from headrace.core.handlers import raise_if_a_handlers
 from headrace.core.host import new_id
 from headrace.core.records import Reason
 from headrace.core.samples import MAX_COUNT, Permutation, PutId
-from headrace.producer.budget import BRIEF_S, Series, Stopwatch, TimeBudget
-from headrace.producer.chains import Box, Chains
+from headrace.producer.budget import BRIEF_S, Stopwatch, TimeBudget
 from headrace.producer.copier import Copier
 from headrace.producer.gather import Fields
 from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds
+from headrace.producer.order import Ticket, all_boxes
 from headrace.producer.outline import Outline, Outlines, has_plain_origin
-from headrace.producer.room import FEW_PIECES, Need, Room
+from headrace.producer.room import FEW_PIECES, Need
 from headrace.producer.share import burst_bytes
+from headrace.producer.space import RECLAIMING_PUTS, Space
 from headrace.producer.turns import Crowds, Earlier, Turns
 from headrace.producer.whole import Whole, split_origin
 from headrace.ring import layout as ring
-from headrace.ring.declaration import PLACE_BITS, Cut, Declaration
+from headrace.ring.declaration import BY_ROW, PLACE_BITS, Cut, Declaration
 from headrace.ring.layout import Ending, Geometry, PutEntry
 from headrace.ring.writer import PublishedEntry, RingWriter, WrittenChunk
 
 MIN_CAPACITY_BYTES, STEPS_OF_ROOM = ring.LEAST_ROOM_MB * MB, ring.STEPS_OF_ROOM
-# Reclaiming looks at every unsettled put. So after a step's first few puts it is done only for lack of room,
-# and only as often as comes to so many looks a put.
-RECLAIMING_PUTS, LOOKS_A_PUT = 8, 16
 REPORTING_PUTS = 32  # of those that are only counted, one in so many tells the ring the step's time
 RING_FULL = Reason.RING_FULL  # an enum is slow to look in
 PLAIN = (np.ndarray, np.generic, int, float, complex)
@@ -119,17 +116,14 @@ class Rank:
         self._config, self._random, self._remind = config, random, remind
         self._stopwatch, self._now = stopwatch, stopwatch.own_now
         self.rank, self.incarnation = rank, new_id(random)
+        self._seed = self.incarnation  # of its tickets, which outlast a rewind
         self.writer = RingWriter(buffer, geometry, rank, self.incarnation)
         self.writer.grow(MIN_CAPACITY_BYTES)
         self.budget = TimeBudget(config.simulation.deadline_ms / 1e3)
         self.step: int | None = None
-        self._step_bytes = self._looks_left = 0
-        self._passing_bytes = 0  # what this step has copied that waits for no target
-        self._room = Room(self.writer, random)
+        self._space = Space(self.writer, random, lambda: self.budget)
         self.kinds, self._crowds = Kinds(config, rank, self.writer), Crowds(random)
-        self._copier = Copier(self.writer, self._now, self._reclaim)
-        self._new_chains = partial(Chains, len(self.writer.data), self.writer.slots_for_puts // 2, random)
-        self._chains = self._new_chains()
+        self._copier = Copier(self.writer, self._now, self._space.reclaim)
         self._earlier: dict[str, Earlier] = {}  # by kind
         self._boxes: set[str] = set()  # those of paired kinds that the present step has had
         self._last_puts: dict[str, int] = {}  # by kind: how many its latest step looked at
@@ -148,11 +142,14 @@ class Rank:
     ) -> Receipt:
         """`afterwards` does the rest of the call, unless it goes the short way, and returns its `spend`."""
         began = self._stopwatch.start()
+        if type(step) is not int:
+            self._stopwatch.may_sleep(not isinstance(step, PLAIN))
+            step = checked_step(step)
         if self._crowds.counting_s and (receipt := self._count_quickly(step, kind, values, layout)):
             return receipt
         if self.is_out_of_time(step) and (receipt := self._drop_late(step, kind, values, layout, began)):
             return receipt
-        may_sleep = type(step) is not int and not _is_plain(step)
+        may_sleep = False
         for name in values:
             may_sleep |= type(values[name]) is not np.ndarray and not _is_plain(values[name])
         if may_sleep:
@@ -164,7 +161,8 @@ class Rank:
         # Opening counts towards the first step.
         budget = self.budget
         if self.step not in (None, step):
-            budget = budget.next_step(self._random, self._crowds.expected_s)
+            targets = self._space.chains.targets_of(step)
+            budget = budget.next_step(self._random, self._crowds.expected_s, step, targets)
         earlier = (self._earlier.get(kind) if step == self.step else None) or Earlier()
         series = f"{(number := earlier.looked_at)} {kind}"
         stop_at = began + budget.allowance_s(series)
@@ -198,45 +196,48 @@ class Rank:
             self.heed_share()
         if self.step is not None and step < self.step:
             self.incarnation = new_id(self._random)
-            self._chains = self._new_chains()
+            self._space.rewind()
         is_first = step != self.step
-        self._step_bytes = fields.nbytes + (0 if is_first else self._step_bytes)
         self.step, self.budget = step, budget
         if is_first:
             self._crowds.end_step(self._earlier, budget.unheld_share)
             self._earlier, self._boxes = {}, set()
-            self._chains.begin_step(step, writer.most_bytes)
         if not earlier.puts:
             earlier.thinning = self._crowds.draw(kind, step, cutting)
         is_left_out = self._crowds.leaves_out(earlier)
         put = self._number(step, kind, earlier, fields.count, cutting, box)
         target_after = cutting.target_after if cutting else 0
-        # Twice what waits for a target, since the gaps between large pieces are of no use.
-        writer.grow(STEPS_OF_ROOM * self._step_bytes + 2 * self._chains.nbytes)
-        chain = self._chains.take((kind, box)) if target_after else None
-        is_target = chain is not None or kind in self._chains.kinds_awaited_whole
-        self._looks_left = LOOKS_A_PUT + (0 if is_first else self._looks_left)
-        if budget.puts < RECLAIMING_PUTS or writer.slots_for_puts < 4:
-            self._reclaim()
-        if is_first:
-            own = {series} if chain else set()  # this put has taken its chain already
-            self._room.begin_step(self._chains.due_series | own, self._chains.nbytes)
-            self._passing_bytes = 0
+        self._space.prepare(step, fields.nbytes, is_first)
+        if is_first and budget.is_crowded and not is_left_out:
+            budget.note_planning(self._now() - began)
         if is_left_out:
-            return self._count(put)
-        self._look_at(kind, earlier, chain is not None)
+            return self._count(put, cutting)
+        self._look_at(kind, earlier)
+        space, chains, ticket, chain, is_target, has_time = (
+            self._space,
+            self._space.chains,
+            None,
+            None,
+            False,
+            True,
+        )
+        if cutting and target_after:
+            ticket, is_target = self._ticket(series, kind, box, cutting)[0], chains.awaits((kind, box))
+            chain = chains.take((kind, box), is_empty=not put.count)
+            has_time = budget.has_turn(series, ticket, is_target)
+            stop_at = began + budget.allowance_s(series)
 
         permutation = self.draw(put)
         share = min(1.0, writer.keep_rate * known.weight)
         wanted = min(put.count, permutation.kept(share))
-        allowed = self._allowance(series, _need(fields, wanted, is_target))
+        allowed = space.allowance(series, _need(fields, wanted, is_target))
         turns = earlier.turns
         has_turn = turns is None or turns.include(number) or (is_target and turns.spares_targets)
         if not writer.catch_up(self.incarnation, has_turn):
-            writer.tally(step, put.count)
+            writer.tally(step, put.count, _id_kinds(kind, cutting, put.count))
             if isinstance(fields, Whole) and target_after and wanted and not is_target:
                 # It is refused, but having asked, it ends the turns of the chains that hold the slots.
-                self._chains.admit((kind, box), fields.cut, fields.room_bytes, fits_now=False)
+                chains.admit((kind, box), fields.cut, fields.room_bytes, fits_now=False)
             writer.end()
             budget.note_need(series, self.spend() + afterwards(), 1, fields.nbytes)
             return self._receipt(put, 0, put.count, Reason.RING_FULL)
@@ -251,30 +252,35 @@ class Rank:
                 done = (chunks[-1].hi if chunks else 0) / allowed
         elif not (wanted or (is_target and put.count)):
             cut = Reason.DEADLINE  # of no priorities
-        elif not is_target and not self._may_copy((kind, box), fields, allowed > 0):
+        elif not (is_target or has_time):
+            cut, done = Reason.DEADLINE, 0.0
+        elif not is_target and not space.may_copy((kind, box), fields, allowed > 0):
             cut = Reason.RING_FULL  # it would take the room that other kinds or the targets need
         else:
             budget.note_whole(series)
-            ending = chain is not None and (chain.ending or not self._room.may_renew())
+            ending = chain is not None and (chain.ending or not self._space.room.may_renew())
             if is_target and chain is None:
-                ending = not (wanted and self._may_copy((kind, box), fields, allowed > 0))
+                ending = not (wanted and has_time and space.may_copy((kind, box), fields, allowed > 0))
+            ending |= not has_time
             # In the middle of a small ring, it could leave no gap for its target on either side.
             is_last = (
                 bool(target_after) and not is_target and FEW_PIECES * fields.room_bytes > writer.most_bytes
             )
             cut, done = self._copier.copy_whole(fields, 0 if ending else wanted, stop_at, chunks, is_last)
-            if ending and chunks:
+            if ending and chunks and has_time:
                 cut = Reason.RING_FULL  # of its own samples: it is another chain's or kind's turn
         kept = chunks[-1].hi if chunks else 0
         if chunks and cutting and target_after:
-            self._chains.extend((kind, box), series, cutting, chain, chunks[0].nbytes, kept > 0)
+            chains.extend((kind, box), series, cutting, chain, chunks[0].nbytes, kept > 0)
         elif not target_after:
-            self._passing_bytes += sum(chunk.nbytes for chunk in chunks)
+            space.passing_bytes += sum(chunk.nbytes for chunk in chunks)
+        odds = budget.odds(series, ticket) * earlier.odds(ticket is not None) if kept else 1.0
+        odds *= space.odds(ticket is not None) if cutting else 1.0
         copied_s = self.spend()  # now, so that the entry has it
         entry = PutEntry(
             self.incarnation, step, put.count, wanted, kept, ring.CUT_REASONS.index(cut), fields.nbytes,
             known.name_at, ring.NO_SLOT, share, (budget.spent_s + budget.excused_s) * 1e3, began,
-            budget.excused_s * 1e3, put.first, box,
+            budget.excused_s * 1e3, put.first, odds, box,
         )  # fmt: skip
         published = writer.publish_put(entry, chunks)
         writer.end()
@@ -304,14 +310,20 @@ class Rank:
             return None
         writer, budget, earlier = self.writer, self.budget, self._earlier.get(kind) or Earlier()
         series = f"{(number := earlier.looked_at)} {kind}"
+        cutting = self.kinds.declared.get(kind, UNDECLARED).cut
         if not budget.is_late(series):
             return None
-        cutting = self.kinds.declared.get(kind, UNDECLARED).cut
         if kind not in self.kinds.known and (cutting or is_unnamed or kind in self.kinds.misdeclared):
             return None
         if (found := self._outline(kind, earlier, values, layout)) is None:
             return None
         (samples, nbytes, schema), _, box = found
+        if cutting and cutting.target_after:
+            if self._space.chains.awaits((kind, box)) and not budget.is_spent:
+                return None
+            ticket, was_expected = self._ticket(series, kind, box, cutting)
+            if not was_expected and budget.has_turn(series, ticket, False) and not budget.is_spent:
+                return None
         known = self.kinds.learn(kind, schema)
 
         writer.begin()
@@ -320,13 +332,13 @@ class Rank:
         is_left_out = self._crowds.leaves_out(earlier)
         put = self._number(step, kind, earlier, samples, cutting, box)
         if is_left_out:
-            return self._count(put)
+            return self._count(put, cutting)
         self._look_at(kind, earlier)
-        self._room.pass_over(series)
+        self._space.room.pass_over(series)
         if cutting:
             budget.note_whole(series)
             if cutting.target_after:
-                self._chains.take((kind, box))
+                self._space.chains.take((kind, box), is_empty=not samples)
         entry, wanted, cut = None, samples, Reason.RING_FULL
         if writer.catch_up(self.incarnation, earlier.turns is None or earlier.turns.include(number)):
             share = min(1.0, writer.keep_rate * known.weight)
@@ -336,10 +348,10 @@ class Rank:
             entry = writer.publish_put(PutEntry(
                 self.incarnation, step, samples, wanted, 0, ring.CUT_REASONS.index(cut), nbytes,
                 known.name_at, ring.NO_SLOT, share, (budget.spent_s + budget.excused_s) * 1e3, began,
-                budget.excused_s * 1e3, put.first, box,
+                budget.excused_s * 1e3, put.first, 1.0, box,
             ), ())  # fmt: skip
         else:
-            writer.tally(step, samples)
+            writer.tally(step, samples, _id_kinds(kind, cutting, samples))
         receipt = self._receipt(put, 0, wanted, cut, entry)
         budget.note_need(series, self.spend(), None, nbytes)
         writer.end()
@@ -361,7 +373,7 @@ class Rank:
             return None
         # As `_number` and `_count`, written out: each call saved is a part in twenty of this put's time.
         (writer := self.writer).begin()
-        serial, tallied = writer.tally(step, samples)
+        serial, tallied = writer.tally(step, samples, _id_kinds(kind, cutting, samples) if cutting else 0)
         writer.end()
         first = earlier.samples
         earlier.puts, earlier.samples = earlier.puts + 1, first + samples
@@ -396,6 +408,13 @@ class Rank:
             else (outline, cutting, box)
         )
 
+    def _ticket(self, series: str, kind: str, box: int, cut: Cut) -> tuple[Ticket, bool]:
+        """With whether the step's plan expected it."""
+        name = all_boxes(kind) if (by_id := cut.match not in ("", BY_ROW)) else f"{box} {kind}"
+        if known := self.budget.ticket(series, name):
+            return known, True
+        return Ticket(name, by_id, cut.later_steps * cut.target_after, self._seed), False
+
     def _number(
         self, step: int, kind: str, earlier: Earlier, samples: int, cut: Cut | None, box: int
     ) -> PutId:
@@ -407,18 +426,18 @@ class Rank:
             self._boxes.add(f"{box} {kind}")
         return put
 
-    def _look_at(self, kind: str, earlier: Earlier, has_taken_chain: bool = False) -> None:
+    def _look_at(self, kind: str, earlier: Earlier) -> None:
         if not earlier.looked_at:
-            earlier.turns = self._draw_turns(kind, has_taken_chain)
+            earlier.turns = self._draw_turns(kind)
         self._crowds.look_at(earlier)
         self._last_puts[kind] = earlier.looked_at
 
-    def _count(self, put: PutId) -> Receipt:
+    def _count(self, put: PutId, cut: Cut | None) -> Receipt:
         """Ends a put that is left out of a crowded step."""
         writer = self.writer
         if not self._crowds.counting_s:  # it may be the first of a new incarnation
             writer.catch_up(self.incarnation, wants_slot=False)
-        writer.tally(put.step, put.count)
+        writer.tally(put.step, put.count, _id_kinds(put.kind, cut, put.count))
         writer.end()
         self._crowds.counting_s += self.budget.note_counted(*self._stopwatch.lap())
         self.spend()
@@ -444,44 +463,19 @@ class Rank:
     def close(self, how: Ending) -> None:
         self.writer.close(how)
 
-    def _reclaim(self) -> None:
-        writer, budget = self.writer, self.budget
-        if budget.puts < RECLAIMING_PUTS or (self._looks_left > 0 and budget.left_s > 0):
-            in_use = writer.extents.in_use
-            looks = writer.reclaim()
-            self._looks_left -= 0 if budget.puts < RECLAIMING_PUTS else looks
-            self._room.note_came_back(in_use - writer.extents.in_use)
-
-    def _draw_turns(self, kind: str, has_taken_chain: bool = False) -> Turns | None:
+    def _draw_turns(self, kind: str) -> Turns | None:
         """A put takes two slots, for itself and its first chunk, and each of the two tallies takes one.
 
         The kind gets its part of them, by how many puts of any kind are still due.
         """
         if (puts := self._last_puts.get(kind, 0)) < 2:
             return None
-        if 2 * (all_puts := max(puts, self._room.due)) > self.writer.slots_for_puts:
-            self._reclaim()
+        if 2 * (all_puts := max(puts, self._space.room.due)) > self.writer.slots_for_puts:
+            self._space.reclaim()
         if 2 * all_puts <= (slots := self.writer.slots_for_puts):
             return None
-        targets = self._chains.due + has_taken_chain
+        targets = self._space.chains.due
         return self._crowds.draw_turns(kind, puts, all_puts, (slots - 2) // 2, targets)
-
-    def _allowance(self, series: Series, need: Need) -> int:
-        if self._room.is_tight(need.nbytes):
-            self._reclaim()
-        return self._room.allowance(series, need)
-
-    def _may_copy(self, box: Box, whole: Whole, allowed: bool) -> bool:
-        """For a put that is nobody's target. The next step must fit now, and all of its chain in the end."""
-        writer, nbytes = self.writer, whole.room_bytes
-        if not whole.cut.target_after:
-            return allowed
-        if allowed and writer.extents.in_use + 2 * nbytes > writer.most_bytes:
-            self._reclaim()
-        # Not this step's other kinds, or a window that is put after them would never start.
-        held = writer.extents.in_use - self._passing_bytes
-        fits_now = allowed and held + 2 * nbytes <= writer.most_bytes and writer.slots_for_puts >= 4
-        return self._chains.admit(box, whole.cut, nbytes, fits_now)
 
     def draw(self, put: PutId) -> Permutation:
         return Permutation(self._config.run.seed, put)
@@ -516,6 +510,11 @@ def _box(cut: Cut, origin: tuple[int, ...], earlier_puts: int, layout: Sequence[
         shared = checksum(struct.pack(f"<{len(layout)}q", *layout)) >> (PLACE_BITS + 1)
         return shared << PLACE_BITS | earlier_puts
     return earlier_puts
+
+
+def _id_kinds(kind: str, cut: Cut | None, samples: int) -> int:
+    """What a put that is only counted adds to those of the tally."""
+    return ring.kind_bit(kind) if samples and cut and cut.match and cut.id_field else 0
 
 
 def _need(fields: Fields | Whole, wanted: int, is_target: bool) -> Need:

@@ -1,11 +1,12 @@
 """A ring's memory: how the free room is shared among a step's kinds, and how much of it stays resident."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from random import Random
 
 from msgspec import Struct
 
-from headrace.producer.budget import Series
+from headrace.producer.order import Series
 from headrace.ring.writer import RingWriter
 
 FEW_PIECES = 8  # such kinds are granted first, since finer ones can fill what they leave
@@ -57,23 +58,26 @@ class Room:
             Series, float
         ] = {}  # the most of its pieces that each may take, while room is saved
         self._chance = 1.0  # that a target begins another window
+        self.odds = 1.0  # that whole arrays have of a grant
         self._asked = self._most_asked = 0  # by this step so far, and by any before it
         self._expected = self._came_back = self._came_in_time = 0
 
-    def begin_step(self, targets: set[Series], chained_bytes: int) -> None:
-        """`chained_bytes` may wait for targets however quick the feeder is."""
-        self._chance, self._saving = 1.0, {}
+    def begin_step(self, targets: set[Series], chained_bytes: int, is_late: Callable[[Series], bool]) -> None:
+        """`chained_bytes` may wait for targets however quick the feeder is. A late put needs no room."""
+        self._chance, self.odds, self._saving = 1.0, 1.0, {}
         self._turn += 1
         self._expected, self._came_back, self._came_in_time = self._came_in_time, 0, 0
         self._asked, self._most_asked = 0, max(self._asked, self._most_asked)
         needs = self._due.pop(self._turn, {})
         needs = {series: need for series, need in needs.items() if self._turns[series][1] == self._turn}
-        self._needs = needs
+        self._needs, late = needs, dict.fromkeys(filter(is_late, needs), (1.0, 0))
+        needs = {series: need for series, need in needs.items() if series not in late}
         extents, piece = self._writer.extents, max([n.nbytes // n.pieces for n in needs.values()] or [0])
         self._large_piece = piece if FEW_PIECES * piece > extents.capacity - extents.in_use else 0
         self._grants = {series: (1.0, need.nbytes) for series, need in needs.items()}
         if sum(need.nbytes for need in needs.values()) > self._free() + self._expected:
             self._ration(needs, targets, self._free() + self._expected, extents.capacity - chained_bytes)
+        self._grants |= late
         self._granted = sum(nbytes for _, nbytes in self._grants.values())
 
     @property
@@ -135,6 +139,7 @@ class Room:
             self._chance = left / sum(need.nbytes for need in others.values())
         fitting = [series for series, need in others.items() if need.nbytes <= left * need.pieces]
         asked = sum(needs[series].nbytes for series in fitting)
+        self.odds = min(1.0, left / asked) if asked else 1.0
         sizes = (need.nbytes // need.pieces for need in others.values() if not need.is_paired)
         starved = max((nbytes for nbytes in sizes if left < nbytes <= most), default=0)
         if (

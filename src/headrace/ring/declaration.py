@@ -231,7 +231,8 @@ def declare(
 
 
 def checked_origin(cut: Cut, origin: Any) -> tuple[int, ...]:
-    origin = origin if isinstance(origin, tuple) else _each(origin, 1)
+    if not isinstance(origin, (tuple, list)):
+        origin = origin.tolist() if type(origin) is np.ndarray and origin.ndim == 1 else _each(origin, 1)
     if len(origin) != cut.axes:
         raise ValueError(f"Give `origin` one number for each axis that is cut, which makes {cut.axes}.")
     for at in origin:

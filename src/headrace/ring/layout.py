@@ -15,7 +15,7 @@ from headrace.core import atomics
 from headrace.core.columns import Bytes
 from headrace.core.records import Reason
 
-MAGIC = int.from_bytes(b"HEADRNG7", "little")  # a new one for every change of layout
+MAGIC = int.from_bytes(b"HEADRNG8", "little")  # a new one for every change of layout
 OTHER_SETTINGS = 1  # in REFUSED, where otherwise the feeder's MAGIC would be
 PAGE_BYTES = 4096
 LEAST_ROOM_MB, STEPS_OF_ROOM = 64, 3  # that a rank uses of its ring, if it may
@@ -31,7 +31,8 @@ UNOPENED_FIRST, UNOPENED_END = 24, 25
 LATEST_UNOPENED = 28  # the tally of the last of those that do not fit below
 START = 32  # the number in START_VARIABLE, or 0
 WARMED = 35  # the feeder's: the bytes of data that it touched before the first put
-UNOPENED = range(36, PAGE_BYTES // 8, 4)
+TALLY_ID_KINDS = 36  # the rank's: as in TallyEntry
+UNOPENED = range(40, PAGE_BYTES // 8, 4)
 OPENED_NS, CLOSED_NS = 26, 27  # by the node's monotonic clock
 # The feeder's again: the earliest step that it let go of before its rows were durable. See claims.py.
 UNFILED_INCARNATION, UNFILED_STEP = 33, 34
@@ -83,6 +84,7 @@ class PutEntry(NamedTuple):
     put_at: float
     excused_ms: float
     first: int = 0  # as in PutId
+    odds: float = 1.0  # that it had in the rank's draws among the step's puts
     box: int = 0  # a later put is this one's target only if it has the same kind and box
 
 
@@ -99,6 +101,7 @@ class TallyEntry(NamedTuple):
     first_step: int
     last_step: int
     samples: int
+    id_kinds: int = 0  # has the `kind_bit` of each kind among them whose rows are matched by id
 
 
 class RelayedEntry(NamedTuple):
@@ -111,12 +114,17 @@ class RelayedEntry(NamedTuple):
 Entry = OpenEntry | PutEntry | ChunkEntry | TallyEntry | RelayedEntry
 _FORMATS: dict[type[Entry], tuple[int, struct.Struct]] = {
     OpenEntry: (1, struct.Struct("<2q")),
-    PutEntry: (2, struct.Struct("<9q4d2q")),
+    PutEntry: (2, struct.Struct("<9q4difq")),
     ChunkEntry: (3, struct.Struct("<5q")),
-    TallyEntry: (4, struct.Struct("<4q")),
+    TallyEntry: (4, struct.Struct("<5q")),
     RelayedEntry: (5, struct.Struct("<4q")),
 }
 _TYPES = {code: kind for kind, (code, _) in _FORMATS.items()}
+
+
+def kind_bit(kind: str) -> int:
+    """Kinds may share one."""
+    return 1 << xxhash.xxh3_64_intdigest(kind.encode()) % 63
 
 
 class Geometry(NamedTuple):

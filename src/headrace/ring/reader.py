@@ -330,7 +330,8 @@ class RingReader:
         """What the rank has counted and could not publish."""
         header = self._header
         samples = header[ring.TALLY_SAMPLES]  # stored last, so the steps are at least as new
-        tally = TallyEntry(incarnation, header[ring.TALLY_FIRST], header[ring.TALLY_LAST], samples)
+        steps = header[ring.TALLY_FIRST], header[ring.TALLY_LAST]
+        tally = TallyEntry(incarnation, *steps, samples, header[ring.TALLY_ID_KINDS])
         return tally if _sensible(tally) else None
 
     def serial_of(self, last_tally: TallyEntry) -> int:
@@ -440,6 +441,7 @@ def _sensible(entry: Entry) -> bool:
                 and 0 <= entry.cut_reason < len(ring.CUT_REASONS)
                 and 0 <= entry.nbytes < 1 << 56
                 and 0 <= entry.keep_share <= 1
+                and 0 <= entry.odds <= 1
                 and math.isfinite(entry.blocked_ms + entry.put_at)
                 and math.isfinite(entry.excused_ms)
             )

@@ -186,16 +186,18 @@ class RingWriter:
             self._publish_tally()
         return True
 
-    def tally(self, step: int, samples: int) -> tuple[int, int]:
+    def tally(self, step: int, samples: int, id_kinds: int = 0) -> tuple[int, int]:
         """Count a put that gets no slot, in the header so that it outlives the rank. Returns `tallied`."""
         header = self._header
         # The usual case, of which a step may have thousands.
         if not self._unopened and (before := header[ring.TALLY_SAMPLES]) and step == header[ring.TALLY_LAST]:
+            if id_kinds:
+                header[ring.TALLY_ID_KINDS] |= id_kinds
             header[ring.TALLY_SAMPLES] = before + samples
             return self._serial + 1, before + samples
-        incarnation, first, last, before = self._unopened[-1] if self._unopened else self._load_tally()
+        incarnation, first, last, before, kinds = self._unopened[-1] if self._unopened else self._load_tally()
         first, last = (min(first, step), max(last, step)) if before else (step, step)
-        tally = TallyEntry(incarnation, first, last, before + samples)
+        tally = TallyEntry(incarnation, first, last, before + samples, id_kinds | (kinds if before else 0))
         if self._unopened:  # I19: the header's tally is an earlier incarnation's
             self._unopened[-1] = tally
             self._show_unopened()  # I19: the rank may end before there is a slot for it
@@ -283,22 +285,23 @@ class RingWriter:
             self._header[ring.TALLY_SAMPLES] = 0
 
     def _load_tally(self) -> TallyEntry:
-        words = (ring.TALLY_FIRST, ring.TALLY_LAST, ring.TALLY_SAMPLES)
+        words = (ring.TALLY_FIRST, ring.TALLY_LAST, ring.TALLY_SAMPLES, ring.TALLY_ID_KINDS)
         return TallyEntry(self._recorded_incarnation, *(self._header[word] for word in words))
 
     def _store_tally(self, tally: TallyEntry) -> None:
         header = self._header
-        header[ring.TALLY_FIRST], header[ring.TALLY_LAST], header[ring.TALLY_SAMPLES] = tally[1:]
+        header[ring.TALLY_ID_KINDS] = tally.id_kinds
+        header[ring.TALLY_FIRST], header[ring.TALLY_LAST], header[ring.TALLY_SAMPLES] = tally[1:4]
 
     def _show_unopened(self) -> None:
         """Copy the latest to the header, where it outlives the rank. The overflow shares one place."""
         place = self._header[ring.UNOPENED_FIRST] + len(self._unopened) - 1
         if place < len(ring.UNOPENED):
-            for word, value in enumerate(self._unopened[-1], ring.UNOPENED[place]):
+            for word, value in enumerate(self._unopened[-1][:4], ring.UNOPENED[place]):
                 self._header[word] = value
         else:
             self._header[ring.LATEST_UNOPENED] = 0  # so that no incarnation is seen with another's counts
-            for word, value in reversed(list(enumerate(self._unopened[-1], ring.LATEST_UNOPENED))):
+            for word, value in reversed(list(enumerate(self._unopened[-1][:4], ring.LATEST_UNOPENED))):
                 self._header[word] = value
         self._header[ring.UNOPENED_END] = place + 1
 

@@ -1,0 +1,75 @@
+"""Whether a put may have room: the step's plan (room.py) and the windows' (chains.py) together."""
+
+from collections.abc import Callable
+from functools import partial
+from random import Random
+
+from headrace.producer.budget import TimeBudget
+from headrace.producer.chains import Box, Chains
+from headrace.producer.order import Series
+from headrace.producer.room import Need, Room
+from headrace.producer.whole import Whole
+from headrace.ring.layout import STEPS_OF_ROOM
+from headrace.ring.writer import RingWriter
+
+# Reclaiming looks at every unsettled put. So after a step's first few puts it is done only for lack of room,
+# and only as often as comes to so many looks a put.
+RECLAIMING_PUTS, LOOKS_A_PUT = 8, 16
+
+
+class Space:
+    def __init__(self, writer: RingWriter, random: Random, budget: Callable[[], TimeBudget]) -> None:
+        """`budget` gives the present step's."""
+        self._writer, self._budget = writer, budget
+        self.room = Room(writer, random)
+        self._new_chains = partial(Chains, len(writer.data), writer.slots_for_puts // 2, random)
+        self.chains = self._new_chains()
+        self._step_bytes = self._looks_left = 0
+        self.passing_bytes = 0  # what this step has copied that waits for no target
+
+    def rewind(self) -> None:
+        self.chains = self._new_chains()
+
+    def prepare(self, step: int, nbytes: int, is_first: bool) -> None:
+        """For each put that goes the long way, as a step's first does."""
+        writer, budget = self._writer, self._budget()
+        if is_first:
+            self.chains.begin_step(step, writer.most_bytes)
+            self._step_bytes = self._looks_left = self.passing_bytes = 0
+        self._step_bytes += nbytes
+        self._looks_left += LOOKS_A_PUT
+        # Twice what waits for a target, since the gaps between large pieces are of no use.
+        writer.grow(STEPS_OF_ROOM * self._step_bytes + 2 * self.chains.nbytes)
+        if budget.puts < RECLAIMING_PUTS or writer.slots_for_puts < 4:
+            self.reclaim()
+        if is_first:
+            self.room.begin_step(self.chains.due_series, self.chains.nbytes, budget.lacks_turn)
+
+    def reclaim(self) -> None:
+        writer, budget = self._writer, self._budget()
+        if budget.puts < RECLAIMING_PUTS or (self._looks_left > 0 and budget.left_s > 0):
+            in_use = writer.extents.in_use
+            looks = writer.reclaim()
+            self._looks_left -= 0 if budget.puts < RECLAIMING_PUTS else looks
+            self.room.note_came_back(in_use - writer.extents.in_use)
+
+    def allowance(self, series: Series, need: Need) -> int:
+        if self.room.is_tight(need.nbytes):
+            self.reclaim()
+        return self.room.allowance(series, need)
+
+    def may_copy(self, box: Box, whole: Whole, allowed: bool) -> bool:
+        """For a put that is nobody's target. The next step must fit now, and all of its chain in the end."""
+        writer, nbytes = self._writer, whole.room_bytes
+        if not whole.cut.target_after:
+            return allowed
+        if allowed and writer.extents.in_use + 2 * nbytes > writer.most_bytes:
+            self.reclaim()
+        # Not this step's other kinds, or a window that is put after them would never start.
+        held = writer.extents.in_use - self.passing_bytes
+        fits_now = allowed and held + 2 * nbytes <= writer.most_bytes and writer.slots_for_puts >= 4
+        return self.chains.admit(box, whole.cut, nbytes, fits_now)
+
+    def odds(self, is_paired: bool) -> float:
+        """That whole arrays have of room in this step. Either plan counts what the other refuses."""
+        return min(self.room.odds, self.chains.odds) if is_paired else self.room.odds

@@ -1,0 +1,22 @@
+/* Linked into a copy of the library: its clock moves only as it is read, and its draws are always the same. */
+#include <fcntl.h>
+#include <stdarg.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    static _Thread_local long ns = 1000000000;
+    ns += clock == CLOCK_MONOTONIC ? TICK_NS : 0;
+    *now = (struct timespec){ns / 1000000000, ns % 1000000000};
+    return 0;
+}
+
+int getentropy(void *to, size_t bytes) { return !memset(to, 7, bytes); }
+
+/* The real waits for a core have no place on this clock. */
+int hide_waits(const char *path, int flags, ...) __asm__("open");
+int hide_waits(const char *path, int flags, ...) {
+    return strstr(path, "schedstat") ? -1 : (int)syscall(SYS_openat, AT_FDCWD, path, flags, 0600);
+}

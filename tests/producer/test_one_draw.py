@@ -1,0 +1,135 @@
+"""Whatever thins a step keeps the targets of what it keeps, and tells its odds."""
+
+from collections import Counter
+from itertools import count
+from random import Random
+
+import numpy as np
+import pytest
+
+from headrace.core.records import Dropped
+from headrace.producer.budget import Stopwatch
+from tests.clients.build import ROOT, need, run
+from tests.producer.rig import World, each_client
+from tests.producer.test_ring import drained
+
+pytestmark = each_client
+TICK_S = 50e-6
+HEAVY = {f"f{n}": np.ones(4, "u1") for n in range(39)} | {"id": np.arange(4)}  # each field takes a tick
+LIGHT = {"id": np.arange(4)}
+TILES, BY_ID = {"tile": (4,)}, {"bunch": 4, "target_after": 1, "match": "id"}
+BOXES = {"plain": 32, "other": 12}
+PAIRS = TILES | {"target_after": 1}
+
+
+@pytest.fixture(scope="module")
+def ticking_library(tmp_path_factory):
+    need("cc")
+    library, c = tmp_path_factory.mktemp("ticking") / "libticking.so", ROOT / "clients/c"
+    options = f"-shared -fPIC -Wl,-Bsymbolic -D_GNU_SOURCE -DXXH_INLINE_ALL -DTICK_NS={TICK_S * 1e9:.0f}"
+    sources = *c.glob("src/*.c"), ROOT / "tests/clients/ticking.c"
+    run("cc", *options.split(), f"-I{c}/include", *sources, "-o", library, "-lcrypto", "-lm")
+    return library
+
+
+@pytest.fixture
+def make_rank(tmp_path, client, request, monkeypatch):
+    stopwatch, worlds = Stopwatch(count(1.0, TICK_S).__next__), []
+    monkeypatch.setattr("headrace.producer.producer.Stopwatch", lambda *_: stopwatch)
+    monkeypatch.setattr("headrace.producer.producer.Random", lambda: Random(0))
+
+    def make(settings):
+        library = request.getfixturevalue("ticking_library") if client == "c" else None
+        worlds.append(World(tmp_path, f"[simulation]\n{settings}", library=library))
+        worlds[-1].feeder()  # which never runs, but spares each put the search for one
+        return drained(worlds[-1])
+
+    yield make
+    for world in worlds:
+        world.close()
+
+
+def play(out, drain, steps, puts):
+    """`puts` gives a step's kinds, boxes and fields. Returns each block's put and chance, and the drops."""
+    sent, dropped = [], Counter()
+    for step in range(steps):
+        for kind, box, fields in puts(step):
+            out.put(step, kind, origin=(4 * box,), **fields)
+        for block in drain.blocks():
+            sent.append((block.span.put, block.put.chance))
+            block.put.answered(block, 5, taken=True)
+        drops = [row for row in drain() if isinstance(row, Dropped) and row.span.put.step >= 3]
+        dropped.update((row.span.put.kind, str(row.reason)) for row in drops)
+    return sent, dropped
+
+
+@pytest.mark.parametrize(
+    ("settings", "how", "is_shuffled"),
+    [
+        *(("deadline_ms = 60", how, False) for how in (TILES, PAIRS, PAIRS | {"targets": 2}, BY_ID)),
+        ("deadline_ms = 60", PAIRS, True),
+        ("ring_mb = 0.06", TILES, False),
+    ],
+)
+def test_kinds_keep_like_parts_with_their_targets_and_true_chances(make_rank, settings, how, is_shuffled):
+    (out, drain), random, steps = make_rank(settings), Random(0), range(4, 124)
+    out.declare("plain", **TILES)
+    out.declare("other", **how)
+
+    def puts(_):
+        each = [(kind, box, HEAVY) for kind in BOXES for box in range(BOXES[kind])]
+        return random.sample(each, len(each)) if is_shuffled else each
+
+    sent, dropped = play(out, drain, steps.stop + 3, puts)
+    kept = []
+    for kind, boxes in BOXES.items():
+        chances = np.array([chance for put, chance in sent if put.kind == kind and put.step in steps])
+        kept.append(len(chances) / boxes / len(steps))
+        assert dropped[kind, "target_dropped"] <= 0.02 * len(chances)
+        assert sum(1 / chances) == pytest.approx(boxes * len(steps), rel=0.25)
+    assert 0.1 < min(kept) <= max(kept) < min(0.6, 1.5 * min(kept))
+
+
+@pytest.mark.parametrize("ions_at", [0, 4500])
+def test_a_crowded_mesh_costs_no_pair_of_particles_and_tells_its_odds(make_world, monkeypatch, ions_at):
+    monkeypatch.setattr("headrace.producer.producer.Stopwatch", lambda *_: Stopwatch(lambda: 0.0))
+    out, drain = drained(make_world())
+    out.declare("mesh", **TILES)
+    out.declare("ions", **BY_ID)
+    puts = [("mesh", box, LIGHT) for box in range(4500)]
+    puts.insert(ions_at, ("ions", 0, LIGHT))
+    sent, _ = play(out, drain, 5, lambda _: puts)
+    assert {1, 2} <= {put.step for put, _ in sent if put.kind == "ions"}
+    assert sum(1 / odds for put, odds in sent if (put.kind, put.step) == ("mesh", 4)) == pytest.approx(
+        4500, 0.1
+    )
+
+
+def test_particles_that_are_only_counted_still_end_the_pairs_that_need_them(make_world, monkeypatch):
+    monkeypatch.setattr("headrace.producer.producer.Stopwatch", lambda *_: Stopwatch(lambda: 0.0))
+    out, drain = drained(make_world())
+    out.declare("mesh", **TILES)
+    for kind in "ions", "electrons":
+        out.declare(kind, **BY_ID)
+    usual = [("ions", 0, LIGHT), ("electrons", 0, LIGHT)]
+    crowded = [*usual, *(("mesh", box, LIGHT) for box in range(4100)), ("ions", 1, LIGHT)]
+    sent, _ = play(out, drain, 3, lambda step: crowded if step == 1 else usual)
+    assert [put.kind for put, _ in sent if not put.step] == ["electrons"]
+
+
+def test_the_keep_rate_breaks_no_window_whose_box_has_become_empty(world):
+    out, drain = drained(world)
+    out.declare("beam", **BY_ID, targets=3)
+
+    def puts(step):
+        drain.source.steer(keep_rate=float(not step), stopped=False)
+        return [("beam", box, {"id": np.arange(4 * (box == step % 4))}) for box in range(4)]
+
+    assert [put.step for put, _ in play(out, drain, 5, puts)[0]] == [0]
+
+
+def test_a_first_step_holds_time_back_to_count_its_later_boxes(make_rank):
+    out, drain = make_rank("")
+    out.declare("mesh", **TILES)
+    play(out, drain, 1, lambda _: [("mesh", box, LIGHT) for box in range(2500)])
+    assert 200 < drain.source.reader.longest_block(raw=True)[0] <= 500
