@@ -87,3 +87,10 @@ def test_steps_are_held_out_in_whole_stretches_that_never_come_in_a_clump(seed):
     assert (grid == stretches[:, :, None]).all()
     assert not (stretches[:, 1:] & stretches[:, :-1]).any()
     assert stretches.mean(axis=1) == pytest.approx(0.3, abs=0.03)
+
+
+@pytest.mark.parametrize("stretch", [2, 10])
+def test_no_interval_between_stretches_holds_out_nothing_or_most(stretch):
+    held = Holdout(Config(training=TrainingSettings(held_out_share=0.1, held_out_steps=stretch)))
+    for every in range(stretch, 1001 * stretch, stretch):
+        assert 0 < drawn(held, 1, range(0, 100 * every, every)).mean() < 0.35, every

@@ -72,11 +72,17 @@ def test_a_window_that_makes_no_sense_is_refused(make_world):
 
 
 def test_a_run_of_an_earlier_release_goes_on_with_pairs_that_outlast_its_stretch(make_world):
-    out = make_world("[training]\nheld_out_share = 0.1").producer()
+    out = make_world("format = 5\n[training]\nheld_out_share = 0.1").producer()
     out.declare("pairs", tile=(2,), target_after=3)
     assert out.put(0, "pairs", x=np.ones(4, "f4")).kept == 2
     with pytest.raises(ValueError, match="held_out_steps at 12 or more"):  # as it always was
         out.declare("windows", tile=(2,), target_after=3, targets=2)
+
+
+def test_a_file_that_names_no_format_is_not_taken_for_an_earlier_releases(make_world):
+    out = make_world("[training]\nheld_out_share = 0.1").producer()
+    with pytest.raises(ValueError, match=r"held_out_steps at 6 or more.*run\.format = 5"):
+        out.declare("pairs", tile=(2,), target_after=3)
 
 
 def test_a_window_has_at_most_256_targets(world):

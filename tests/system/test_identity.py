@@ -18,8 +18,9 @@ from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import Ask
 from headrace.core.records import ArchiveRef, Phase
 from headrace.core.run import Run, check_settled, settle
+from headrace.core.samples import Holdout, PutId
 from headrace.launch.local import no_keeper
-from headrace.launch.move import move_keepers
+from headrace.launch.move import move_keepers, note_format
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.storage.identity import FORMAT, check_identity, record_identity
 from headrace.transport.keepers import ask
@@ -189,7 +190,7 @@ def test_an_older_run_whose_ranks_held_out_different_steps_keeps_those(tmp_path,
     assert Run.open(tmp_path).config.training.held_out_draw == "rank"
 
 
-@pytest.mark.parametrize(("stretch", "draw"), [(1, "dealt"), (5, "digits")])
+@pytest.mark.parametrize(("stretch", "draw"), [(1, "dealt"), (5, "lattice")])
 def test_a_run_that_drew_from_four_lattices_keeps_them_unless_it_holds_out_stretches(tmp_path, stretch, draw):
     create_run(tmp_path, {"training": {"held_out_share": 0.1, "held_out_steps": stretch}})
     run, note = Run.open(tmp_path), tmp_path / "keeper-0/settled.json"
@@ -265,6 +266,8 @@ def test_a_keeper_that_starts_alone_on_an_earlier_close_does_not_call_its_copy_w
 SWAPPED_AS_IT_STARTS = """
 import sys
 from headrace.core.run import Run
+from headrace.core.samples import Holdout, PutId
+from headrace.storage.identity import record_identity
 from headrace.keeper import service
 
 def put_back_a_backup(run):
@@ -291,3 +294,34 @@ def test_a_keeper_that_cannot_make_a_folder_gives_its_real_path(tmp_path):
     (in_the_way := tmp_path / "keeper-0/checkpoint").touch()
     done = command("keeper", tmp_path)
     assert done.returncode == 1 and f"Cannot use {in_the_way} (File exists)" in done.stderr
+
+
+@pytest.mark.parametrize("made_in", [0, 6])
+def test_the_stretches_of_format_6_stay_on_their_lattice(tmp_path, made_in):
+    training = {"held_out_share": 0.1, "held_out_steps": 5}
+    create_run(tmp_path, {"run": {"format": made_in}, "training": training})
+    assert Run.open(tmp_path).config.training.held_out_draw == ("lattice" if made_in else "digits")
+    Book().store(tmp_path / "keeper-0")
+    text = b'{"seed":0,"held_out_share":0.1,"held_out_steps":5,"ensemble":"","held_out_by":"digits"}'
+    (tmp_path / "keeper-0/settled.json").write_bytes(seal_json(text))
+    for _ in "before the note is written anew", "after":
+        held = Holdout((run := Run.open(tmp_path)).config)
+        assert [step for step in range(9000, 9200, 5) if PutId(0, 1, step, "a", 9) in held] == [
+            9060,
+            9100,
+            9165,
+        ]
+        assert record_identity(run, 0)
+        settle(run, 0)
+
+
+@pytest.mark.parametrize(("begun_by", "written"), [(None, 0), ("this release", 0), ("an earlier one", 5)])
+def test_a_launcher_tells_the_ranks_only_of_a_run_that_an_earlier_release_began(tmp_path, begun_by, written):
+    create_run(tmp_path, {})
+    (tmp_path / "run.toml").write_text("[training]\nheld_out_share = 0.1\n")
+    if begun_by:
+        Book().store(tmp_path / "keeper-0")
+    if begun_by == "this release":
+        assert record_identity(Run.open(tmp_path), 0)
+    note_format(Run.open(tmp_path))
+    assert Run.for_rank(tmp_path).config.run.format == written

@@ -11,6 +11,7 @@ from collections import defaultdict
 from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import patch
 from urllib.error import HTTPError
 from urllib.parse import urlsplit
 from urllib.request import Request, urlopen
@@ -21,7 +22,12 @@ from prometheus_client.parser import text_string_to_metric_families
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 import headrace
-from headrace.watch.scalars import Scalars
+from headrace.core.errors import HeadraceError
+from headrace.core.metrics import MetricsHistory
+from headrace.core.records import EventBatch
+from headrace.core.run import Run
+from headrace.watch import panels
+from headrace.watch.scalars import Scalars, write_scalars
 from tests.system.rig import HEADRACE, PATIENCE_S
 from tests.watch.rig import command, dashboard, finish, launch, see
 
@@ -133,6 +139,22 @@ def check_the_scalars(got):
     assert got.live_scalars["loss/training"][-1][0] == versions[-1].version
 
 
+def check_the_scalars_outlast_a_failure_and_need_one_keeper(got):
+    before = scalars(logdir := got.directory / "tensorboard")
+    full = OSError(28, "No space left on device")
+    with (
+        patch.object(Scalars, "add_overview", side_effect=full),
+        pytest.raises(HeadraceError, match="No space"),
+    ):
+        write_scalars(Run.open(got.directory), logdir, watch=False, exact=True)
+    assert scalars(logdir) == before
+    for index in 1, 2:
+        shutil.rmtree(got.directory / f"keeper-{index}")
+        (got.directory / f"reached-{index}.json").unlink(missing_ok=True)
+    write_scalars(Run.open(got.directory), logdir, watch=False, exact=True)
+    assert scalars(logdir)["loss/training"][:5] == before["loss/training"][:5]
+
+
 def check_the_logs_say_who_speaks(got):
     speakers = {"keeper-0": "keeper 0@keeper-0", "stager-1": "stager stager-1", "feeder-0": "feeder feeder-0"}
     for name, who in (speakers | {"trainer-1": "trainer trainer-1@stager-1"}).items():
@@ -149,6 +171,7 @@ def test_every_view_agrees_with_the_ledger(tmp_path):
     check_the_scalars(got)
     check_the_logs_say_who_speaks(got)
     expositions = check_the_metrics(got)
+    check_the_scalars_outlast_a_failure_and_need_one_keeper(got)
     if not shutil.which("promtool"):
         pytest.skip("all else held, but promtool is not installed")
     for text in expositions:
@@ -225,3 +248,18 @@ def test_tensorboard_gets_the_figures_that_change_with_no_new_version(tmp_path):
         "dropped/run_ended": [(7, 5)],
         "versions/committed": [(7, 0), (7, 7)],
     }
+
+
+def test_the_latest_block_is_of_the_step_that_was_put_last():
+    history = MetricsHistory()
+
+    def after(*blocks):
+        puts = tuple((rank, step, 1, 1, ms) for rank, step, ms in blocks)
+        history.enter(EventBatch(1, 1, b"", {}, [], [], False, puts=puts))
+        return panels.blocks(history.blocks)["latest"]
+
+    assert after() is None
+    assert after((0, 999, 9.0), (0, 1000, 2.0)) == [1000, 2.0, 0]
+    assert after((1, 999, 9.0), (1, 1000, 1.0)) == [1000, 2.0, 0]
+    assert after((0, 3, 20.0)) == after() == [3, 20.0, 0]
+    assert after((1, 1000, 0.5)) == [1000, 0.5, 1]

@@ -5,7 +5,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from headrace.core.config import Config, TrainingSettings
+from headrace.core.config import Config, RunSettings, TrainingSettings
 from headrace.core.records import Held
 from headrace.core.samples import Holdout, PutId
 from headrace.feeder import cutter, slabs
@@ -246,7 +246,9 @@ def test_no_state_of_a_held_out_pair_is_in_a_pair_that_is_trained_on(after, stre
 
 @pytest.mark.parametrize(("after", "stretch"), [(1, 1), (3, 1), (3, 4)])
 def test_an_earlier_releases_run_trains_on_no_state_of_a_pair_that_it_held_out(after, stretch):
-    config = Config(training=TrainingSettings(held_out_share=0.1, held_out_steps=stretch))
+    config = Config(
+        RunSettings(format=5), training=TrainingSettings(held_out_share=0.1, held_out_steps=stretch)
+    )
     bench, holdout = bench_of(after, None, config=config), Holdout(config)
     held_out = {step for step in range(300) if PutId(0, 1, step, "k", 8) in holdout}
     trained = {each.step for each in run(bench, range(300))[:-after] if bench.delivered(each)} - held_out

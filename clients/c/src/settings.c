@@ -282,11 +282,13 @@ double hr_weight(const Settings *settings, const char *kind) {
 headrace_status hr_check_held_out(const Settings *settings, const headrace_declaration *declared) {
     if (!declared || !settings->held_out_share) return HEADRACE_OK;
     int64_t targets = MAX(1, declared->targets);
-    if (!settings->format && targets == 1) return HEADRACE_OK; /* as in producer/kinds.py */
+    /* As in producer/kinds.py. */
+    if (0 < settings->format && settings->format <= 5 && targets == 1) return HEADRACE_OK;
     if (settings->held_out_steps / 2 / targets >= declared->target_after) return HEADRACE_OK;
     return hr_fail(HEADRACE_BAD_ARGUMENT,
                    "Start a new run with training.held_out_steps at %.0f or more, which is twice the steps "
-                   "that a pair or window spans: it is held out only if all its steps are.",
+                   "that a pair or window spans: it is held out only if all its steps are. "
+                   "(To resume an older run that had such pairs, set run.format = 5.)",
                    2.0 * (double)targets * (double)declared->target_after);
 }
 

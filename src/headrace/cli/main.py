@@ -15,6 +15,7 @@ from typer import Argument, Option
 
 import headrace
 from headrace.cli import recovery, tables
+from headrace.cli.signals import exit_on
 from headrace.cli.tables import RunDir
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import make_private
@@ -195,7 +196,7 @@ def run(
         )
     except ValueError as error:
         raise HeadraceError(f"Correct the options: {str(error).rstrip('.').lower()}.") from None
-    _exit_on_sigterm()
+    exit_on(signal.SIGTERM)
     Unfailing.replace_streams()
     console = _console()
     with contextlib.nullcontext() if quiet else ProgramOutput(run_dir, console), local:
@@ -226,7 +227,7 @@ def demo(
     """Train a surrogate on synthetic turbulence, under overload and faults."""
     from headrace.cli.demo import demo
 
-    _exit_on_sigterm()
+    exit_on(signal.SIGTERM)
     if not demo(run_dir, seconds, _console()):
         raise typer.Exit(1)
 
@@ -268,7 +269,7 @@ def dashboard(
     from headrace.watch.overview import Watcher
     from headrace.watch.server import Dashboard
 
-    _exit_on_sigterm()
+    exit_on(signal.SIGTERM)
     with Dashboard(Watcher(Run.open(run_dir), exact), port, token) as server:
         port = server.server_port
         print(f"Open {server.url}", flush=True)
@@ -295,7 +296,7 @@ def tensorboard(
     from headrace.watch.scalars import write_scalars
 
     logdir = logdir or run_dir / "tensorboard"
-    _exit_on_sigterm()
+    exit_on(signal.SIGTERM)
     write_scalars(Run.open(run_dir), logdir, watch, exact)
     print(f"Wrote the scalars: see them with `tensorboard --logdir {logdir}`.")
 
@@ -384,10 +385,10 @@ def export(
         raise HeadraceError("Give either --version or --best.")
     from headrace.cli.weights import keep_current, write_weights
 
+    exit_on(signal.SIGTERM, signal.SIGHUP)
     if follow:
         if best or optimizer or at_hand or version is not None or close is not None:
             raise HeadraceError("--follow writes the newest weights: give it only --output and --ema.")
-        _exit_on_sigterm()
         return keep_current(run_dir, output or run_dir / "model.pt", ema)
     from headrace.core.checkpoints import choose
     from headrace.ledger.ledger import Part, parts_of
@@ -579,8 +580,3 @@ def _allow_descriptors() -> None:
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(OSError, ValueError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-
-
-def _exit_on_sigterm() -> None:
-    """Lets the launcher end its processes gently, as on Ctrl-C."""
-    signal.signal(signal.SIGTERM, lambda number, frame: sys.exit(128 + number))

@@ -1,6 +1,7 @@
 """`headrace ledger export` and `headrace ledger fate`: their options, and what they tell the user."""
 
 import gc
+import signal
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -9,6 +10,7 @@ import typer
 from typer import Argument, Option
 
 import headrace
+from headrace.cli.signals import exit_on
 from headrace.core.run import Run
 
 app = typer.Typer(help="Work with the run's ledger.", no_args_is_help=True)
@@ -48,6 +50,7 @@ def export(
     from headrace.ledger.facts import collect_garbage_rarely
 
     collect_garbage_rarely()
+    exit_on(signal.SIGTERM, signal.SIGHUP)
     output = output or run_dir / "tables"
     selection = Selection.parse(steps, ranks, versions)
     exported = exporter.export(Run.open(run_dir), output, selection, spans_only, at_hand, close)

@@ -5,11 +5,10 @@ It is a module of its own because it imports PyTorch, which the other verbs must
 
 import json
 import os
-import tempfile
-from contextlib import suppress
 from pathlib import Path
 from typing import Any, BinaryIO
 
+from headrace.core.drafts import replacing
 from headrace.core.errors import HeadraceError
 
 try:
@@ -47,20 +46,11 @@ def write_weights(weights: dict[str, Any], path: Path, header: dict[str, str] | 
     Only the first has a place for the `header`.
     """
     try:
-        # The draft has a name that no file of the user's has, and a mode that lets nobody else read it.
-        descriptor, draft = tempfile.mkstemp(prefix=".exporting-", dir=path.parent)
-        try:
-            with open(descriptor, "wb") as file:
-                if path.suffix == ".safetensors":
-                    file.write(_as_safetensors(weights, header))
-                else:
-                    _save(weights, file)
-                file.flush()
-                os.fsync(descriptor)  # or a power cut could leave an empty file in an earlier export's place
-            os.replace(draft, path)
-        finally:
-            with suppress(OSError):
-                os.unlink(draft)
+        with replacing(path) as file:
+            if path.suffix == ".safetensors":
+                file.write(_as_safetensors(weights, header))
+            else:
+                _save(weights, file)
     except OSError as error:
         raise HeadraceError(f"Cannot write {path} ({error.strerror}): choose another --output.") from None
 

@@ -17,6 +17,7 @@ LEAST_MEMORY_MB = 128
 MOST_CARDS = 16
 Weight = Annotated[float, Meta(ge=1e-9, le=1e9)]
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
+TOOK_SHORT_STRETCHES = 5  # the last format in which pairs might outlast a held-out stretch
 HeldOutDraw = Literal["digits", "dealt", "lattice", "rank"]
 
 
@@ -33,7 +34,7 @@ class RunSettings(Section, frozen=True):
     # in place of 131-139. Turn it on where others share the network. See journal/relay-and-tls.md.
     tls: Literal["control", "all"] = "control"  # "all" also encrypts samples and gradients
     id: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0  # drawn as the run is made; 0 if it has none
-    format: Annotated[int, Meta(ge=0, le=1 << 30)] = 0  # the FORMAT in which it was made; 0 before 6
+    format: Annotated[int, Meta(ge=0, le=1 << 30)] = 0  # the FORMAT in which it was made; 0 if unknown
 
     def __post_init__(self) -> None:
         if len(self.keepers) not in (1, 3, 5) or len(set(self.keepers)) != len(self.keepers):

@@ -85,6 +85,7 @@ class Blocks(Struct, array_like=True):
     width: int = 1
     bins: dict[int, Blocked] = field(default_factory=dict)
     unexcused: Blocked | None = None  # see worst_unexcused. Older runs do not say.
+    latest: Blocked | None = None  # the worst of the step that was put last, which need not be the highest
 
     @property
     def worst(self) -> Blocked:
@@ -98,6 +99,12 @@ class Blocks(Struct, array_like=True):
     def note_unexcused(self, block: Blocked) -> None:
         """Call it before its raw time is added."""
         self.unexcused = max(self.worst_unexcused, block)
+
+    def note_latest(self, blocks: Sequence[Blocked]) -> None:
+        """Takes one feeder's news, in the order of the puts."""
+        if blocks:
+            _, step, _ = blocks[-1]
+            self.latest = max(block for block in (*blocks, self.latest) if block and block[1] == step)
 
     def add(self, blocked_ms: float, step: int, rank: int) -> None:
         self._keep_worst((blocked_ms, step, rank))
@@ -364,6 +371,7 @@ class MetricsHistory(Struct):
             self.loss_watch.enter(entry.decision)
         if isinstance(entry, EventBatch):
             self.blocks.note_unexcused(entry.longest_unexcused)
+            self.blocks.note_latest([(ms, step, rank) for rank, step, *_, ms in entry.puts])
             for rank, step, offered, kept, blocked_ms in entry.puts:
                 self.blocks.add(blocked_ms, step, rank)
                 self.coverage.add(step, rank, offered, kept)

@@ -219,7 +219,10 @@ def read_settings(path: Path) -> dict[str, Any]:
     fields = msgspec.json.decode(content := path.read_bytes(), type=dict[str, Any])
     if "checksum" in fields:
         fields = json.loads(unseal_json(content))
-        fields = fields.get("settings", fields)  # up to format 6, they were all that it held
+        if "settings" in fields:  # up to format 6, they were all that it held
+            return dict(fields["settings"])
+    if fields.get("held_out_by") == "digits" and fields.get("held_out_steps", 1) != 1:
+        fields["held_out_by"] = "lattice"  # only single steps went by their digits
     if fields.setdefault("held_out_by", "rank") == "member":  # formats 3 and 4 had one name for two draws
         identity = path.with_name("identity.json")
         is_third = identity.exists() and identity.read_bytes().startswith(b'{"format":3,')
@@ -274,15 +277,17 @@ _BY_DEALT_STEP = (0xED77D26410750A77, 0xA503F6EC6F6746A9, 0x9BC2D8F1D82672EF, 0x
 
 
 def own_draw(config: Config, noted: Collection[str]) -> HeldOutDraw:
-    """The draw of a run whose keepers have noted these. It is today's wherever that gives the same steps."""
-    simulation, has_stretches = config.simulation, config.training.held_out_steps > 1
-    if not config.training.held_out_share:
-        return "digits"
+    """The draw of a run whose keepers in sight have noted these. With none, run.toml must say."""
+    simulation, training = config.simulation, config.training
+    has_stretches = training.held_out_steps > 1
+    if not noted:
+        is_of_format_6 = config.run.format == 6 and training.held_out_draw == "digits"
+        return "lattice" if has_stretches and is_of_format_6 else training.held_out_draw
     if "rank" in noted and not (has_stretches and 1 in (simulation.ranks, simulation.ranks_per_member)):
         return "rank"
-    if has_stretches:
+    if set(noted) == {"digits"}:
         return "digits"
-    return "lattice" if "lattice" in noted else "dealt" if "dealt" in noted else "digits"
+    return "lattice" if has_stretches or "lattice" in noted else "dealt"
 
 
 def former_lattice(draw: HeldOutDraw, rank: int, member: int, step: int, turn: int) -> tuple[int, int]:

@@ -40,8 +40,8 @@ class Run:
         """With no directory, the one that HEADRACE_RUN names."""
         run = Run.for_rank(directory, secret)
         training = run.config.training
-        if training.held_out_share and (notes := _notes(run)):
-            draw = migrations.own_draw(run.config, {note.held_out_by for note in notes})
+        if training.held_out_share:
+            draw = migrations.own_draw(run.config, {note.held_out_by for note in _notes(run)})
             training = msgspec.structs.replace(training, held_out_draw=draw)
         return replace(run, config=msgspec.structs.replace(run.config, training=training))
 

@@ -32,11 +32,11 @@ _STRIDES = (0x9E3779B9, 0x61C88647, 0x6A09E667, 0x95F61999, 0xB504F333, 0x4AFB0C
 # Fractions of a turn. The step's was searched for: it stays even if only every 10th or 500th step is put.
 TURN = 1 << 64
 BY_MEMBER, BY_STEP = 0x6A09E667F3BCC909, 0xED77D26410750A77
-BY_STRETCH = 0x9E3779B97F4A7C15  # every stretch has puts, and for that the golden ratio is the most even
+BY_STRETCH = 0x9E3779B97F4A7C15  # the golden ratio, which is the most even if every stretch has puts
 # Some intervals between puts, such as 594, come to almost whole turns, so that all steps or none would be
-# held out. A later step therefore turns by a sum over its decimal digits, in thousandths. A row has one turn
-# in each tenth, so round intervals stay even, and in no order, so no interval resonates. These were searched
-# for: journal/held-out.md.
+# held out. A later step, or stretch, therefore turns by a sum over its number's decimal digits, in
+# thousandths. A row has one turn in each tenth, so round intervals stay even, and in no order, so no interval
+# resonates. These were searched for: journal/held-out.md.
 DIGITS_FROM = 1000
 BY_DIGIT = (
     (735, 463, 935, 588, 692, 92, 238, 883, 398, 124),
@@ -180,8 +180,8 @@ class Holdout:
         return (self._start + row * BY_MEMBER + turns) % TURN < self._below
 
     def _turns(self, step: int) -> int:
-        if self._stretch > 1 or step < DIGITS_FROM:
-            return step // self._stretch * self._by_stretch
-        digits = enumerate(map(int, reversed(f"{step:08}")))
+        if (number := step // self._stretch) < DIGITS_FROM:
+            return number * self._by_stretch
+        digits = enumerate(map(int, reversed(f"{number:08}")))
         thousandths = sum(BY_DIGIT[place % len(BY_DIGIT)][digit] for place, digit in digits)
-        return thousandths * TURN // 1000 + step * BY_STEP % TURN // 1000  # the second is for small shares
+        return thousandths * TURN // 1000 + number * BY_STEP % TURN // 1000  # the second is for small shares

@@ -22,7 +22,7 @@ from headrace.launch.children import command_of, hold_stream
 from headrace.launch.lifecycle import LEFT_TO_FINISH
 from headrace.launch.local_launcher import LocalLauncher, LocalSpec
 from headrace.launch.members import check_ensemble, check_ranks
-from headrace.launch.move import give_keepers
+from headrace.launch.move import give_keepers, note_format
 from headrace.launch.record import Launch
 from headrace.launch.rundir import (
     Settings,
@@ -296,6 +296,7 @@ class LocalRun:
         give_keepers(Run.open(self.directory), self._keepers, exits)
         check_settled(opened := Run.open(self.directory))
         check_formats(opened)
+        note_format(opened)
         exits.enter_context(claim_secret(opened))
         if spec.members:
             check_ensemble(opened, spec.members, spec.ranks)

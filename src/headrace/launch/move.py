@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 import tomlkit
 
-from headrace.core.config import RunSettings, check_keeper_hosts, parse_config
+from headrace.core.config import TOOK_SHORT_STRETCHES, RunSettings, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run, check_settled, locked
 from headrace.launch.rundir import free_keepers
@@ -26,6 +26,7 @@ from headrace.storage.identity import (
     check_directories,
     check_keeper_count,
     has_other_keepers,
+    has_todays_format,
     mark_begun,
     record_identity,
     unused_mark,
@@ -125,8 +126,22 @@ def give_keepers(run: Run, count: int, exits: ExitStack) -> None:
     _write(run.directory / "run.toml", _settings_with(run, exits.enter_context(free_keepers(count))))
 
 
+def note_format(run: Run) -> None:
+    """Tells the ranks, which read only run.toml, if an earlier release began the run. So does a move."""
+    if _lacks_format(run):
+        _write(run.directory / "run.toml", tomlkit.dumps(_settings(run)).encode())
+
+
+def _lacks_format(run: Run) -> bool:
+    matters = bool(run.config.training.held_out_share) and not run.config.run.format
+    return matters and not has_todays_format(run) and has_begun(run)
+
+
 def _settings(run: Run) -> tomlkit.TOMLDocument:
-    return tomlkit.parse((run.directory / "run.toml").read_text("utf-8-sig"))
+    document = tomlkit.parse((run.directory / "run.toml").read_text("utf-8-sig"))
+    if _lacks_format(run):
+        document.setdefault("run", {})["format"] = TOOK_SHORT_STRETCHES
+    return document
 
 
 def _settings_with(run: Run, keepers: Sequence[str]) -> bytes:

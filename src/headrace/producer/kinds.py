@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from headrace.core.columns import Ragged, parse_schema
-from headrace.core.config import Config
+from headrace.core.config import TOOK_SHORT_STRETCHES, Config
 from headrace.producer.gather import SEQUENCES
 from headrace.ring.declaration import Cut, Declaration
 from headrace.ring.writer import RingWriter
@@ -66,13 +66,14 @@ class Kinds:
 
         A run of an earlier release cannot change its stretch, so it goes on: see `Holdout.splits`.
         """
-        if not self._config.run.format and cut.later_steps == 1:
+        if 0 < self._config.run.format <= TOOK_SHORT_STRETCHES and cut.later_steps == 1:
             return
         training, least = self._config.training, 2 * cut.later_steps * cut.target_after
         if training.held_out_share and training.held_out_steps < least:
             raise ValueError(
                 f"Start a new run with training.held_out_steps at {least} or more, which is twice the steps "
-                "that a pair or window spans: it is held out only if all its steps are."
+                "that a pair or window spans: it is held out only if all its steps are. "
+                f"(To resume an older run that had such pairs, set run.format = {TOOK_SHORT_STRETCHES}.)"
             )
 
     def check_names(self, kind: str, values: Mapping[str, Any]) -> None:

@@ -28,9 +28,11 @@ STATES = ("training", "waiting", "late", "catching_up", "gone", "finished")
 
 def blocks(worst: Blocks) -> dict[str, Any]:
     points = sorted((step, round(ms, 3), rank) for ms, step, rank in worst.bins.values())
+    latest = [(step, round(ms, 3), rank) for ms, step, rank in filter(None, [worst.latest])] or points[-1:]
     return {
         "limit_ms": BLOCK_LIMIT_MS,
         "unexcused_ms": worst.worst_unexcused[0],
+        "latest": list(latest[0]) if latest else None,
         "steps_each": worst.width,
         "points": [list(p) for p in points],
     }

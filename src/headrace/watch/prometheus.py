@@ -35,13 +35,13 @@ class _Figures(Collector):
 
 
 def _figures(seen: Overview) -> Iterator[Metric]:
-    samples, points = seen["samples"], seen["blocks"]["points"]
+    samples, latest = seen["samples"], seen["blocks"]["latest"]
     yield _gauge("closed", "Whether the run has ended cleanly.", seen["phase"] == "closed")
     yield _gauge(
         "block_max_seconds", "The longest that a step has blocked a rank.", seen["max_block_ms"] / 1e3
     )
-    if points:
-        yield _gauge("block_last_seconds", "The worst block of the latest step.", points[-1][1] / 1e3)
+    if latest:
+        yield _gauge("block_last_seconds", "The worst block of the latest step.", latest[1] / 1e3)
     for key in ("offered", "staged"):
         yield CounterMetricFamily(f"headrace_samples_{key}", f"Samples {key}.", samples[key])
     skipped = seen.get("skipped_steps", 0)

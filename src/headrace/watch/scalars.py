@@ -1,48 +1,65 @@
 """A run's figures as TensorBoard's scalars. Losses go by version, and the simulation's figures by step."""
 
 import time
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
+from itertools import dropwhile
 from pathlib import Path
 from statistics import fmean
 
+from headrace.core.drafts import draft_in, publish
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
 from headrace.ledger.ledger import Ledger
 from headrace.watch.overview import Overview, Watcher
 
 SUFFIX = ".headrace"
+SCORES = ("loss/held_out", "scores/")
 
 
 def write_scalars(run: Run, directory: Path, watch: bool, exact: bool) -> None:
     watcher = Watcher(run, exact)
-    first = watcher.look()
-    if not first["as_of"] and not watch:
-        raise HeadraceError(first["verdict"]["sentence"])
-    with closing(Scalars(directory)) as scalars:
-        if first["as_of"] and first["exact"]:
-            scalars.add_ledger(Ledger.open(run.directory))
-        for seen in watcher.follow() if watch else [first]:
+    seen = watcher.look()
+    if not seen["as_of"] and not watch:
+        raise HeadraceError(seen["verdict"]["sentence"])
+    looks = dropwhile(lambda each: not each["as_of"], watcher.follow() if watch else [seen])
+    try:
+        with _replacing(run, directory, next(looks, seen)) as scalars:
+            for seen in looks:
+                scalars.add_overview(seen)
+    except OSError as error:
+        raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): pass --logdir.") from None
+
+
+@contextmanager
+def _replacing(run: Run, directory: Path, seen: Overview) -> Iterator["Scalars"]:
+    """Once all that is known is written, it replaces what was there, so that no point appears twice."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with ExitStack() as exits:
+        with draft_in(directory) as draft:
+            scalars = exits.enter_context(closing(Scalars(draft)))
+            if seen["as_of"] and seen["exact"]:
+                scalars.add_ledger(Ledger.open(run.directory, at_hand=True))  # as the overview was read
             scalars.add_overview(seen)
+            publish(draft, [f"events.out.tfevents.*{SUFFIX}"], turn=run.directory)
+        yield scalars
 
 
 class Scalars:
-    """Replaces what an earlier one wrote in the directory, so that no point appears twice."""
+    """A new file of events."""
 
     def __init__(self, directory: Path) -> None:
         try:
             from tensorboard.compat.proto import event_pb2, summary_pb2
-            from tensorboard.summary.writer.event_file_writer import EventFileWriter
+            from tensorboard.summary.writer.record_writer import RecordWriter
         except ImportError:
             raise HeadraceError(
                 "This needs TensorBoard: run `pip install 'headrace[tensorboard]'`."
             ) from None
-        try:
-            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            for earlier in directory.glob(f"events.out.tfevents.*{SUFFIX}"):
-                earlier.unlink()
-            self._writer = EventFileWriter(str(directory), max_queue_size=1024, filename_suffix=SUFFIX)
-        except OSError as error:
-            raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): pass --logdir.") from None
+        # TensorBoard's own EventFileWriter writes on a thread, which hides a full disk.
+        self._writer = RecordWriter((directory / f"events.out.tfevents.{time.time():.6f}{SUFFIX}").open("wb"))
+        header = event_pb2.Event(wall_time=time.time(), file_version="brain.Event:2")
+        self._writer.write(header.SerializeToString())
         self._event, self._summary = event_pb2.Event, summary_pb2.Summary
         self._written: dict[str, int] = {}  # each tag's last step
         self._figures: dict[str, float] = {}  # as last written
@@ -81,7 +98,6 @@ class Scalars:
             # These change with no new version too: while no trainer runs, and at the close.
             step = max(seen["version"], self._written.get(tag, -1))
             if step != self._written.get(tag) or value != self._figures[tag]:
-                self._figures[tag] = value
                 self._write(tag, step, value)
         self._writer.flush()
 
@@ -89,10 +105,13 @@ class Scalars:
         self._writer.close()
 
     def _add(self, tag: str, step: int, value: float, at: float | None = None) -> None:
-        if step > self._written.get(tag, -1):
+        """The last point is written again if it has changed, as a score does while its parts come in."""
+        last = self._written.get(tag, -1)
+        if step > last or (step == last and tag.startswith(SCORES) and value != self._figures[tag]):
             self._write(tag, step, value, at)
 
     def _write(self, tag: str, step: int, value: float, at: float | None = None) -> None:
-        self._written[tag] = step
+        self._written[tag], self._figures[tag] = step, value
         summary = self._summary(value=[self._summary.Value(tag=tag, simple_value=value)])
-        self._writer.add_event(self._event(wall_time=at or time.time(), step=step, summary=summary))
+        event = self._event(wall_time=at or time.time(), step=step, summary=summary)
+        self._writer.write(event.SerializeToString())

@@ -102,7 +102,8 @@ def _blocks(seen: Overview, room: int) -> Iterator[Text]:
     if not points:
         yield worst
         return
-    yield worst + f"; {points[-1][1]:,.1f} ms in step {points[-1][0]:,}"
+    step, latest_ms, _ = seen["blocks"]["latest"]
+    yield worst + f"; {latest_ms:,.1f} ms in step {step:,}"
     bars, alarm = Text(), "bold white on red" if unexcused_ms > limit_ms else "yellow"
     for ms in _squeeze([ms for _, ms, _ in points], room - 20, max):
         bars.append(*(("!", alarm) if ms > limit_ms else (_pick(BARS, ms / limit_ms), "green")))

@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 
+from headrace.core.drafts import replacing
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Trace, Unavailable, WantTrace
 from headrace.core.run import Run
@@ -119,7 +120,8 @@ def write_for_perfetto(recording: Recording, path: str | os.PathLike[str]) -> No
         for pid, process in enumerate(recording.processes, 1)
         for event in _trace_events(pid, process, origin)
     ]
-    Path(path).write_bytes(msgspec.json.encode({"traceEvents": events, "displayTimeUnit": "ms"}))
+    with replacing(Path(path).resolve()) as file:
+        file.write(msgspec.json.encode({"traceEvents": events, "displayTimeUnit": "ms"}))
 
 
 def _trace_events(pid: int, process: Process, origin: float) -> Iterator[dict[str, Any]]:

@@ -1,9 +1,7 @@
 """Writes a ledger's tables. It asks the one reader, a batch of puts at a time, so memory stays bounded."""
 
 import math
-import os
 import re
-import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
@@ -12,6 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from headrace.core.drafts import draft_in, publish
 from headrace.core.eras import describe_steps
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
@@ -77,15 +76,9 @@ def export(
     ledger = Source.with_records(run, at_hand, close).follow(Ledger.of)
     try:
         output.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(prefix=".exporting-", dir=output) as name:
-            draft = Path(name)
+        with draft_in(output) as draft:
             exported = _write(ledger, run.config.run.seed, selection, draft, spans_only)
-            for table in COLUMNS:
-                if table in exported.rows:
-                    (draft / f"{table}.parquet").chmod(0o600)
-                    os.replace(draft / f"{table}.parquet", output / f"{table}.parquet")
-                else:
-                    (output / f"{table}.parquet").unlink(missing_ok=True)
+            publish(draft, [f"{table}.parquet" for table in COLUMNS], turn=run.directory)
     except OSError as error:
         raise HeadraceError(
             f"Cannot write in {output} ({error.strerror or error}): "
