@@ -266,8 +266,6 @@ def test_a_keeper_that_starts_alone_on_an_earlier_close_does_not_call_its_copy_w
 SWAPPED_AS_IT_STARTS = """
 import sys
 from headrace.core.run import Run
-from headrace.core.samples import Holdout, PutId
-from headrace.storage.identity import record_identity
 from headrace.keeper import service
 
 def put_back_a_backup(run):
