@@ -1,5 +1,21 @@
 import gc
+import os
 import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+# Whoever owns the folders above these could change the tests themselves.
+os.environ["HEADRACE_TRUSTED_FOLDERS"] = f"{Path(__file__).parents[1]}:{tempfile.gettempdir()}:/tmp"
+
+
+@pytest.fixture
+def open_folder():
+    """One that other users can enter. `tmp_path` is private, and would pass every check by itself."""
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
+        os.chmod(directory, 0o755)
+        yield Path(directory).resolve()
 
 
 def pytest_collection_finish():

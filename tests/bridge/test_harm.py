@@ -224,24 +224,24 @@ def pretend_group(monkeypatch, directory, name, members):
     monkeypatch.setattr(grp, "getgrgid", lambda _: grp.struct_group((name, "", gid, members)))
 
 
-def test_a_directory_in_which_only_the_users_own_group_may_write_is_not_refused(tmp_path, monkeypatch):
-    (contact := tmp_path / "sim.sst").touch()
-    pretend_group(monkeypatch, tmp_path, "ada", [])
-    tmp_path.chmod(0o775)
+def test_a_directory_in_which_only_the_users_own_group_may_write_is_not_refused(open_folder, monkeypatch):
+    (contact := open_folder / "sim.sst").touch(0o600)
+    pretend_group(monkeypatch, open_folder, "ada", [])
+    open_folder.chmod(0o775)
     check_private(contact)
-    tmp_path.chmod(0o777)
-    with pytest.raises(headrace.HeadraceError, match="chmod go-w"):
+    open_folder.chmod(0o777)
+    with pytest.raises(headrace.HeadraceError, match=r"chmod \+t"):
         check_private(contact)
 
 
-def test_a_contact_file_that_another_user_made_or_could_replace_is_refused(tmp_path, monkeypatch):
-    (contact := tmp_path / "sim.sst").touch()
-    tmp_path.chmod(0o1777)
+def test_a_contact_file_that_another_user_made_or_could_replace_is_refused(open_folder, monkeypatch):
+    (contact := open_folder / "sim.sst").touch(0o600)
+    open_folder.chmod(0o1777)
     check_private(contact)
-    tmp_path.chmod(0o775)
+    open_folder.chmod(0o775)
     for name, members in ("staff", []), ("ada", ["bob"]):
-        pretend_group(monkeypatch, tmp_path, name, members)
-        with pytest.raises(headrace.HeadraceError, match="chmod go-w"):
+        pretend_group(monkeypatch, open_folder, name, members)
+        with pytest.raises(headrace.HeadraceError, match=r"chmod \+t"):
             check_private(contact)
     monkeypatch.setattr(os, "geteuid", lambda: contact.stat().st_uid + 1)
     with pytest.raises(headrace.HeadraceError, match="belongs to another user"):

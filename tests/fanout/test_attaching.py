@@ -6,8 +6,9 @@ from types import SimpleNamespace
 
 import pytest
 
+import headrace
 from headrace import HeadraceError, LocalRun
-from headrace.core.attachments import note_ended_before, on_one_stream, wanting_samples
+from headrace.core.attachments import check_alike, note_ended_before, on_one_stream, wanting_samples
 from headrace.core.run import Run
 from headrace.feeder.outlets import Outlets
 from headrace.launch.attachment import Attachment, detach, forget_attachment, open_first, settings_like
@@ -127,3 +128,12 @@ def test_a_copy_of_an_attached_run_leaves_that_attached(first):
     with pytest.raises(HeadraceError, match=f"headrace detach {other.directory}"):
         Attachment(copy, first)
     assert fed_by(first) == [other.directory]
+
+
+@pytest.mark.parametrize("encrypted", ["first", "other"])
+def test_runs_on_one_stream_protect_its_samples_alike(tmp_path, encrypted):
+    for name in "first", "other":
+        (tmp_path / name).mkdir()
+        create_run(tmp_path / name, {"run": {"tls": "all"}} if name == encrypted else {})
+    with pytest.raises(headrace.HeadraceError, match=r"must agree on run\.tls"):
+        check_alike(Run.open(tmp_path / "first"), Run.open(tmp_path / "other"))

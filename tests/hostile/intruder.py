@@ -56,6 +56,51 @@ def ask_etcd(addresses):
     return answered
 
 
+def to_dial(family, address):
+    return address.replace("@", "\0", 1) if family == socket.AF_UNIX else tuple(address)
+
+
+def send_datagrams(addresses):
+    """The Unix sockets that take one, and the UDP ports that answer one."""
+    taken = []
+    for family, address in addresses:
+        with socket.socket(family, socket.SOCK_DGRAM) as sock, suppress(OSError):
+            sock.sendto(b"?" * 100, to_dial(family, address))
+            if family == socket.AF_UNIX or select.select([sock], [], [], 0.5)[0]:
+                taken.append(address)
+    return taken
+
+
+def call(addresses, patience_s):
+    """Those that keep a caller who says nothing, or that serve one who asks for a page."""
+    calls, let_in = {}, []
+    for family, address in addresses:
+        for words in b"", b"GET /overview.json?token=known HTTP/1.0\r\n\r\n":
+            with suppress(OSError):
+                sock = socket.socket(family)
+                sock.connect(to_dial(family, address))
+                sock.sendall(words)
+                calls[sock] = address
+    while calls and (ready := select.select(list(calls), [], [], patience_s)[0]):
+        for sock in ready:
+            answer = b""
+            with suppress(OSError):
+                answer = sock.recv(4096)
+            let_in += [calls[sock]] * (b" 200 OK" in answer)
+            if not answer:
+                del calls[sock]
+    return [*let_in, *calls.values()]
+
+
+def hold_names(names):
+    """Binds them, and stays until it is killed."""
+    held = [socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in names]
+    for sock, name in zip(held, names, strict=True):
+        sock.bind(name)
+    print(flush=True)
+    time.sleep(120)
+
+
 def squat(addresses, visits, patience_s):
     """Listens in the place of a role that is down. For each address, the bytes of each visit."""
     listeners = {

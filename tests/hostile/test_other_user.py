@@ -12,6 +12,9 @@ import pytest
 
 import headrace
 from headrace.client.exits import EXITS_FILE
+from headrace.core.config import Config
+from headrace.core.run import Run
+from headrace.transport.presence import Seat, count_trainers
 from tests.hostile.target import TRAINERS, live_target
 from tests.system.rig import ENV, PATIENCE_S, until
 
@@ -78,6 +81,24 @@ def test_another_user_reads_no_secret_no_memory_and_no_record(target):
     files = [str(path) for path in directory.rglob("*") if path.is_file()]
     assert str(directory / EXITS_FILE) in files
     assert not as_nobody("read_files", files)
+
+
+def test_a_seat_that_another_user_holds_is_no_trainers(tmp_path):
+    run, pipes = (
+        Run(tmp_path, Config(), os.urandom(32)),
+        {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE},
+    )
+    names = ["\0" + run.local_address(f"trainer-{seat}", "node")[1:] for seat in (0, 2)]
+    with subprocess.Popen([sys.executable, "-m", "tests.hostile.intruder"], env=ENV, **pipes) as intruder:
+        with intruder.stdin:
+            intruder.stdin.write(json.dumps(["hold_names", [names]]).encode())
+        assert intruder.stdout.readline()
+        before, seat = count_trainers(run, "node"), Seat(run, "node", lambda: None)
+        seat.take()
+        after = count_trainers(run, "node")
+        seat.release()
+        intruder.kill()
+    assert (before, after) == (0, 1)
 
 
 def shared_memory(pid):

@@ -65,7 +65,7 @@ def test_every_option_that_is_shown_exists():
         (verb, option)
         for text in MANUAL.values()
         for verb, rest in re.findall(rf"headrace ({'|'.join(VERBS)}) ([^`#&|\n]*)", text)
-        for option in re.findall(r"(?<![\w-])--[a-z][\w-]*", re.sub(r'"[^"]*"', "", rest))
+        for option in re.findall(r"(?<![\w-])--[a-z][\w-]*", re.sub(r'"[^"]*"|^torchrun .*', "", rest))
         if option != "--help"
     ]
     assert shown and not [(verb, o) for verb, o in shown if not any(o in names for names in VERBS[verb])]

@@ -179,6 +179,17 @@ def test_a_token_sent_to_a_stopped_dashboards_port_opens_no_later_page(tmp_path)
         assert "headrace_up" in scrape(f"{base}?token={file.read_text()}")
 
 
+def test_a_page_that_is_opened_with_a_lasting_token_is_left_with_one_that_does_not_last(
+    tmp_path, monkeypatch
+):
+    command("init", tmp_path, "--keepers=127.0.0.1:1")
+    monkeypatch.setenv("HEADRACE_TOKEN", "lasting")
+    with dashboard(tmp_path) as (_, url):
+        base = url.partition("?")[0]
+        assert "lasting" not in url and urlopen(f"{base}?token=lasting").url == url
+        assert "headrace_up" in scrape(f"{base}?token=lasting")
+
+
 def test_the_dashboard_reads_only_a_short_request(tmp_path):
     command("init", tmp_path, "--keepers=127.0.0.1:1")
     with dashboard(tmp_path) as (_, url):

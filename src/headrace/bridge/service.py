@@ -14,6 +14,7 @@ from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
 from headrace.producer.producer import Producer
+from headrace.transport.gate import guard_sst
 from headrace.transport.logs import start_logging
 
 log = logging.getLogger(__name__)
@@ -45,6 +46,7 @@ def run_bridge(
     with Producer(run, rank=rank, node=node) as out:
         start_logging("bridge", str(out.rank))
         opened_run = Run.open(run)
+        guard_sst(opened_run)
         per_member = opened_run.config.simulation.ranks_per_member
         share = RowShare(0, 1) if RANK_MARK in stream else _share(out.rank, ranks, per_member)
         if share.rank >= share.ranks:
@@ -91,7 +93,7 @@ def run_bridge(
         try:
             if failure and command is not None and not place:
                 failure.remove()
-                writer = StreamWriter(command.replace(RANK_MARK, str(number)), news)
+                writer = StreamWriter(command.replace(RANK_MARK, str(number)), news, opened_run)
             while relay_one_stream().is_opened_again():
                 pass
             if writer:

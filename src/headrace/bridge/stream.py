@@ -1,12 +1,9 @@
 """The reader's end of an SST stream. It finds the writer, and tells its closing from its death."""
 
 import fcntl
-import grp
 import logging
 import os
-import pwd
 import re
-import shlex
 import signal
 import stat
 import struct
@@ -29,6 +26,7 @@ from headrace.bridge.writer_news import WriterNews
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.joining import joining
+from headrace.core.privacy import check_parents, is_in_reach
 from headrace.ring.layout import MAX_RELAYED
 
 log = logging.getLogger(__name__)
@@ -43,7 +41,7 @@ COLOURS = re.compile(r"\x1b\[[\d;]*m")
 
 # A stream's contact file, STREAM.sst, in which its writer says where it listens.
 
-OTHERS_ENTER, OTHERS_READ = stat.S_IXGRP | stat.S_IXOTH, stat.S_IRGRP | stat.S_IROTH
+OTHERS_READ = stat.S_IRGRP | stat.S_IROTH
 FILE_LOCK = struct.Struct("hhqqi4x")
 # SST reads a coarse clock, a moment after we do.
 EARLIEST_S, LATEST_S = 0.05, 0.5
@@ -65,39 +63,20 @@ def check_private(path: Path) -> None:
 
     And whoever can put another in its place can feed the run.
     """
-    directory = path.absolute().parent
     try:
-        facts, mode = path.stat(), directory.stat().st_mode
-        if facts.st_uid != os.geteuid():
+        if (facts := path.stat()).st_uid != os.geteuid():
             raise HeadraceError(f"{path} belongs to another user: run the bridge and its writer as one user.")
-        is_in_reach = all(above.stat().st_mode & OTHERS_ENTER for above in path.resolve().parents)
+        is_readable = facts.st_mode & OTHERS_READ and is_in_reach(path.resolve().parent)
     except FileNotFoundError:  # its writer has just closed
         return
     except OSError as error:
         raise HeadraceError(f"Cannot look at {path} ({error.strerror}): choose another path.") from None
-    if is_in_reach and facts.st_mode & OTHERS_READ:
+    if is_readable:
         raise HeadraceError(
             f"Other users can read {path}, and so the stream: start its writer again, "
             "through --writer or after `umask 077`."
         )
-    is_shared = mode & stat.S_IWOTH or (mode & stat.S_IWGRP and not _has_private_group(directory))
-    if is_shared and not mode & stat.S_ISVTX:
-        raise HeadraceError(
-            f"Other users may replace {path}: choose another path, "
-            f"or run `chmod go-w {shlex.quote(str(directory))}`."
-        )
-
-
-def _has_private_group(directory: Path) -> bool:
-    """Most distributions give each user a group of their own, and a umask that lets that group write."""
-    with suppress(OSError):
-        os.getxattr(directory, "system.posix_acl_access")
-        return False  # the group's bits then stand for others too
-    try:
-        user, group = pwd.getpwuid(os.geteuid()), grp.getgrgid(directory.stat().st_gid)
-    except (KeyError, OSError):
-        return False
-    return (group.gr_gid, group.gr_name) == (user.pw_gid, user.pw_name) and {*group.gr_mem} <= {user.pw_name}
+    check_parents(path)
 
 
 @contextmanager

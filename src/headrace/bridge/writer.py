@@ -16,7 +16,9 @@ from pathlib import Path
 from headrace.bridge.writer_news import WriterNews
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import OPEN_TO_OTHERS
+from headrace.core.run import Run
 from headrace.ring.layout import START_VARIABLE
+from headrace.transport.gate import guarded_environment
 
 log = logging.getLogger(__name__)
 
@@ -51,12 +53,14 @@ class FailureNote:
 
 
 class StreamWriter:
-    def __init__(self, command: str, news: WriterNews) -> None:
-        """Starts it, under a umask that keeps other users from its stream."""
+    def __init__(self, command: str, news: WriterNews, run: Run) -> None:
+        """Starts it, behind the gate and under a umask that keep other users from its stream."""
         self._command, self._news = command, news
         news.tell()
         try:
-            self._process = subprocess.Popen(shlex.split(command), umask=OPEN_TO_OTHERS)
+            self._process = subprocess.Popen(
+                shlex.split(command), env=guarded_environment(run), umask=OPEN_TO_OTHERS
+            )
         except (OSError, ValueError, IndexError) as error:
             raise HeadraceError(f"Cannot start {command!r} ({error}): correct --writer.") from None
 

@@ -28,9 +28,9 @@ _ENDING = re.compile(rb"^(\d{1,9}) (\d{1,19}) ([a-z]+) \.$", re.MULTILINE)
 
 Endings = dict[tuple[int, int], str]  # as `Ledger.endings` gives them
 
-# What the ranks draw by, and what makes held-out losses comparable.
+# What the ranks draw by, how their samples are protected, and what makes held-out losses comparable.
 SHARED_SETTINGS = {
-    "run": ("seed",),
+    "run": ("seed", "tls"),
     "simulation": ("ranks", "ranks_per_member"),
     "drops": ("policy", "kind_weights", "rank_weights"),
     "training": ("held_out_share", "held_out_steps", "held_out_members", "held_out_draw"),

@@ -22,7 +22,7 @@ from headrace.core.checksums import seal_json
 from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.handlers import raise_if_a_handlers
-from headrace.core.privacy import make_private
+from headrace.core.privacy import check_directory, make_private
 
 MIN_SECRET_BYTES = 16
 
@@ -37,8 +37,9 @@ class Run:
 
     @staticmethod
     def open(directory: str | os.PathLike[str] | None = None, secret: bytes = b"") -> "Run":
-        """With no directory, the one that HEADRACE_RUN names."""
+        """With no directory, the one that HEADRACE_RUN names. It refuses one that others control."""
         run = Run.for_rank(directory, secret)
+        check_directory(run.directory, "run.toml")
         training = run.config.training
         if training.held_out_share and (notes := _notes(run)):
             draw = migrations.own_draw(run.config, {note.held_out_by for note in notes})
@@ -47,7 +48,10 @@ class Run:
 
     @staticmethod
     def for_rank(directory: str | os.PathLike[str] | None = None, secret: bytes = b"") -> "Run":
-        """As `open`, with no look at the keepers' notes: a rank need not know which steps are held out."""
+        """As `open`, with no look at the keepers' notes: a rank need not know which steps are held out.
+
+        Nor does it look at who owns what. It must not be stopped, and gives its ring only to its own user.
+        """
         directory = directory or os.environ.get("HEADRACE_RUN")
         if not directory:
             raise HeadraceError(

@@ -6,7 +6,7 @@ import random
 import secrets
 import socket
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -166,7 +166,7 @@ def _toml(value: object) -> str:
 
 
 @contextmanager
-def free_keepers(count: int) -> Iterator[list[str]]:
+def free_keepers(count: int, but: Container[str] = ()) -> Iterator[list[str]]:
     """Free ports for keepers on this machine.
 
     A port is only found free, not held, since the keeper must bind it. So launchers also claim each triple by
@@ -178,6 +178,7 @@ def free_keepers(count: int) -> Iterator[list[str]]:
     ephemeral = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
     # Where nearly every port is ephemeral there is no safe one, and a free one has to do.
     ports = list(range(FIRST_PORT, (ephemeral if ephemeral > FIRST_PORT + 1000 else 32768) - 2, 3))
+    ports = [port for port in ports if f"127.0.0.1:{port}" not in but]
     random.SystemRandom().shuffle(ports)
     with ExitStack() as claims:
         found: list[str] = []

@@ -5,6 +5,7 @@ starts the whole team again. If it is killed, the kernel kills them.
 """
 
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -16,11 +17,16 @@ from headrace.launch import parent_death
 from headrace.transport.machine import MEETING_VARIABLE
 
 OPTIONS = ["-P", "-m", "headrace.launch.team"]
+GUARD = ["-P", "-m", "headrace", "guard"]
+# torchrun opens a port of its own before any trainer starts.
+TORCHRUN = re.compile(r"(^|[\s/])(torchrun|torch\.distributed\.(run|launch))(\s|$)")
 PASSED_ON = [signal.Signals[f"SIG{name}"] for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2")]
 GRACE_S = 2.0  # for the others to print their own errors
 
 
 def team_command(size: int, command: list[str]) -> list[str]:
+    if size == 1 and any(TORCHRUN.search(word) for word in command) and command[1:5] != GUARD:
+        return [sys.executable, *GUARD, *command]
     if size == 1 or not command:
         return command
     return [sys.executable, *OPTIONS, str(size), *command]

@@ -3,7 +3,7 @@
 A trainer has no thread, so after its stager has been restarted it attaches again only at its next call, which
 may be minutes away. Until then the new stager could not tell it from a dead one. So each trainer holds one of
 its node's *seats*: an abstract Unix socket that carries nothing, and that the kernel frees when the process
-ends. The stager counts the seats that are taken.
+ends. The stager counts the seats that are taken, but for any that another user holds: a name has no owner.
 """
 
 import errno
@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from weakref import WeakSet
 
 from headrace.core.run import Run
+from headrace.transport.owners import held_by_others
 
 SEATS = 256  # and so the most trainers on a node
 
@@ -50,7 +51,8 @@ class Seat:
 
 def count_trainers(run: Run, node: str | None) -> int:
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sock:
-        return sum(sock.connect_ex(address) == 0 for address in _addresses(run, node))
+        taken = {address for address in _addresses(run, node) if sock.connect_ex(address) == 0}
+    return len(taken - held_by_others(taken)) if taken else 0
 
 
 def _addresses(run: Run, node: str | None) -> Iterator[str]:

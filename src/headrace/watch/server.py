@@ -3,13 +3,16 @@
 It listens on loopback alone, and since a login node has many users, it answers nobody without the token.
 An open page goes on sending its token to the port after the dashboard has stopped, when anybody may listen
 there. So does Prometheus. Each start therefore makes new tokens, and Prometheus reads its own from a file.
+A token that the user chose may have been seen in that way, or in `ps`, so it serves only that user's calls.
 The keeper is asked at most once a second however many are watching, and not at all while nobody is.
 """
 
 import contextlib
+import ctypes
 import hmac
 import io
 import os
+import re
 import secrets
 import socket
 import threading
@@ -20,15 +23,18 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
 from pathlib import Path
 from typing import Any
-from urllib.parse import parse_qs, quote
+from urllib.parse import parse_qs
 
 import msgspec
 
 from headrace.core.errors import HeadraceError
+from headrace.transport.owners import is_own_call
 from headrace.watch.overview import EVERY_S, Overview, Watcher
 from headrace.watch.prometheus import exposition
 
 HOST = "127.0.0.1"
+TOKEN_VARIABLE = "HEADRACE_TOKEN"
+ARG_START = 45  # its field in /proc/self/stat, after the program's name
 MOST_REQUESTS = 64
 MOST_REQUEST_BYTES = 1 << 16  # with room for other programs' cookies for this host
 POLICY = (
@@ -43,9 +49,12 @@ class Dashboard(ThreadingHTTPServer):
     request_queue_size = MOST_REQUESTS
 
     def __init__(self, watcher: Watcher, port: int, token: str | None = None) -> None:
-        """A `token` that is given serves for everything."""
-        self.token = token or secrets.token_hex(16)
-        self.metrics_token = token or secrets.token_hex(16)  # opens nothing else
+        """A `token` that is given lasts beyond this start. It is secret only if it is the environment's."""
+        self.token = secrets.token_hex(16)
+        self.metrics_token = secrets.token_hex(16)  # opens nothing else
+        self._lasting_token = token
+        if token:
+            _hide_from_ps(token)
         self.page = _assemble_page()
         self._watcher, self._looking = watcher, threading.Lock()
         self._seen: Overview = {}
@@ -60,7 +69,14 @@ class Dashboard(ThreadingHTTPServer):
 
     @property
     def url(self) -> str:
-        return f"http://{HOST}:{self.server_port}/?token={quote(self.token, safe='')}"
+        return f"http://{HOST}:{self.server_port}/?token={self.token}"
+
+    def tokens_for(self, path: str, connection: socket.socket) -> list[str]:
+        tokens = [self.token, *[self.metrics_token] * (path == "/metrics")]
+        if lasting := self._lasting_token:
+            is_scraper = path == "/metrics" and lasting == os.environ.get(TOKEN_VARIABLE)
+            tokens += [lasting] * (is_scraper or is_own_call(connection))
+        return tokens
 
     def write_metrics_token(self) -> Path:
         """Only now that the port is ours, or whoever had it would be sent the new token. Raises OSError."""
@@ -114,9 +130,11 @@ class _Request(BaseHTTPRequestHandler):
         path, _, query = self.path.partition("?")
         bearer = self.headers.get("Authorization", "").removeprefix("Bearer ")
         token = parse_qs(query).get("token", [bearer])[0]
-        valid = [self.server.token, *[self.server.metrics_token] * (path == "/metrics")]
-        if not any(hmac.compare_digest(token.encode(errors="replace"), each.encode()) for each in valid):
+        valid = self.server.tokens_for(path, self.connection)
+        if not any(hmac.compare_digest(token.encode(errors="replace"), os.fsencode(each)) for each in valid):
             self._reply(HTTPStatus.UNAUTHORIZED, "text/plain", REFUSAL)
+        elif path == "/" and not hmac.compare_digest(token.encode(), self.server.token.encode()):
+            self._reply(HTTPStatus.SEE_OTHER, "text/plain", b"", Location=f"?token={self.server.token}")
         elif path == "/":
             self._reply(HTTPStatus.OK, "text/html; charset=utf-8", self.server.page)
         elif path == "/overview.json":
@@ -133,8 +151,10 @@ class _Request(BaseHTTPRequestHandler):
     def log_message(self, format: str, *args: object) -> None:
         """Requests are not logged: their addresses hold the token."""
 
-    def _reply(self, status: HTTPStatus, kind: str, body: bytes) -> None:
+    def _reply(self, status: HTTPStatus, kind: str, body: bytes, **headers: str) -> None:
         self.send_response(status)
+        for name, value in headers.items():
+            self.send_header(name, value)
         self.send_header("Content-Type", kind)
         self.send_header("Content-Length", str(len(body)))
         self.send_header("Content-Security-Policy", POLICY)
@@ -142,6 +162,15 @@ class _Request(BaseHTTPRequestHandler):
         self.send_header("Referrer-Policy", "no-referrer")
         self.end_headers()
         self.wfile.write(body)
+
+
+def _hide_from_ps(token: str) -> None:
+    """Overwrites it in this process's command line."""
+    option = rb"(?<=\0--token[\0=])" + re.escape(os.fsencode(token))
+    with contextlib.suppress(OSError):
+        line_at = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[ARG_START])
+        for found in re.finditer(option, Path("/proc/self/cmdline").read_bytes()) if line_at else ():
+            ctypes.memset(line_at + found.start(), ord("*"), len(found[0]))
 
 
 def _assemble_page() -> bytes:

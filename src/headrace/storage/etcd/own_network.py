@@ -55,7 +55,7 @@ class MoveOrder(msgspec.Struct):
 
 def needs_own_network(addresses: Iterable[Address]) -> bool:
     """Raises HeadraceError if a move from these peer addresses does, and this machine allows none."""
-    if not (taken := [address.port for address in addresses if address.is_loopback and _is_taken(address)]):
+    if not (taken := [address.port for address in addresses if address.is_loopback and is_taken(address)]):
         return False
     if subprocess.run([*IN_OWN_NETWORK, ""], capture_output=True).returncode:
         raise HeadraceError(
@@ -75,7 +75,7 @@ def move_in_own_network(here: Run, known: Mapping[Address, int], wanted: Sequenc
         )
 
 
-def _is_taken(address: Address) -> bool:
+def is_taken(address: Address) -> bool:
     own = address.to_bind()
     with socket.socket(socket.AF_INET6 if ":" in own.host else socket.AF_INET) as trial:
         trial.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)

@@ -19,7 +19,7 @@ import torch.distributed as dist
 
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
-from headrace.transport.local import same_user
+from headrace.transport import local
 
 T = TypeVar("T")
 
@@ -28,7 +28,7 @@ NOTE, BROKEN = "note", "broken"
 ENDED = "A teammate has ended, so this trainer must too: see its error, and start the whole team again."
 ONE_NODE = (
     "A team's trainers must all be on one node: let headrace.team_mesh start the process group, or run "
-    "`torchrun --standalone` on each node."
+    "`headrace guard torchrun --standalone` on each node."
 )
 
 
@@ -112,7 +112,9 @@ class Channel:
             own.bind(names[0])
             own.listen()
         dist.broadcast_object_list(names, 0)
-        dist.all_gather_object(reached, not self.number or (not own.connect_ex(names[0]) and same_user(own)))
+        dist.all_gather_object(
+            reached, not self.number or (not own.connect_ex(names[0]) and local.same_user(own))
+        )
         if not all(reached):
             own.close()
             raise HeadraceError(ONE_NODE)
@@ -120,13 +122,14 @@ class Channel:
             self._write([own], "number", self.number)
             return [own]
         others: dict[int, socket.socket] = {}
-        with own:
+        with contextlib.ExitStack() as exits:
+            exits.callback(local.close, own)
             while len(others) < self.size - 1:
-                if same_user(sock := own.accept()[0]):
+                if local.same_user(sock := own.accept()[0]):
                     sock.settimeout(None)
                     others[self._read(sock)[1]] = sock
                 else:
-                    sock.close()
+                    local.close(sock)
         return [others[number] for number in sorted(others)]
 
     def _write(self, sockets: list[socket.socket], what: str, value: Any) -> None:

@@ -12,6 +12,7 @@ from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.rendezvous import rendezvous
 
 from headrace.core.errors import HeadraceError
+from headrace.transport.gate import guard_pytorch
 from headrace.transport.machine import MEETING_VARIABLE
 
 OLDEST_PYTORCH = "2.11"  # under 2.9, teams of different layouts do not reproduce each other's steps
@@ -36,13 +37,14 @@ def team_mesh(data: int | None = None, *, device: str | None = None, **others: i
     device = device or ("cuda" if torch.cuda.is_available() else "cpu")
     if device not in ("cpu", "cuda"):
         raise ValueError(f'Give team_mesh device="cuda" or device="cpu", not {device!r}.')
+    guard_pytorch()
     if not dist.is_initialized():
         _start_group(device)
     size, across = dist.get_world_size(), math.prod(others.values())
     if (data := data or size // across) * across != size:
         raise HeadraceError(
             f"A mesh of {given} does not fit a team of {size}: start as many trainers as its sizes' product, "
-            "with `headrace run --team N` or `torchrun --standalone --nproc-per-node N`."
+            "with `headrace run --team N` or `headrace guard torchrun --standalone --nproc-per-node N`."
         )
     return init_device_mesh(device, (data, *others.values()), mesh_dim_names=("data", *others))
 
@@ -51,7 +53,7 @@ def _start_group(device: str) -> None:
     """Of this node's processes alone, even if torchrun has started those of several."""
     if device == "cuda":
         torch.cuda.set_device(int(os.environ.get("LOCAL_RANK", 0)) % torch.cuda.device_count())
-    for variable in ("GLOO_SOCKET_IFNAME", "NCCL_SOCKET_IFNAME"):  # their links ask for no secret
+    for variable in ("GLOO_SOCKET_IFNAME", "NCCL_SOCKET_IFNAME"):  # the gate lets no other node in
         os.environ.setdefault(variable, "lo")
     backend = "cpu:gloo,cuda:nccl" if device == "cuda" else "gloo"
     size = int(os.environ.get("LOCAL_WORLD_SIZE", 1))
@@ -76,6 +78,7 @@ def check_mesh(mesh: Any) -> None:
     _check_pytorch()
     if not isinstance(mesh, DeviceMesh) or "data" not in (mesh.mesh_dim_names or ()):
         raise TypeError('Pass as `mesh` headrace.team_mesh(), or a DeviceMesh with a dimension "data".')
+    guard_pytorch()  # the script may have made the mesh itself
     if mesh.size() != dist.get_world_size():
         raise HeadraceError(
             f"This mesh has {mesh.size()} of the team's {dist.get_world_size()} trainers: pass the Trainer "

@@ -1,0 +1,17 @@
+# Bug 6003: a team's ports let any user in
+
+**How it showed.** Gloo's ports kept another user's connection. `torchrun`'s store, on every interface, answered that user.
+
+**Who found it.** Independent review and testing. The project's own documents had it too (N47).
+
+**Cause.** PyTorch asks a caller for nothing, and unpickles some of what it gets.
+
+**Fix.** [The gate](../gate.md) hangs up on any caller whose socket is not this user's, on this node, before PyTorch has read a byte. `team_mesh` and a `Trainer` with a mesh put it in place.
+`torchrun` opens its port before any code of ours runs, so the launchers start it behind the gate, and a team under any other `torchrun` is refused.
+The team's own listener now also closes a stranger's call as [bug 604](bug-604-lingering-descriptors.md) requires.
+
+**Cost.** One question to the kernel for each connection. Teams need a compiler at installation.
+
+**What is left.** A process group that the script starts itself is open until it calls `team_mesh` or makes its `Trainer`. NCCL's ports are guarded in the same way, which has not been tried.
+
+**Test.** `tests/hostile/test_all_that_is_held.py` and `tests/hostile/test_gate.py`.

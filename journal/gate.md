@@ -1,0 +1,27 @@
+# The gate: guarding ports that other libraries open
+
+**The problem.** PyTorch and ADIOS2's SST listen on TCP, ask a caller for nothing, and take no socket from their user: [bug 6003](bugs/bug-6003-teams-ports.md) and [bug 6004](bugs/bug-6004-ssts-ports.md).
+
+## Options
+
+Only the last was built. The others were ruled out by reading.
+
+| | Why not |
+|---|---|
+| A network namespace for the team or the writer | A trainer finds its stager by an abstract socket, which belongs to the namespace, and users' scripts need the network. A writer spans nodes. |
+| Closing Gloo's ports once the team is connected | They are open until then, and again for each group that the script makes later. |
+| A backend of our own, over Unix sockets | It would have to do all of Gloo's collectives, and leaves NCCL, `torchrun` and SST as they are. |
+| A seccomp filter, with a supervisor | It bars programs that are setuid, and the simulation's calls fail when the supervisor dies. |
+| A secret as a connection's first bytes | The writer would have to wait for them, which is the bug. And a rank with no gate would take them for SST's. |
+| **Standing in for `accept`, `listen` and `connect`** | Chosen: one rule for all four libraries, and nothing on the path of the data. |
+
+## What it took
+
+- **Callers on this machine** are told apart by the kernel's `sock_diag`. A closed socket has no user, and for a far one the kernel may name a local listener, so both are refused.
+- **Callers from other machines** sign TCP's handshake, with `TCP_MD5SIG`. The kernel ignores all others, so they cost the writer nothing. Signing every packet would put MD5 on the path of the data, so both ends drop the key after one byte.
+- **A rank may lack the gate,** and the bridge cannot know which. So it makes a signed call and a plain one at once, of which just one is answered.
+- **The bridge's own ports** are on loopback. Were they signed, a rank with no gate would wait minutes for an answer. Refused at once, it replies on the bridge's own connection, as SST does for a reader behind NAT.
+- **SST cannot be told "no".** After one failed `accept` it never listens again, and it never closes a connection that sent no greeting. So in place of a stranger it is given one end of a socket pair, which greets it and hangs up.
+- **Only those libraries' calls are touched,** as the return address shows, so a simulation's MPI and a script's own servers work as before. SST is known by a message in its text, since openPMD-api links it in.
+
+It does nothing against somebody who can read or alter packets. SST has no encryption, whatever `tls` says.

@@ -1,0 +1,83 @@
+"""The gate, which keeps strangers from the ports that PyTorch and ADIOS2's SST open.
+
+Neither library asks a caller for a secret, and neither can be given a socket. So core/_gate.c stands between
+them and the C library. A process of ours puts it there itself, and any other program gets it by LD_PRELOAD.
+"""
+
+import ctypes
+import os
+import signal
+from collections.abc import Sequence
+from importlib.util import find_spec
+from pathlib import Path
+from typing import NoReturn
+
+from headrace.core.errors import HeadraceError
+from headrace.core.run import Run
+
+OPEN_VARIABLE = "HEADRACE_OPEN_PORTS"  # with 1, the user says that nobody else can reach the node
+KEY_VARIABLE = "HEADRACE_GATE_KEY"
+UNLESS = f"or, if nobody else can reach this node, set {OPEN_VARIABLE}=1"
+
+
+def guard_pytorch() -> None:
+    """From now on PyTorch's ports in this process, even open ones, let in only this user on this node."""
+    if library := _library():
+        if "TORCHELASTIC_RUN_ID" in os.environ and library.name not in os.environ.get("LD_PRELOAD", ""):
+            raise HeadraceError(
+                f"Anybody can command torchrun through its port: run `headrace guard torchrun ...` {UNLESS}."
+            )
+        _check(ctypes.CDLL(str(library)).headrace_guard_pytorch())
+
+
+def guard_sst(run: Run) -> None:
+    """For a reader that has loaded ADIOS2, and has opened nothing yet."""
+    if library := _library():
+        _check(ctypes.CDLL(str(library)).headrace_guard_sst(_key(run).encode()))
+
+
+def guarded_environment(run: Run) -> dict[str, str]:
+    """This process's, for a program whose ports are to be guarded."""
+    env = dict(os.environ)
+
+    def append(variable: str, value: str) -> None:
+        env[variable] = ":".join(filter(None, (env.get(variable), value)))
+
+    if library := _library():
+        env[KEY_VARIABLE] = _key(run)
+        if has_spaces := " " in str(library):  # at which LD_PRELOAD is split
+            append("LD_LIBRARY_PATH", str(library.parent))
+        append("LD_PRELOAD", library.name if has_spaces else str(library))
+        append("ASAN_OPTIONS", "verify_asan_link_order=0")  # or a sanitized program would not start
+    return env
+
+
+def become_guarded(run: Run, command: Sequence[str]) -> NoReturn:
+    for number in (signal.SIGPIPE, signal.SIGXFSZ):  # which Python ignores
+        signal.signal(number, signal.SIG_DFL)
+    try:
+        os.execvpe(command[0], list(command), guarded_environment(run))
+    except (OSError, ValueError) as error:
+        raise HeadraceError(f"Cannot start {command[0]!r} ({error}): correct the command.") from None
+
+
+def _library() -> Path | None:
+    if os.environ.get(OPEN_VARIABLE) == "1":
+        return None
+    if not (spec := find_spec("headrace.core._gate")) or not spec.origin:
+        raise HeadraceError(
+            f"Others could reach this program's ports: install Headrace again with a C compiler {UNLESS}."
+        )
+    return Path(spec.origin)
+
+
+def _key(run: Run) -> str:
+    return run.key("gate").hex()
+
+
+def _check(error: int) -> None:
+    if error:
+        raise HeadraceError(
+            f"This program's ports cannot be guarded ({os.strerror(error)}): "
+            f"have the kernel's module tcp_diag loaded {UNLESS}."
+        )

@@ -1,0 +1,102 @@
+"""An SST writer's ports let a bridge on another machine in, and nobody who lacks the run's secret."""
+
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import pytest
+
+from headrace.core.errors import HeadraceError
+from headrace.launch.rundir import create_run
+from headrace.launch.team import team_command
+from headrace.transport import gate
+from tests.system.rig import HEADRACE, PATIENCE_S
+
+SST = """
+import sys
+sys.modules["torch"] = None  # which ADIOS2 would take seconds to load
+import adios2, numpy as np
+io = (library := adios2.Adios()).declare_io("io")
+io.set_engine("SST")
+io.set_parameters({"NetworkInterface": "wire", "RendezvousReaderCount": "0", "ReserveQueueLimit": "1"})
+"""
+WRITER = """
+import select
+with adios2.Stream(io, "sim", "w") as stream:
+    print(flush=True)
+    while not select.select([0], [], [], 0.05)[0]:
+        stream.begin_step()
+        stream.write("x", np.arange(10**5), [10**5], [0], [10**5])
+        stream.end_step()
+"""
+READER = """
+from headrace.core.run import Run
+from headrace.transport.gate import guard_sst
+guard_sst(Run.open("."))
+with adios2.Stream(io, "sim", "r") as stream:
+    for _ in stream.steps(2):
+        assert (stream.read("x") == np.arange(10**5)).all()
+"""
+KNOCK = "import socket, sys; socket.create_connection(('10.0.0.1', int(sys.argv[1])), 1)"
+
+
+@pytest.fixture
+def machines(tmp_path):
+    """Starts a command on machine 1 or 2, which a wire joins."""
+    if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode:
+        pytest.skip("no network namespace can be had")
+    with ExitStack() as exits:
+
+        def start(*argv):
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+            process = exits.enter_context(subprocess.Popen([*map(str, argv)], cwd=tmp_path, **pipes))
+            exits.callback(process.kill)
+            return process
+
+        def start_on(number, *argv):
+            return start("nsenter", "--net", "--target", holders[number - 1].pid, *argv)
+
+        holders = [start("unshare", "--net", "sh", "-c", "echo; exec cat") for _ in range(2)]
+        assert all(holder.stdout.readline() for holder in holders)
+        assert not start_on(1, *f"ip link add wire type veth peer wire netns {holders[1].pid}".split()).wait()
+        for number in 1, 2:
+            setup = f"ip address add 10.0.0.{number}/24 dev wire && ip link set wire up && ip link set lo up"
+            assert not start_on(number, "sh", "-c", setup).wait()
+        yield start_on
+
+
+@pytest.mark.parametrize("is_guarded", [True, False])
+def test_a_far_reader_gets_in_with_or_without_a_gate_and_a_stranger_only_without(
+    tmp_path, machines, is_guarded
+):
+    create_run(tmp_path, {})
+    writer = machines(1, *[*HEADRACE, "guard", "--run", "."] * is_guarded, sys.executable, "-c", SST + WRITER)
+    assert writer.stdout.readline()
+    ports = [int(row.split()[3].rpartition(b":")[2]) for row in machines(1, "ss", "-Hltn").stdout.readlines()]
+    knocks = [
+        machines(number, sys.executable, "-I", "-c", KNOCK, port) for port in ports for number in (1, 2)
+    ]
+    assert {bool(knock.wait()) for knock in knocks} == {is_guarded}
+    assert machines(2, sys.executable, "-c", SST + READER).wait(PATIENCE_S) == 0
+
+
+@pytest.mark.parametrize(
+    ("command", "is_torchrun"),
+    [
+        (["/env/bin/torchrun", "train.py"], True),
+        (["python", "-m", "torch.distributed.run", "train.py"], True),
+        (["sh", "-c", "cd x && torchrun train.py"], True),
+        (["python", "no_torchrun.py"], False),
+    ],
+)
+def test_a_launcher_puts_torchrun_behind_the_gate_once(command, is_torchrun):
+    wrapped = team_command(1, command)
+    assert ("guard" in wrapped) == is_torchrun and team_command(1, wrapped) == wrapped
+
+
+def test_a_team_under_an_open_torchrun_is_refused_unless_the_user_allows_that(monkeypatch):
+    monkeypatch.setenv("TORCHELASTIC_RUN_ID", "1")
+    with pytest.raises(HeadraceError, match="headrace guard torchrun"):
+        gate.guard_pytorch()
+    monkeypatch.setenv(gate.OPEN_VARIABLE, "1")
+    gate.guard_pytorch()
