@@ -558,6 +558,17 @@ def bridge(
     run_bridge(stream, file, run_dir, rank, ranks, node, writer)
 
 
+@app.command(rich_help_panel=ROLES, context_settings={"allow_interspersed_args": False})
+def guard(
+    command: Annotated[list[str], Argument(help="torchrun, or a simulation that writes an SST stream.")],
+    run_dir: Annotated[Path | None, Option("--run", help="The default is HEADRACE_RUN.")] = None,
+) -> None:
+    """Run a command, with the ports that PyTorch or SST opens in it closed to other users."""
+    from headrace.transport.gate import become_guarded
+
+    become_guarded(Run.open(run_dir), command)
+
+
 def _open_to_serve(run_dir: Path) -> Run:
     """For a verb that writes checkpoints there."""
     run = Run.open(run_dir)

@@ -34,6 +34,7 @@ from headrace.launch.rundir import (
 )
 from headrace.launch.starts import claim_simulation
 from headrace.launch.supervisor import Child, FirstFailure
+from headrace.launch.taken_ports import leave_taken_ports
 from headrace.launch.team import team_command
 from headrace.launch.trainers import begin_with_own_command
 from headrace.storage.identity import check_formats
@@ -155,6 +156,7 @@ class LocalRun:
             self.opened = Run.open(self.directory)
             if not is_new:
                 check_not_live(self.opened)
+                self.opened = leave_taken_ports(self.opened, exits)
             forget_stop(self.opened)
             begin_with_own_command(self.opened, self._spec.training)
             while not self._launch_if_open(exits):

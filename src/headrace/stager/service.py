@@ -9,7 +9,7 @@ from functools import partial
 from typing import Any
 
 from headrace.client.close_detector import CloseDetector
-from headrace.core.privacy import SAFE_PATH
+from headrace.core.privacy import SAFE_PATH, check_parents
 from headrace.core.run import Run, check_settled, node_name, rack_name
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
 from headrace.stager.stager import Stager
@@ -72,6 +72,7 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
 def run_stager(run: Run, node: str | None, host: str | None) -> None:
     start_logging("stager", node_name(node))
     check_settled(run)
+    check_parents(Folder(run).path)  # at the close, a refusal would cost the samples
     if serve(run, node, host):
         # The ledger has written off its samples. A new image of the process is the surest way to forget
         # them, and leaves the old memory untouched for trainers that are still reading it.

@@ -41,7 +41,7 @@ from headrace.trainer.state.step_hooks import StepHook, StepHooks
 from headrace.trainer.team.alone import Team
 from headrace.trainer.team.tensors import number_in
 from headrace.transport.logs import offer_logging
-from headrace.transport.machine import MEETING_VARIABLE, machine_bytes
+from headrace.transport.machine import MEETING_VARIABLE, dump_no_memory, machine_bytes
 
 LONGEST_NAME = 256
 
@@ -122,6 +122,7 @@ class Trainer:
     ) -> None:
         self._run, node = Run.open(run), node_name(node)
         check_settled(self._run)
+        dump_no_memory()
         if step_ahead and mesh is not None:
             raise HeadraceError("A team steps its weights where they are: pass step_ahead=False.")
         self._team = team = _team_on(mesh)
