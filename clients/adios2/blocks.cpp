@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -20,7 +22,34 @@ bool is_readable(const char *data) {
     return process_vm_readv(getpid(), &to, 1, &from, 1, 0) == 1 || errno != EFAULT;
 }
 
+constexpr size_t PATTERN_BYTES = 2 * MB; // a multiple of any page, and of any value
+
+// A file with those bytes, or -1.
+int pattern_file(const char *pattern) {
+    rlimit limit; // going past it would bring SIGXFSZ
+    if (getrlimit(RLIMIT_FSIZE, &limit) || limit.rlim_cur < PATTERN_BYTES) return -1;
+    int file = memfd_create("headrace-span", MFD_CLOEXEC);
+    if (file < 0 || write(file, pattern, PATTERN_BYTES) == PATTERN_BYTES) return file;
+    return close(file), -1;
+}
+
 } // namespace
+
+void fill(char *buffer, size_t bytes, const void *value, size_t value_bytes, double stop_at) {
+    if (!bytes) return;
+    std::memcpy(buffer, value, value_bytes);
+    size_t at = value_bytes, head = std::min(bytes, PATTERN_BYTES + -reinterpret_cast<uintptr_t>(buffer) % PATTERN_BYTES);
+    for (; at < head; at += std::min(at, head - at)) std::memcpy(buffer + at, buffer, std::min(at, head - at));
+    int file = -1;
+    for (; at < bytes; at += PATTERN_BYTES) {
+        const char *pattern = buffer + head - PATTERN_BYTES;
+        if (file < 0 && hr_own_now_s() >= stop_at) file = pattern_file(pattern);
+        if (file < 0 || bytes - at < PATTERN_BYTES ||
+            mmap(buffer + at, PATTERN_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED, file, 0) == MAP_FAILED)
+            std::memcpy(buffer + at, pattern, std::min(PATTERN_BYTES, bytes - at));
+    }
+    if (file >= 0) close(file);
+}
 
 int64_t Block::bytes() const {
     int64_t bytes = type.bytes;

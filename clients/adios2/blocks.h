@@ -78,6 +78,9 @@ class Buffers {
     BySize taken;
 };
 
+// Repeats a value all over a buffer. What there is no time for gets pages that are filled as they are first written.
+void fill(char *buffer, size_t bytes, const void *value, size_t value_bytes, double stop_at);
+
 // A variable's Puts in a step.
 //
 // A step may have hundreds of variables in the same blocks, and no time for most. So a variable *follows* an

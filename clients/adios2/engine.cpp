@@ -4,6 +4,7 @@
 #include <adios2/plugin/PluginEngineInterface.h>
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <thread>
 #include <unordered_map>
 #include <utility>
@@ -370,7 +371,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
             size_t size = variable.SelectionSize();
             char *memory = blocks.buffers.take(static_cast<int64_t>(size * sizeof(T)));
             internals::lend(variable, memory, step_id);
-            if (value) std::fill_n(reinterpret_cast<T *>(memory), size, *value);
+            if (value) fill(memory, size * sizeof(T), value, sizeof(T), process.has_given_up() ? INFINITY : blocks.stop_at);
             if (settings.is_scalar(variable.Name()))
                 throw Mistake("Put " + quoted(variable.Name()) + " as a value, and not as a span.");
             if (Written *written = process.has_given_up() ? nullptr : find(variable.Name()))

@@ -7,9 +7,11 @@
 //   local NAME VALUE (a local value), cell NAME START VALUE (one of a global array), attribute PATH VALUE,
 //   join NAME AXIS ROWS VALUE (a block of an array that is joined along that axis), integer NAME VALUE,
 //   io NAME (go on with that IO's engine), close, text PATH VALUE and pair PATH VALUE VALUE (attributes),
-//   span NAME VALUE (an array of one cell), leave (let an exit handler close the engine)
+//   span NAME VALUE (an array of one cell), leave (let an exit handler close the engine),
+//   filled NAME SIZE VALUE (a span with that first value), slab NAME SIZE (a cube's first layer, cell by cell)
 #include <adios2.h>
 #include <algorithm>
+#include <fstream>
 #include <iostream>
 #include <map>
 #include <sys/mman.h>
@@ -68,6 +70,20 @@ int main(int, char **argv) {
             io.DefineAttribute(name, pair, 2);
         if (call == "span" && std::cin >> name >> value)
             engine.Put(defined(columns, size_t{0}, size_t{1}))[0] = value;
+        if (call == "filled" && std::cin >> name >> size >> value) {
+            float *cells = engine.Put(defined(size, size_t{0}, size), true, value).data();
+            if (std::count(cells, cells + size, value) != long(size)) std::cerr << "it is not filled";
+            std::ifstream maps("/proc/self/maps");
+            while (maps >> name && name != "/memfd:headrace-span") {}
+            if (maps) std::cerr << "filled lazily";
+        }
+        if (call == "slab" && std::cin >> name >> size) {
+            auto cube = io.DefineVariable<float>(name, {size, size, size}, {0, 0, 0}, {1, 1, 1});
+            for (size_t at = 0; at < size * size; at++) {
+                cube.SetSelection({{0, at / size, at % size}, {1, 1, 1}});
+                engine.Put(cube, scratch);
+            }
+        }
         if (call == "integer") {
             std::cin >> name >> first;
             auto found = io.InquireVariable<size_t>(name);

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from headrace.launch.rundir import create_run
+from headrace.ring.overruns import read_overruns
 from tests.clients.build import run
 from tests.system.rig import until
 
@@ -234,6 +235,22 @@ def test_a_kind_that_another_io_cuts_otherwise_is_refused(rig):
         line="begin integer n 0 put a 1 0 end io b begin integer n 0 put a 3 0 end close io output ack"
     )
     assert "Cut and pair it alike in every IO" in writer.close()
+
+
+def test_a_span_that_there_is_no_time_to_fill_has_its_first_value_all_the_same(rig):
+    rig.directory.mkdir(0o700)
+    create_run(rig.directory, {"simulation": {"deadline_ms": 1}})
+    writer = rig.rank(0, rig.built / "calls", rig.xml(0, output={"kinds.k.tile": "1024"}))
+    writer.write(line="begin filled a 9000001 7 end begin filled a 9000001 8 end ack")
+    assert writer.close() == 2 * "filled lazily"
+
+
+def test_a_slab_of_boxes_is_searched_for_overlaps_in_time(rig):
+    rig.directory.mkdir(0o700)
+    create_run(rig.directory, {"simulation": {"deadline_ms": 1}})
+    writer = rig.rank(0, rig.built / "calls", rig.xml(0, output={"kinds.k.tile": "1, 1, 1"}))
+    writer.write(line="begin slab a 130 end ack")
+    assert writer.close() == "" and not read_overruns(rig.directory)
 
 
 def test_iterations_stream_though_their_files_stay_open(rig):

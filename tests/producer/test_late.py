@@ -188,3 +188,35 @@ def test_a_target_that_is_its_steps_first_put_is_counted_when_slots_are_shared()
             rank.put(step, "box", {"x": np.zeros(int(n < 5)), "origin": n})
     turns = rank._earlier["box"].turns
     assert turns.spares_targets and turns.granted == 8 - 5
+
+
+@pytest.mark.parametrize("how", [{}, {"tile": (2,)}, {"bunch": 2, "target_after": 1, "match": "x9"}])
+def test_slow_arrays_are_read_only_until_the_deadline(how):
+    class Slow:
+        def __array__(self, dtype=None, copy=None):
+            now[0] += 0.15
+            return np.arange(4)
+
+    geometry, now = ring.Geometry(64), [0.0]
+    rank = Rank(Config(), 0, bytearray(geometry.data_at + MB), geometry, Stopwatch(lambda: now[0]), Random(0))
+    rank.declare("k", declare(**how))
+    for step in 0, 2:
+        receipt = rank.put(step, "k", {f"x{n}": Slow() for n in range(10)})
+        assert rank.budget.spent_s < 0.5 and receipt.dropped == {"deadline": 2 if how else 4}
+        assert not rank.put(step + 1, "k", {f"x{n}": np.arange(4) for n in range(10)}).dropped
+
+
+def test_a_pace_that_varies_does_not_cost_the_last_boxes():
+    geometry, now, random, kept = ring.Geometry(1 << 15), [0.0], Random(1), np.zeros(300)
+    rank = Rank(
+        Config(), 0, bytearray(geometry.data_at + 4 * MB), geometry, Stopwatch(lambda: now[0]), Random(0)
+    )
+
+    def work():
+        now[0] += put_s
+        return rank.spend()
+
+    for step in range(60):
+        put_s = random.choice([1.5e-3, 1.5e-3, 3.5e-3])
+        kept += [bool(rank.put(step, "a", {"x": BOX}, afterwards=work).kept and step > 3) for _ in kept]
+    assert kept[-50:].sum() > 0.85 * kept[:50].sum()

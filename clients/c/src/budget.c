@@ -6,6 +6,10 @@
 #define PUT_S 3e-6  /* about what a put takes that copies nothing */
 #define MOST_HELD 0.875 /* of the deadline, for puts that are only counted */
 #define FEW_PUTS 8
+#define FAILED_PART 0.1
+#define TRUST_KEPT 0.6
+#define TRUST_GAINED 0.01
+#define LEAST_TRUST 0.25
 #define LEAST_NEED_S 1e-9
 #define GOLDEN UINT64_C(0x9E3779B97F4A7C15)
 enum { SPANS_A_PLACE = 3, EVEN_MOVES = 8, MANY_UNEXPECTED = 2048 };
@@ -52,7 +56,8 @@ static void seat(Budget *budget, Series *series, int place) {
 
 static void draw_order(Budget *budget, Series *all, const Chains *chains, int64_t step) {
     int units[NO_TIME] = {0};
-    double costs_s[NO_TIME] = {0}, spare_s = budget->deadline_s - PUT_S * budget->owed_series;
+    double costs_s[NO_TIME] = {0};
+    double spare_s = (1 - budget->distrust) * (budget->deadline_s - PUT_S * budget->owed_series);
     budget->paired_margin = MARGIN * (1 + (1 - MAX(0, spare_s) / MARGIN / budget->all_owed_s) / SPANS_A_PLACE);
     for (Series *series = all; series; series = series->next) series->unit_s = 0, series->is_awaited = false;
     for (const Chain *chain = chains->list; chain < chains->list + chains->count; chain++)
@@ -65,6 +70,7 @@ static void draw_order(Budget *budget, Series *all, const Chains *chains, int64_
         costs_s[place] += owed_s(budget, series) * margin_of(budget, series);
         seat(budget, series, series->unit->is_awaited ? TARGETS : place);
     }
+    budget->fits_targets = budget->owed_by_place_s[TARGETS] <= spare_s;
     budget->most_by_place_s[0] = spare_s;
     for (int place = 0; place < NO_TIME; place++) {
         budget->most_by_place_s[place + 1] = budget->most_by_place_s[place] - costs_s[place];
@@ -80,6 +86,10 @@ void hr_next_budget(Budget *next, const Budget *budget, Series *all, const Chain
                      .longest_s = MAX(budget->longest_s, budget->needed_s),
                      .part = 1,
                      .forgets = guessed_wrong(budget)};
+    bool has_failed =
+        budget->fits_targets && budget->puts > PLACES && budget->failed > MAX(FEW_PUTS, FAILED_PART * budget->timed);
+    double trust = has_failed ? (1 - budget->distrust) * TRUST_KEPT : 1 - budget->distrust + TRUST_GAINED;
+    next->distrust = 1 - MIN(1, MAX(LEAST_TRUST, trust));
     double due_s = 0;
     for (const Series *series = all; series; series = series->next) due_s += owed_s(next, series);
     if (due_s > next->longest_s) next->part = next->longest_s / due_s;
@@ -157,6 +167,9 @@ void hr_charge(Budget *budget, Series *series, double spent_s, double done, int6
     if (has_place(budget, series)) budget->owed_by_place_s[series->place] -= own_s;
     budget->spent_s += spent_s;
     budget->starved |= !done;
+    budget->puts++;
+    budget->failed += !done && has_place(budget, series) && !hr_lacks_turn(budget, series) &&
+                      budget->deadline_s - budget->spent_s < own_s;
     double untried_s = budget->turns && own_s ? own_s : guess_s(budget, spent_s, bytes);
     series->due_in = series->need_s ? 2 * budget->number - series->charged_in : !budget->number;
     series->need_s = MAX(LEAST_NEED_S, done ? spent_s / done : MAX(spent_s, untried_s));

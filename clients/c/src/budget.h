@@ -28,6 +28,9 @@ typedef struct {
     double most_by_place_s[NO_TIME + 1]; /* settled as the step begins, */
     int units_before[NO_TIME + 1];       /* as is this */
     double paired_margin;                /* and this, for targets that begin no window */
+    int puts, failed;                    /* the second: turns that came to nothing */
+    bool fits_targets;
+    double distrust;                     /* the part of its time that it does not plan with */
     int unexpected;                      /* puts so far */
 } Budget;
 

@@ -26,6 +26,9 @@ MANY_UNEXPECTED = (
 FEW_PUTS, MEASURED_PUTS = 8, 32
 SMALL_BYTES = 64 << 10  # the copy is next to nothing of such a put's time
 HELD_PUTS = 16
+# A busy machine's pace varies, and a slow step loses its last puts. If over a tenth of a crowded step's
+# turns come to nothing, later steps plan with less of their time, and win that back slowly.
+FAILED_PART, TRUST_KEPT, TRUST_GAINED, LEAST_TRUST = 0.1, 0.6, 0.01, 0.25
 
 
 def work_done() -> tuple[float, int]:
@@ -184,6 +187,7 @@ class TimeBudget:
         self._timed, self._timed_s, self._timed_bytes = 0, 0.0, 0  # those that got some, and their needs
         self._timed_owed_s = 0.0
         self._small_put_s = 0.0
+        self._trust, self._failed = 1.0, 0
         self._planning_s = 0.0  # of the first put, which takes it with or without a turn
         # What each kind needed last time, until it is put in this one. A step may have thousands.
         self._owed_s: dict[Series, float] = {}
@@ -240,6 +244,10 @@ class TimeBudget:
         past, number = self._past, self._number + 1
         following = TimeBudget(self._whole_s, number, past, counting_s)
         following._small_put_s = self._small_put_s * 3 / 4
+        should_have_fit = self._order is not None and self._order.fits_targets and self.puts > PLACES
+        has_failed = should_have_fit and self._failed > max(FEW_PUTS, FAILED_PART * self._timed)
+        trust = self._trust * TRUST_KEPT if has_failed else self._trust + TRUST_GAINED
+        following._trust = min(1.0, max(LEAST_TRUST, trust))
         past.due_s.pop(self._number, None)
         if self._starved >= MEASURED_PUTS:
             past.put_s = max(PUT_S / 2, self._starved_s / self._starved)
@@ -263,7 +271,7 @@ class TimeBudget:
             more_s = {
                 series: s - past.put_s if s > 2 * past.put_s else s / 2 for series, s in needs_s.items()
             }
-            following._order = Order(more_s, past.tickets, targets, spare_s, step, random)
+            following._order = Order(more_s, past.tickets, targets, following._trust * spare_s, step, random)
         return following
 
     def _guessed_wrong(self) -> bool:
@@ -317,7 +325,7 @@ class TimeBudget:
             self._all_owed_s -= owed_s
         else:
             self._unexpected += 1
-        had_place = self._order is not None and self._order.leave(series)
+        had_turn = self._order is not None and self._order.leave(series)
         if done:
             need_s = spent_s / done
             self._timed += 1
@@ -329,9 +337,10 @@ class TimeBudget:
                 self._small_put_s += (min(spent_s, most_s) - self._small_put_s) / 2
         else:
             self._starved += 1
+            self._failed += had_turn and self._spare_s() < owed_s
             self._starved_s += spent_s * (done is None)
             tried_s = 0.0 if done is None else spent_s
-            need_s = max(tried_s, owed_s if had_place else self._guess_s(tried_s, nbytes))
+            need_s = max(tried_s, owed_s if self._order and owed_s else self._guess_s(tried_s, nbytes))
         self._needs_s[series] = need_s
         if need_s > self._most_s:
             self._most_s = need_s

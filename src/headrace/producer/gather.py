@@ -307,6 +307,25 @@ def _field(name: str, value: Any, late: Late) -> Dense | Offsets | Listed | Unre
         return Unread(value)
 
 
+def read_in_time(values: Mapping[str, Any], id_field: str | None, late: Late) -> tuple[dict[str, Any], bool]:
+    """Reads the arrays that are not NumPy's, which may be slow. Says whether there was time for all.
+
+    The rest get stand-ins, with which the put can be counted.
+    """
+    read, shape, are_all = dict(values), tuple[int, ...](), True
+    for name, value in values.items():
+        if isinstance(value, (Ragged, *SINGLE)) or is_list(value):
+            continue
+        if shape and not isinstance(value, np.ndarray) and late():
+            read[name], are_all = (
+                np.broadcast_to(np.uint8(0), shape[:1] if name == id_field else shape),
+                False,
+            )
+        elif (array := as_array(name, value, least_axes=0)).ndim:
+            read[name], shape = array, array.shape
+    return read, are_all
+
+
 def array_in_time(name: str, value: Any, late: Late) -> Array:
     """As `as_array`, but a long Python list is read in parts, with a look at the clock before each."""
     if not is_list(value) or (values := _values_in(value)) <= FEW_VALUES:

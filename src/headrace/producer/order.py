@@ -94,6 +94,7 @@ class Order:
             self._units_s[unit] += need_s
             self.places[series] = place = TARGETS if unit in targets else place
             self._owed_s[place] += need_s
+        self.fits_targets = self._owed_s[TARGETS] <= spare_s
         self._units_before = list(accumulate(units, initial=0))
         self._most_s = [spare_s - earlier_s for earlier_s in accumulate(costs_s, initial=0.0)]
 
@@ -107,10 +108,11 @@ class Order:
         return has_turn
 
     def leave(self, series: Series) -> bool:
-        """Nothing more is held for it. Returns whether anything was."""
-        if was_due := series in self._needs_s:
-            self._owed_s[self.places[series]] -= self._needs_s[series]
-        return was_due
+        """Nothing more is held for it. Returns whether the plan had time for it."""
+        if series not in self._needs_s:
+            return False
+        self._owed_s[place := self.places[series]] -= self._needs_s[series]
+        return place != NO_TIME and self._most_s[place] > 0
 
     def is_late(self, series: Series) -> bool:
         return series in self.places and (

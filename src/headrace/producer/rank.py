@@ -24,7 +24,7 @@ from headrace.core.records import Reason
 from headrace.core.samples import MAX_COUNT, Permutation, PutId
 from headrace.producer.budget import BRIEF_S, Stopwatch, TimeBudget
 from headrace.producer.copier import Copier
-from headrace.producer.gather import Fields
+from headrace.producer.gather import Fields, read_in_time
 from headrace.producer.kinds import DEFAULT_KIND, UNDECLARED, Kinds
 from headrace.producer.order import Ticket, all_boxes
 from headrace.producer.outline import Outline, Outlines, has_plain_origin
@@ -42,6 +42,7 @@ MIN_CAPACITY_BYTES, STEPS_OF_ROOM = ring.LEAST_ROOM_MB * MB, ring.STEPS_OF_ROOM
 REPORTING_PUTS = 32  # of those that are only counted, one in so many tells the ring the step's time
 RING_FULL = Reason.RING_FULL  # an enum is slow to look in
 PLAIN = (np.ndarray, np.generic, int, float, complex)
+LEAST_READING_S = 0.02  # however late a put is, so that its tensors are checked
 MOST_INSPECTED = 1 << 16  # values of a list
 
 
@@ -170,6 +171,10 @@ class Rank:
         cutting, origin, _, _ = declared
         if is_unnamed and kind not in self.kinds.known and kind not in self.kinds.declared and values:
             self.kinds.check_unnamed(values)
+        is_read = True
+        if may_sleep and len(values) > 1:
+            read_by, ids = began + max(budget.left_s, LEAST_READING_S), cutting.id_field if cutting else None
+            values, is_read = read_in_time(values, ids, lambda: self._now() >= read_by)
         fields = Whole(cutting, origin, values) if cutting else Fields(values, lambda: self._now() >= stop_at)
         if fields.count > MAX_COUNT - earlier.samples:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
@@ -182,9 +187,11 @@ class Rank:
                 f"Give each put of the kind {kind!r} in step {step} an `origin` of its own: "
                 "that is how it finds its target."
             )
-        if kind not in self.kinds.known and isinstance(fields, Whole):
+        if not is_read:
+            fields.schema, stop_at = b"", began
+        elif isinstance(fields, Whole) and not (kind in self.kinds.known and self.kinds.known[kind].schema):
             fields.check_axes()  # only now, since a guess must not stop a simulation that is under way
-        if not fields.schema:
+        elif not fields.schema:
             self.kinds.check_names(kind, values)
         known = self.kinds.learn(kind, fields.schema)
 
@@ -213,19 +220,13 @@ class Rank:
         if is_left_out:
             return self._count(put, cutting)
         self._look_at(kind, earlier)
-        space, chains, ticket, chain, is_target, has_time = (
-            self._space,
-            self._space.chains,
-            None,
-            None,
-            False,
-            True,
-        )
+        space, chains = self._space, self._space.chains
+        ticket, chain, is_target, has_time = None, None, False, True
         if cutting and target_after:
             ticket, is_target = self._ticket(series, kind, box, cutting)[0], chains.awaits((kind, box))
             chain = chains.take((kind, box), is_empty=not put.count)
             has_time = budget.has_turn(series, ticket, is_target)
-            stop_at = began + budget.allowance_s(series)
+            stop_at = began + is_read * budget.allowance_s(series)
 
         permutation = self.draw(put)
         share = min(1.0, writer.keep_rate * known.weight)
