@@ -19,6 +19,7 @@ import headrace
 from headrace import HeadraceError
 from headrace.core import retraining
 from headrace.trainer.frameworks import origin, turns
+from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
 from tests.system.test_frameworks_as_alone import VALIDATION, Validated, prepared
 from tests.system.test_lightning_options import QUIET, Module
 from tests.system.test_script_takes_effect import site  # noqa: F401
@@ -182,6 +183,41 @@ def test_the_best_file_outlasts_a_resume_into_another_folder(run, tmp_path):
     options["callbacks"] = [own := ModelCheckpoint(tmp_path / "second stage", monitor="error")]
     run.fitter(max_steps=10, val_check_interval=2, **options).fit(Validated(), headrace.Loader(4), VALIDATION)
     assert own.best_model_score == 6
+    options |= {
+        "callbacks": [own := ModelCheckpoint(monitor="error")],
+        "logger": CSVLogger(tmp_path / "third"),
+    }
+    run.fitter(max_steps=12, val_check_interval=2, **options).fit(Validated(), headrace.Loader(4), VALIDATION)
+    assert Path(own.best_model_path).is_relative_to(tmp_path / "third")
+
+
+def test_the_trainers_of_one_fit_share_their_best_file_though_each_names_another_folder(tmp_path):
+    run = SimpleNamespace(directory=tmp_path, fingerprint=b"run")
+    main, other, later = savers = [ModelCheckpoint(tmp_path / name, monitor="error") for name in "abc"]
+    lists = [CheckpointLists(run, [saver], number) for number, saver in enumerate(savers[:2])]
+    (tmp_path / "a").mkdir()
+    main.best_model_path, main.best_model_score = str(tmp_path / "a/best"), torch.tensor(3.0)
+    lists[0].publish(5)
+    lists[1].adopt()
+    CheckpointLists(run, [later], 2).adopt()
+    assert (other.best_model_score, later.best_model_score) == (3, None)
+
+
+def test_after_a_break_from_an_iterator_that_is_still_held_a_trainer_has_the_file_that_it_waited_for(
+    run, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(
+        headrace.Accelerator, "_writes_files", lambda self: not self._loops
+    )  # not the main one
+    accelerator, net = headrace.Accelerator(trainer_options=run.options), nn.Linear(2, 1)
+    _, _, loader = accelerator.prepare(net, optim.SGD(net.parameters()), headrace.Loader(4))
+    next(batches := iter(loader))
+    accelerator.save(7, tmp_path / "file")
+    assert not (tmp_path / "file").exists()
+    accelerator.wait_for_everyone()
+    assert torch.load(tmp_path / "file") == 7
+    batches.close()
+    accelerator.trainer.close()
 
 
 def test_a_main_trainer_that_leaps_over_a_step_to_save_at_saves_at_its_next(run, tmp_path):

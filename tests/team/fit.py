@@ -26,6 +26,11 @@ class Module(pl.LightningModule):
 
     def validation_step(self, x):
         self.log("score", loss_of(self.net, x))
+        self.log("last ones", float(self.script.is_last), reduce_fx="sum", sync_dist=True)
+        assert self.all_gather(float(self.script.is_last)).sum() == 1
+
+    def on_validation_end(self):
+        assert self.trainer.callback_metrics["last ones"] == 1
 
 
 def fit(script):

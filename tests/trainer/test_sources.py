@@ -234,3 +234,24 @@ def test_moments_that_cannot_be_told_to_their_weights_are_refused(tmp_path):
     _, optimizer, new = changed("reversed")
     with pytest.raises(HeadraceError, match="do not fit"):
         sources.load_file(new, optimizer, tmp_path / "whole.pt")
+
+
+@pytest.mark.parametrize("kind", [torch.optim.Adam, torch.optim.RMSprop, torch.optim.Adafactor])
+@pytest.mark.parametrize("converted", [[0], [1], [2], [0, 1, 2]])
+def test_each_moment_follows_the_dtype_of_its_own_weight(kind, converted):
+    def script(doubled):
+        model = nn.ParameterList(
+            torch.ones(shape, dtype=torch.float64 if number in doubled else torch.float32)
+            for number, shape in enumerate([(2, 2), (2, 2), ()])
+        )
+        for number, weight in enumerate(model):
+            weight.requires_grad_(not doubled or number in doubled)
+        return model, (optimizer := kind(model.parameters())), TorchReplica(model, optimizer)
+
+    (*_, old), (model, optimizer, new) = script([]), script(converted)
+    update(old, 2)
+    sources.load_checkpoint(new, old.save(), 2)
+    for weight in model:
+        assert {each.dtype for key, each in optimizer.state[weight].items() if key != "step"} == {
+            weight.dtype
+        }

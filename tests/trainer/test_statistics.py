@@ -97,3 +97,8 @@ def test_a_wrong_name_is_refused_with_the_right_ones():
         replica_of(with_levels(), "level")
     with pytest.raises(TypeError, match="list of names"):
         TorchReplica(model := with_levels(), optim.SGD(model.parameters()), averaged_buffers="0.level")
+
+
+def test_running_norm_refuses_a_complex_field():
+    with pytest.raises(ValueError, match="real and imaginary parts"):
+        RunningNorm(2)(torch.ones(3, 2, dtype=torch.complex64))

@@ -183,7 +183,7 @@ class _PreparedLoader:
         accelerator._loops += 1
         try:
             for _, item in self._loader.with_batches(accelerator.trainer):
-                accelerator._loss, accelerator._has_left_a_save = 0.0, False
+                accelerator._loss, accelerator._left_saves = 0.0, []
                 yield item
         finally:
             accelerator._loops -= 1

@@ -64,7 +64,7 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
         self._run_directory = run
         self._progress: BarrierCount | None = None
         self._loops = 0  # over a Loader, that are under way
-        self._has_left_a_save = False  # to the main trainer, since the latest batch came
+        self._left_saves: list[Callable[[], None]] = []  # to the main trainer, since the latest batch came
         self._has_not_waited = False  # though the script asked it to, since the latest loop began
         self._trackers_wanted: tuple[tuple[Any, ...], dict[str, Any]] | None = None
         with _hidden(GROUP_VARIABLES):
@@ -140,14 +140,10 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
     local_main_process_first = main_process_first
 
     def save(self, *arguments: Any, **options: Any) -> None:
-        if self._writes_files():
-            with self._taking_turns("writing"):
-                super().save(*arguments, **options)
+        self._write("writing", partial(super().save, *arguments, **options))
 
     def save_model(self, *arguments: Any, **options: Any) -> None:
-        if self._writes_files():
-            with self._taking_turns("saving"):
-                super().save_model(*arguments, **options)
+        self._write("saving", partial(super().save_model, *arguments, **options))
 
     def init_trackers(self, *arguments: Any, **options: Any) -> None:
         """Put off until this trainer has something to log, or every trainer would open a run of its own."""
@@ -166,13 +162,22 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
         if self.is_main_process:
             super().print(*arguments, **options)
 
+    def _write(self, turn: str, write: Callable[[], None]) -> None:
+        if self._writes_files():
+            self._write_in_turn(turn, write)
+        elif self._loops:
+            self._left_saves.append(partial(self._write_in_turn, turn, write))
+
+    def _write_in_turn(self, turn: str, write: Callable[[], None]) -> None:
+        with self._taking_turns(turn):
+            write()
+
     def _writes_files(self) -> bool:
         """All do after a `break`, where none can wait for the main one, and if the version names none."""
         if not (self.trainer and (self._loops or self._is_over) and self.trainer._decision.main):
             return True
         on_each_node = self.project_configuration.save_on_each_node
-        self._has_left_a_save = not (self.is_local_main_process if on_each_node else self.is_main_process)
-        return not self._has_left_a_save
+        return self.is_local_main_process if on_each_node else self.is_main_process
 
     def _await_main(self) -> None:
         """Before the loop each trainer is the main one, and so has nobody to wait for."""
@@ -180,8 +185,8 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
             self._progress.barrier(self.trainer._decision.main)
         else:
             self._has_not_waited = True
-            if self._has_left_a_save and self._loops:  # it may be about to read that file
-                self._check_has_waited()
+            while self._left_saves:  # it may have left its loop unseen, and be about to read that file
+                self._left_saves.pop(0)()
 
     def _check_has_waited(self) -> None:
         """At the next step, since only that shows that the script had not left its loop."""

@@ -88,7 +88,7 @@ class LightningStrategy(RankedStrategy):
             refusals.check_supported(self._module)
             self._has_loader = False
             self._begin_set_up()
-            note_default_folders(self._module.trainer.checkpoint_callbacks)
+            note_default_folders(self._module.trainer.checkpoint_callbacks, self._module.trainer.loggers)
             self._lists, self._began_with, self._is_over, self._has_failed = None, {}, False, False
             self._module.trainer.callbacks.insert(0, FirstCallback(self))  # type: ignore[attr-defined]
 

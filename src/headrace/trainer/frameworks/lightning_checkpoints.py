@@ -9,11 +9,13 @@ become the main one, and when the fit ends.
 import copy
 import logging
 import os
+from pathlib import PurePath
 from typing import Any
 from weakref import WeakSet
 
 import torch
 from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.loggers import CSVLogger, TensorBoardLogger
 
 from headrace.core.run import Run
 
@@ -22,11 +24,19 @@ log = logging.getLogger(__name__)
 _in_default_folders: WeakSet[ModelCheckpoint] = WeakSet()
 
 
-def note_default_folders(callbacks: list[Any]) -> None:
-    """Before Lightning names them. It names another in each process, and those count as one folder."""
-    _in_default_folders.update(
-        each for each in callbacks if isinstance(each, ModelCheckpoint) and not each.dirpath
-    )
+def note_default_folders(callbacks: list[Any], loggers: list[Any]) -> None:
+    """Before Lightning names them. A logger that was given no version takes another in each process."""
+    if loggers and not (
+        isinstance(first := loggers[0], CSVLogger | TensorBoardLogger) and isinstance(first._version, str)
+    ):
+        _in_default_folders.update(
+            each for each in callbacks if isinstance(each, ModelCheckpoint) and not each.dirpath
+        )
+
+
+def _differ_only_in_version(callback: ModelCheckpoint, folder: object) -> bool:
+    ours, theirs = (PurePath(str(each)).parent.parent for each in (callback.dirpath, folder))
+    return callback in _in_default_folders and ours == theirs
 
 
 class CheckpointLists:
@@ -45,6 +55,7 @@ class CheckpointLists:
         }
         self._at_first = self.states()
         self._known: tuple[int, int] | None = None  # the stamp of the file that the callbacks agree with
+        self._found = self._stamp()  # of the file as this fit began, which may be an earlier stage's
         if self._callbacks:
             self._folder.mkdir(exist_ok=True)
 
@@ -74,12 +85,14 @@ class CheckpointLists:
 
     def adopt(self) -> None:
         self._known = self._stamp()
-        self.take(copy.deepcopy(self._at_first) | self._read()[1])
+        self.take(copy.deepcopy(self._at_first) | self._read()[1], is_of_this_fit=self._known != self._found)
 
-    def take(self, states: dict[str, Any]) -> None:
+    def take(self, states: dict[str, Any], is_of_this_fit: bool = True) -> None:
+        """The folders of one fit's trainers count as one, as they would be under DDP."""
         for key, callback in self._callbacks.items():
             # Of another folder, Lightning takes only the best file, and no scores.
-            here = {"dirpath": callback.dirpath} if callback in _in_default_folders else {}
+            is_one = is_of_this_fit or _differ_only_in_version(callback, states[key]["dirpath"])
+            here = {"dirpath": callback.dirpath} if is_one else {}
             ModelCheckpoint.load_state_dict(callback, copy.deepcopy(self._at_first[key]))
             ModelCheckpoint.load_state_dict(callback, states[key] | here)
 

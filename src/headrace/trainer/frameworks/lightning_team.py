@@ -6,10 +6,11 @@ are shared there, as under DDP. Its checkpoints have whole tensors, and are the 
 
 import copy
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, cast
 
 import torch
 import torch.distributed as dist
+from lightning.pytorch.strategies import DDPStrategy
 from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.tensor import DTensor
 
@@ -39,6 +40,17 @@ class LightningTeamStrategy(LightningStrategy):
             super().backward(weighted, *arguments, **options)
         self.pre_backward(closure_loss)
         return closure_loss
+
+    def reduce(self, tensor: Any, *arguments: Any, **options: Any) -> Any:
+        """This and the next are over the team in a validation, which its trainers may share."""
+        if self._module.trainer.training:
+            return super().reduce(tensor, *arguments, **options)
+        return DDPStrategy.reduce(cast(DDPStrategy, self), tensor, *arguments, **options)
+
+    def all_gather(self, tensor: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
+        return DDPStrategy.all_gather(
+            cast(DDPStrategy, self), super().all_gather(tensor), *arguments, **options
+        )
 
     def broadcast(self, obj: Any, src: int = 0) -> Any:
         dist.broadcast_object_list(sent := [obj], src)

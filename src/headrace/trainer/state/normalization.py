@@ -54,6 +54,11 @@ class RunningNorm(nn.Module):
             raise ValueError(
                 f"Give RunningNorm {len(self.mean)} channels along axis {self.dim}, not {x.shape}."
             )
+        if x.is_complex():
+            raise ValueError(
+                "Give RunningNorm a complex field's real and imaginary parts as channels of their own, as in "
+                f"torch.cat([x.real, x.imag], {self.dim})."
+            )
         if self.training and update and x.numel():
             self._add(x)
         centre, scale = self._centre_and_scale(x)

@@ -2,6 +2,7 @@
 
 import logging
 import zipfile
+from collections.abc import Callable, Iterable
 from itertools import chain
 from pathlib import Path
 from typing import Any
@@ -93,12 +94,47 @@ def _other_groups(version: int) -> HeadraceError:
 
 def _cast(moments: Any, own: dict[str, Any], parts: dict[str, Any]) -> Any:
     """Where the script has a weight in another dtype, its moments follow, as in PyTorch's load."""
-    pairs = zip(*([*side["model"].values(), *side["outside"]] for side in (parts, own)), strict=True)
-    dtypes = {
-        (old.shape, old.dtype): new.dtype for old, new in pairs if isinstance(old, Tensor) and old.dim()
+    saved, wanted = _tensors_in(parts), _tensors_in(own)
+    pairs = {name: (old, wanted[name]) for name, old in saved.items() if name in wanted}
+    names = dict(enumerate(chain(*own["optimized"]["groups"])))
+    if not (isinstance(moments, dict) and isinstance(moments.get("state"), dict)):
+        return _cast_by_shape(moments, pairs.values())
+    states = {
+        number: _cast_with(state, *pair)
+        if (pair := pairs.get(names.get(number, ""))) and isinstance(state, dict)
+        else _cast_by_shape(state, pairs.values())
+        for number, state in moments["state"].items()
     }
-    text, tensors = snapshot.flatten(moments, canonical=False, real=False)
-    return snapshot.unflatten(text, [t.to(dtypes.get((t.shape, t.dtype), t.dtype)) for t in tensors], moments)
+    return _cast_by_shape(moments | {"state": {}}, pairs.values()) | {"state": states}
+
+
+def _tensors_in(side: dict[str, Any]) -> dict[str, Tensor]:
+    outside = {f"outside {number}": each for number, each in enumerate(side["outside"])}
+    named = side["model"] | side.get("unlisted", {}) | outside
+    return {snapshot.plain_name(name): each for name, each in named.items() if isinstance(each, Tensor)}
+
+
+def _cast_with(state: dict[str, Any], old: Tensor, new: Tensor) -> dict[str, Any]:
+    """One weight's moments. Its count of steps, and other scalars beside an array, stay as they are."""
+
+    def dtype_of(moment: Tensor) -> torch.dtype:
+        return new.dtype if moment.dtype == old.dtype and (moment.dim() or not old.dim()) else moment.dtype
+
+    return {key: each if key == "step" else _converted(each, dtype_of) for key, each in state.items()}
+
+
+def _cast_by_shape(moments: Any, pairs: Iterable[tuple[Tensor, Tensor]]) -> Any:
+    """Where a moment's weight is not known, it follows only if all that it could belong to agree."""
+    dtypes: dict[Any, torch.dtype] = {}
+    for old, new in pairs:
+        if old.dim() and dtypes.setdefault((old.shape, old.dtype), new.dtype) != new.dtype:
+            dtypes[old.shape, old.dtype] = old.dtype
+    return _converted(moments, lambda moment: dtypes.get((moment.shape, moment.dtype), moment.dtype))
+
+
+def _converted(tree: Any, dtype_of: Callable[[Tensor], torch.dtype]) -> Any:
+    text, tensors = snapshot.flatten(tree, canonical=False, real=False)
+    return snapshot.unflatten(text, [each.to(dtype_of(each)) for each in tensors], tree)
 
 
 def load_file(replica: TorchReplica, optimizer: Optimizer, path: Path) -> None:

@@ -8,12 +8,14 @@ Gloo also counts sends and receives, of which trainers may make unequal numbers,
 only while they have been equal at every call, from the first step on.
 """
 
+import dis
 import logging
 import os
 import select
 import sys
 import threading
 from enum import IntEnum
+from types import FrameType
 from typing import Any
 
 import numpy as np
@@ -52,9 +54,16 @@ class Stillness:
         frame = sys._current_frames().get(thread.ident or 0) if thread else None
         before, self._place = self._place, (id(frame), frame.f_lasti) if frame else None
         self._looks = self._looks + 1 if frame and before == self._place else 0
-        module = frame.f_globals.get("__name__", "") if frame else ""
-        self.may_be_in_a_collective = module.startswith(WITH_COLLECTIVES)
+        self.may_be_in_a_collective = frame is not None and _may_be_in_a_collective(frame)
         return self._looks
+
+
+def _may_be_in_a_collective(frame: FrameType) -> bool:
+    """A request's `wait` is native, and so has no frame: it shows as an attribute on the caller's line."""
+    return frame.f_globals.get("__name__", "").startswith(WITH_COLLECTIVES) or any(
+        each.argval == "wait" and each.positions and each.positions.end_lineno == frame.f_lineno
+        for each in dis.get_instructions(frame.f_code)
+    )
 
 
 class Board:
