@@ -105,6 +105,17 @@ def test_a_stager_that_restarts_before_it_is_missed_is_replaced_as_soon_as_it_is
     assert (3 in leader.membership.members) == lives
 
 
+@pytest.mark.parametrize(("address", "stays"), [("", False), ("10.0.0.9:7000", True)])
+def test_a_namesake_on_another_machine_does_not_replace_a_paused_stager(address, stays):
+    leader = Leader()
+    while leader.now < 0.6:
+        leader.heartbeat()
+        leader.hears(0.001, 1, 2)
+    leader.membership._newcomers[4] = Member(4, "node-3", address, address)
+    leader.membership._admit((), leader.now)
+    assert (3 in leader.membership.members) == stays
+
+
 def test_one_stager_that_answers_slowly_does_not_make_the_leader_patient():
     leader = Leader(range(1, 9))
     for _ in range(40):

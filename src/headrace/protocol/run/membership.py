@@ -161,7 +161,7 @@ class Membership:
         self._admit_at = now
         self._succeeded: dict[int, float] = {}  # when a namesake joined, before they could be found silent
         self.woken: dict[str, int] = {}  # by node: the last stager that called after it was declared dead
-        self._uncallable: set[str] = set()  # by name
+        self._uncallable: set[str] = set()  # by node
         self._heartbeat_times: dict[int, float] = {}
         self._answers_s: deque[tuple[float, int]] = deque(maxlen=256)  # each with its stager
         self._due_at = self._heard_trainer_at = 0.0
@@ -206,7 +206,7 @@ class Membership:
 
     def _is_uncallable(self, member: Member) -> bool:
         seen = self.seen.get(member.id)
-        return member.name in self._uncallable and not (seen and seen.status)
+        return member.node in self._uncallable and not (seen and seen.status)
 
     def silent(self, now: float, at_least_s: float = 0.0) -> set[int]:
         """Those that have left a heartbeat unanswered for too long and, without `at_least_s`, the accused."""
@@ -375,7 +375,7 @@ class Membership:
         (self.needy.add if status.needs_help else self.needy.discard)(status.stager)
         self._unheard.discard(status.stager)
         self._accused.discard(status.stager)
-        self._uncallable.discard(seen.member.name)
+        self._uncallable.discard(seen.member.node)
         return True
 
     # Joining and dying.
@@ -391,7 +391,7 @@ class Membership:
             return [Invite(stager)]
         if not join.term and stager not in commit_log.log_state.accounts:
             # The close waits until every member has signed off or died.
-            is_in_vain = commit_log.log_state.phase is Phase.CLOSING and join.member.name in self._uncallable
+            is_in_vain = commit_log.log_state.phase is Phase.CLOSING and join.member.node in self._uncallable
             if not is_in_vain:
                 self._newcomers[stager] = join.member
             return self._admit(needed, now)
@@ -405,9 +405,9 @@ class Membership:
 
     def _note_uncallable(self, member: Member) -> list[MembershipEffect]:
         """It lives and reaches us, and yet has had no assignment in all the time that it was a member."""
-        if member.name in self._uncallable:
+        if member.node in self._uncallable:
             return []
-        self._uncallable.add(member.name)
+        self._uncallable.add(member.node)
         text = f"Stager {member.name} cannot be called at {member.address}: check its --host and firewall"
         return [Notice(logging.WARNING, text)]
 
@@ -420,20 +420,20 @@ class Membership:
         if len(self._members) > LARGE_GRID and now < self._admit_at:
             return []
         newcomers, self._newcomers = self._newcomers.values(), {}
-        by_name, effects = defaultdict[str, list[int]](list), list[MembershipEffect]()
+        by_node, effects = defaultdict[str, list[int]](list), list[MembershipEffect]()
         for member in self._members.values():
-            by_name[member.name].append(member.id)
+            by_node[member.node].append(member.id)
         for member in newcomers:
-            namesakes = [old for old in by_name[member.name] if old in self._members]
+            namesakes = [old for old in by_node[member.node] if old in self._members]
             effects += self._enrol(member, namesakes, needed, now)
-            by_name[member.name].append(member.id)
+            by_node[member.node].append(member.id)
         self._admit_at = now + len(self._members) / LAYOUT_MEMBERS_PER_S
         return effects + self._rearrange()
 
     def _enrol(
         self, member: Member, namesakes: list[int], needed: Container[int], now: float
     ) -> list[MembershipEffect]:
-        """A restarted stager takes the place of a silent one of the same name at once."""
+        """A restarted stager takes the place of a silent one of the same node at once."""
         effects: list[MembershipEffect] = []
         for old in self.silent(now).intersection(namesakes) if namesakes else ():
             # I4: a namesake does not replace a stager whose partial sum may be about to count.
