@@ -13,3 +13,5 @@
 **Cost.** A new field in the log state, and in the assignments while a stager loads or the run closes. A save of format 6 has no owner, so under `carry_over_dir` it is left for the user to delete. The original knows nothing of a copy, and deletes its own save in due course.
 
 **Test.** `tests/histories`, whose random histories copy a run, with a new secret and without.
+
+**A later report.** A backup that was put back into the run's own, emptied directory deleted its earlier files under `carry_over_dir` at its next close, though the guide said that a run which was put back leaves them. That run cannot be told from one that simply went on (`rsync` may change nothing at all), and that one deletes the same files, once it has saved from them again. So the guide's sentence was wrong, and was corrected. The page on backups now says to include that folder.

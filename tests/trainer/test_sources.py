@@ -255,3 +255,17 @@ def test_each_moment_follows_the_dtype_of_its_own_weight(kind, converted):
         assert {each.dtype for key, each in optimizer.state[weight].items() if key != "step"} == {
             weight.dtype
         }
+
+
+@pytest.mark.parametrize(("before", "after"), [("ema", "ema frozen"), ("ema frozen", "ema")])
+def test_the_average_outlasts_a_layer_that_is_frozen_or_unfrozen(before, after):
+    def means(replica):
+        average = replica.state.tree()["average"]
+        assert average["updates"] == 3
+        return {name: average["means"][place] for name, place in average["places"].items()}
+
+    (model, _, old), new = changed(before), changed(after)[2]
+    update(old, 3)
+    sources.load_checkpoint(new, old.save(), 3)
+    expected = model.state_dict() | means(old)
+    torch.testing.assert_close(means(new), {name: expected[name] for name in means(new)})

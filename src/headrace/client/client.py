@@ -17,7 +17,7 @@ from headrace.core.records import CommitPointer, Phase, TrainOn
 from headrace.core.run import Run
 from headrace.ledger.live_losses import LiveLosses
 from headrace.ledger.reading import read_records
-from headrace.ledger.source import Source
+from headrace.ledger.source import Source, ask_own, refuse_successor
 from headrace.transport.keepers import Replies, ask
 
 REPLY_S = 1.0
@@ -57,7 +57,7 @@ def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False
 
 
 def status_of(run: Run, exact: bool = False) -> dict[str, Any]:
-    replies = ask(run, Ask(), REPLY_S)
+    replies = ask_own(run, Ask(), REPLY_S)
     if replies.answer:
         return _losses_of(run.fingerprint).status_from(run, replies, exact)
     held_up = {"error": replies.error or None} | ({"waiting": replies.waiting} if replies.waiting else {})
@@ -102,6 +102,7 @@ def stop(
     if not patience_s >= 0:
         raise ValueError("Pass a patience_s of 0 or more.")
     run = Run.open(run_dir)
+    refuse_successor(run)
     train_on = _train_on(run, train_on_s, train_on_versions)
     if wait:
         close_own_trainers(run)

@@ -19,7 +19,7 @@ from headrace.core.messages import Answer, Ask
 from headrace.core.records import CommitPointer, Phase, RetrainRequest
 from headrace.core.retraining import MOST_IDS, as_variable
 from headrace.core.run import Run
-from headrace.ledger.source import Source
+from headrace.ledger.source import Source, refuse_successor
 from headrace.transport.keepers import ask
 
 POLL_S = 0.2
@@ -47,7 +47,7 @@ def retrain(
     Returns:
         The version that has that state. It is committed.
     """
-    run = Run.open(run_dir)
+    refuse_successor(run := Run.open(run_dir))
     argv = _split(training) if training is not None else None
     pointer = _ask_leader(run, Ask()).pointer
     _require_open(pointer)

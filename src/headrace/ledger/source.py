@@ -91,10 +91,38 @@ def _pointers_by_keeper(run: Run) -> dict[int, CommitPointer]:
     return pointers
 
 
+def ask_own(run: Run, question: Ask, timeout_s: float) -> Replies:
+    """As `ask`, but the keepers of a successor count as down."""
+    closes, replies = _closes_on_disk(run), ask(run, question, timeout_s)
+    return Replies(None, []) if _is_a_successor(closes, replies) else replies
+
+
+def refuse_successor(run: Run) -> None:
+    """Before an order is sent to the keepers."""
+    if (closes := _closes_on_disk(run)) and _is_a_successor(closes, ask(run, Ask(), ASK_S)):
+        raise HeadraceError(
+            f"The run in {run.directory} has closed, and a new one that was begun from its run.toml and "
+            "secret has its keepers' addresses: give that one's directory."
+        )
+
+
+def _is_a_successor(closes: int, replies: Replies) -> bool:
+    """A new run may have this one's id, secret and addresses, so as to keep its ranks. It lacks its close."""
+    return replies.answer is not None and replies.answer.pointer.closes < closes
+
+
+def _closes_on_disk(run: Run) -> int:
+    with suppress(HeadraceError):
+        return max((pointer.closes for pointer in pointers_on_disk(run)), default=0)
+    return 0
+
+
 def await_keepers(run: Run) -> Replies:
     """Ask the keepers, and wait for the end of an election if there is one."""
     deadline = time.monotonic() + ELECTION_S
-    while not (replies := ask(run, Ask(), ASK_S)).answer and replies.alive and time.monotonic() < deadline:
+    while (
+        not (replies := ask_own(run, Ask(), ASK_S)).answer and replies.alive and time.monotonic() < deadline
+    ):
         time.sleep(0.1)
     return replies
 

@@ -23,6 +23,7 @@ from headrace.ledger.reading import read_saves
 from headrace.ledger.source import Source, await_keepers
 from headrace.storage.sample_files import FileName, Folder, SampleReader, names_in
 from headrace.trainer.batch import Placement
+from headrace.transport.keepers import Replies
 
 
 class SavedSpan(NamedTuple):
@@ -120,7 +121,10 @@ def _with_the_latest_meaning(saved: list[SavedSpan]) -> list[SavedSpan]:
 
 def _files(run: Run, folder: Folder) -> dict[FileName, Path]:
     """Those that the run's record names, the latest first."""
-    source = Source(run, await_keepers(run))
+    # The keepers that answer for a copy may be the original's, so a close on its own disks comes first.
+    source = Source(run, Replies(None, []))
+    if not source.pointer or source.pointer.close is None or source.doubts():
+        source = Source(run, await_keepers(run))
     if source.pointer:
         saves = source.follow(read_saves)
         for doubt in source.doubts():

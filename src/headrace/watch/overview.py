@@ -21,7 +21,7 @@ from headrace.core.records import CommitPointer, FileRef, Phase
 from headrace.core.run import Run
 from headrace.ledger.live_losses import LiveLosses
 from headrace.ledger.reading import Reading, read_records
-from headrace.ledger.source import ASK_S, ELECTION_S, MissingFile, Source, pointers_on_disk
+from headrace.ledger.source import ASK_S, ELECTION_S, MissingFile, Source, ask_own, pointers_on_disk
 from headrace.protocol.log.log_state import FinalAttendance
 from headrace.transport.keepers import Replies, ask
 from headrace.watch import diverging, panels
@@ -87,7 +87,7 @@ class Watcher:
 
     def look_live(self) -> Overview | None:
         """The overview, but only if a keeper answers."""
-        seen = self._take_answer(ask(self.run, Ask(metrics_history=True), REPLY_S))
+        seen = self._take_answer(ask_own(self.run, Ask(metrics_history=True), REPLY_S))
         return seen and self._with_others(seen)
 
     def glance(self) -> Overview:
@@ -121,7 +121,7 @@ class Watcher:
         first = not self._last
         deadline = time.monotonic() + (ELECTION_S if first else 0.0)
         while True:
-            replies = ask(self.run, Ask(metrics_history=True), ASK_S if first else REPLY_S)
+            replies = ask_own(self.run, Ask(metrics_history=True), ASK_S if first else REPLY_S)
             if not replies.alive and self._reopen():
                 continue
             settled = replies.answer.metrics_history if replies.answer else not replies.alive or replies.error

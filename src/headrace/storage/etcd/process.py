@@ -300,7 +300,8 @@ class EtcdSupervisor:
         if self._rejections >= MOST_REJECTIONS:
             return (
                 f"etcd keeps failing on {self._data}, and too few other keepers have its data: "
-                "see etcd.log beside it, or start a new run from what `headrace export` saves."
+                "see etcd.log beside it, or start a new run from what `headrace export` saves. "
+                "If a backup was copied over other files, put it back into an empty directory."
             )
         signs = f" A new run needs a directory without {self._signs[-600:]}." if self._signs else ""
         return HOPELESS + signs if self._hopeless else ""

@@ -44,14 +44,27 @@ def load_checkpoint(replica: TorchReplica, data: Bytes, version: int) -> None:
     elif groups := _groups_of(saved, own, replica, version):
         parts |= {part: saved.get(part) for part in ("scheduler", "hyperparameters", "shared_settings")}
         parts["optimizer"] = _cast(_regrouped(saved["optimizer"], groups, own, version), own, parts)
-        if own["average"] and saved["average"] and own["average"]["places"] == saved["average"]["places"]:
-            parts["average"] = saved["average"]
+        if own["average"] and saved["average"]:
+            parts["average"] = _average(saved["average"], own["average"], parts["model"])
         replica.load_tree(own | parts)
         replica.require_step()
     else:
         _refuse_stale_copies(own, parts, f"Checkpoint {version}, being of another optimizer,")
         log.warning("Checkpoint %d is of another kind of optimizer: only its weights are taken.", version)
         replica.load_tree(own | parts)
+
+
+def _average(saved: dict[str, Any], own: dict[str, Any], model: dict[str, Any]) -> dict[str, Any]:
+    """Each weight keeps its mean. One that had none was frozen, and so is its own."""
+    if saved["places"] == own["places"] or not saved["means"]:
+        return saved if saved["means"] else own
+    known = model | {name: saved["means"][place] for name, place in saved["places"].items()}
+    known = {snapshot.plain_name(name): each for name, each in known.items()}
+    means = {place: known[snapshot.plain_name(name)] for name, place in own["places"].items()}
+    return own | {
+        "updates": saved["updates"],
+        "means": [means[place].to(mean.dtype) for place, mean in enumerate(own["means"])],
+    }
 
 
 def _groups_of(saved: dict[str, Any], own: dict[str, Any], replica: TorchReplica, version: int) -> Any:

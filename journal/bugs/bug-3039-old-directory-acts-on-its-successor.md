@@ -1,0 +1,15 @@
+# Bug 3039: a closed run's commands acted on its successor
+
+**How it showed.** A new run was begun from the old one's `run.toml` and `secret`, as the guide says. `export old` then wrote the new run's version 55 over version 210, and `stop old` closed the new run. Likewise, `SavedSamples` of a closed copy gave the live original's samples.
+
+**Who found it.** Independent testing.
+
+**Cause.** Both directories have one id, secret and address, and readers believed any leader.
+
+**Fix.** A leader whose pointer has fewer closes than the directory's own is another run's. Readers then go by the disk, and `stop` and `retrain` refuse. `SavedSamples` takes an undoubted close on its own disks before any leader's word.
+
+**What else was considered.** A keeper's lock would show that no keeper runs in this directory, but locks may not hold between machines. **Left:** a successor that has itself closed as often, and been resumed, is believed again. To tell those apart, the pointer needs a mark of its founding.
+
+**Cost.** A reader of a live run now also reads each `head.json` in sight.
+
+**Test.** `tests/ledger/test_successor.py`.

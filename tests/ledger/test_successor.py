@@ -1,0 +1,53 @@
+"""Another run may answer at a closed run's addresses, with its id and secret."""
+
+import pytest
+from msgspec.structs import replace
+
+import headrace
+from headrace.core.messages import Answer
+from headrace.core.records import CommitPointer, Phase
+from headrace.core.run import Run
+from headrace.launch.rundir import create_run
+from headrace.ledger import source
+from headrace.storage.sample_files import Folder
+from headrace.trainer import saved_samples
+from headrace.transport.keepers import Replies
+from tests.ledger.book import Book
+
+
+@pytest.fixture
+def closed(tmp_path):
+    create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
+    Book().store(tmp_path / "keeper-0")
+    own = replace(Book().pointer(0.0), phase=Phase.CLOSED, closes=1)
+    (tmp_path / "keeper-0/head.json").write_bytes(own.to_json())
+    return Run.open(tmp_path)
+
+
+def answer_with(monkeypatch, closes):
+    answer = Answer(pointer=CommitPointer(serial=999, closes=closes), status={})
+    monkeypatch.setattr(source, "ask", lambda *_: Replies(answer, [0]))
+
+
+@pytest.mark.parametrize(("closes", "is_resumed"), [(0, False), (1, True)])
+def test_a_leader_is_believed_only_if_it_has_the_close_on_disk(closed, monkeypatch, closes, is_resumed):
+    answer_with(monkeypatch, closes)
+    assert (source.Source.with_records(closed).pointer.serial == 999) == is_resumed
+
+
+def test_no_order_for_a_closed_run_reaches_its_successor(closed, monkeypatch):
+    answer_with(monkeypatch, closes=0)
+    assert (
+        headrace.status(closed.directory)["phase"] == headrace.overview(closed.directory)["phase"] == "closed"
+    )
+    for order in headrace.stop, headrace.retrain:
+        with pytest.raises(headrace.HeadraceError, match="give that one's directory"):
+            order(closed.directory)
+
+
+def test_a_closed_copys_saved_samples_go_by_its_own_record(closed, monkeypatch):
+    answer_with(monkeypatch, closes=1)
+    read = []
+    monkeypatch.setattr(saved_samples, "read_saves", lambda source: read.append(source.pointer.phase) or [])
+    saved_samples._files(closed, Folder(closed))
+    assert read == [Phase.CLOSED]
