@@ -9,6 +9,7 @@ import pytest
 
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
+from headrace.core.messages import DiskSpace
 from headrace.core.records import CommitPointer, Decision, FileRef, Phase
 from headrace.core.run import SETTLED_FILE, Run, check_settled, settle
 from headrace.storage.disk import CHUNK_BYTES, KINDS, TEMPORARY, FileDisk, list_files
@@ -130,11 +131,12 @@ def test_damaged_files_give_way_to_a_checkpoint_and_the_disk_tells_its_room(
     for name in "123":
         (aside / name).touch()
     monkeypatch.setattr(os, "fsync", sync_unless_full)
-    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=9000, free=5000))
+    figures = SimpleNamespace(f_blocks=9000, f_bavail=5000, f_bfree=5000, f_frsize=4096, f_fsid=7)
+    monkeypatch.setattr(os, "statvfs", lambda _: figures)
     file, data = new_file("checkpoint")
-    assert not store() and disk.checkpoint_room() == 0
+    assert not store() and disk.space() is None and [*disk.take_shortfalls()] == [file]
     assert store() and os.listdir(aside) == ["3"]
-    assert disk.checkpoint_room() == 5000 + file.nbytes
+    assert disk.space() == DiskSpace(file.nbytes, 5000 * 4096, 7) and not disk.take_shortfalls()
 
 
 def test_a_directory_that_is_moved_to_a_keepers_path_is_left_alone(loop, tmp_path):

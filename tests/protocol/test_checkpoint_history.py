@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from headrace.core.checkpoints import best_first
 from headrace.core.config import MB, TrainingSettings
+from headrace.core.messages import DiskRoom, DiskSpace
 from headrace.core.records import (
     Commit,
     CommitPointer,
@@ -125,10 +126,10 @@ def test_a_disk_that_is_nearly_full_leaves_the_best_and_the_history_grows_again_
     for version in range(100, 1100, 100):
         history.add(commit_of(version), 0)
         history.note_score(Evaluated(version, 8, abs(version - 300)))
-    history.note_room(3 * MB)
-    history.note_room(10_000 * MB)
+    history.note_rooms({0: DiskRoom(DiskSpace(3 * MB, 0)), 1: DiskRoom(DiskSpace(MB, 10_000 * MB))}, 0)
     history.add(commit_of(1100), 0)
     assert [each.version for each in history.kept()] == [300, 1100]
+    history.note_rooms({0: DiskRoom(DiskSpace(MB, 10_000 * MB))}, 0)
     history.add(commit_of(1200), 0)
     assert len(history.kept()) == 3
 
@@ -231,3 +232,12 @@ def test_a_misspelt_best_by_does_not_lose_the_checkpoint_with_the_best_loss():
         history.add(commit_of(version), 0)
         history.note_score(Evaluated(version, 8, abs(version - 400)))
     assert 400 in [each.version for each in history.kept()] and not best_first(history.kept())
+
+
+def test_the_log_says_once_that_a_small_disk_costs_checkpoints():
+    history = new_history()
+    history.note_rooms({2: DiskRoom(DiskSpace(5 * MB, 128 * MB))}, 0)
+    for version in range(1, 20):
+        history.add(commit_of(version), 0)
+    (notice,) = history.take_notices()
+    assert "keeper 2 is short of room, so only 3 checkpoint(s) stay" in notice.text

@@ -6,10 +6,11 @@ from typing import Any
 import numpy as np
 
 from headrace.core.columns import Bytes, checksum
+from headrace.core.messages import DiskSpace
 from headrace.core.records import CommitPointer, FileRef
 from headrace.protocol.log.swap import POINTER_KEY, Contents
 from headrace.storage.etcd.checked_store import unseal
-from headrace.storage.interfaces import Mark
+from headrace.storage.interfaces import Mark, Want
 from tests.simulator.network import Network
 from tests.simulator.world import Action, Process
 
@@ -100,6 +101,8 @@ class Platter:
         self.mark = Mark()
         self.full = 0  # how many faults say so
         self.room = 0  # for checkpoints, in bytes, if it has a bound
+        self.is_quota = False  # that bound shows only when it is met
+        self.sharers: list[Platter] = []  # of that room, with this one, if there are others
         self.slow: list[float] = []
         self.slow_until = 0.0  # what is queued during such a fault stays slow after it
         self.unsynced_removals: dict[FileRef, bytes] = {}
@@ -109,10 +112,22 @@ class Platter:
     def holds(self, file: FileRef) -> bool:
         return file in self.files and checksum(self.files[file]) == file.digest
 
-    def fits(self, file: FileRef) -> bool:
-        if not self.room or file.kind != "checkpoint":
-            return True
-        return sum(each.nbytes for each in {*self.files, file} if each.kind == "checkpoint") <= self.room
+    @property
+    def taken(self) -> int:
+        return sum(each.nbytes for each in self.files if each.kind == "checkpoint")
+
+    @property
+    def free(self) -> int:
+        return self.room - sum(each.taken for each in self.sharers or [self])
+
+    def lacks(self, want: Want) -> int:
+        """Records are refused only if the checkpoints are beyond their room."""
+        nbytes = want.nbytes if isinstance(want, FileRef) and want not in self.files else 0
+        return max(0, nbytes - self.free) if self.room else 0
+
+    def space(self) -> DiskSpace | None:
+        is_known = self.room and not self.is_quota
+        return DiskSpace(self.taken, max(0, self.free), len(self.sharers)) if is_known else None
 
     def lose_power(self) -> None:
         self.files = self.unsynced_removals | self.files
@@ -125,21 +140,35 @@ class Disk:
         self._platter, self._process, self._on_removal = platter, process, on_removal
         self._noted, self._marked = platter.pointer, platter.mark
         self._free_at: dict[str, float] = {}
+        self._space: DiskSpace | None = None
+        self._shortfalls: dict[Want, int] = {}
 
     def checkpoints(self) -> list[FileRef]:
         return [file for file in self._platter.files if file.kind == "checkpoint"]
 
-    def checkpoint_room(self) -> int:
-        return self._platter.room
+    def space(self) -> DiskSpace | None:
+        return self._space
+
+    def take_shortfalls(self) -> dict[Want, int]:
+        shortfalls, self._shortfalls = self._shortfalls, {}
+        return shortfalls
+
+    def look_after_save(self) -> None:
+        pass  # saves have disks of their own
+
+    def _has_room(self, want: Want) -> bool:
+        if lacking := self._platter.lacks(want):
+            self._shortfalls[want] = lacking
+        return not (lacking or self._platter.full)
 
     def write(self, file: FileRef, data: Bytes, done: Callable[[bool], None]) -> None:
         def work() -> bool:
-            has_room = not self._platter.full and self._platter.fits(file)
+            has_room = self._has_room(file if file.kind == "checkpoint" else "records")
             if ok := has_room and (checksum(data), len(data)) == (file.digest, file.nbytes):
                 self._platter.files[file] = data.tobytes()
                 self._platter.on_synced(file, self._platter.files[file])
                 if file.kind == "checkpoint":  # which syncs that directory
-                    self._platter.unsynced_removals = {}
+                    self._platter.unsynced_removals, self._space = {}, self._platter.space()
             return ok
 
         self._queue(file.kind, work, done)
@@ -177,15 +206,15 @@ class Disk:
 
     def note(self, pointer: CommitPointer, done: Callable[[bool], None]) -> None:
         def work() -> bool:
-            if not self._platter.full:
+            if ok := self._has_room("records"):
                 self._platter.pointer = pointer
                 self._platter.on_noted(pointer)
-            return not self._platter.full
+            return ok
 
         self._queue("head", work, done)
 
     def is_failing(self) -> bool:
-        return bool(self._platter.full)
+        return bool(self._platter.full or self._platter.lacks("records"))
 
     def noted(self) -> CommitPointer | None:
         return self._noted

@@ -13,9 +13,11 @@ from msgspec.structs import replace
 
 import headrace
 from headrace.core.divergence import LossWatch
-from headrace.core.records import Decision, Version
+from headrace.core.metrics import MetricsHistory
+from headrace.core.records import CommitPointer, Decision, KeptCheckpoint, Retraining, Version
 from headrace.core.run import Run
 from headrace.ledger.source import Source
+from headrace.watch.diverging import figures
 from headrace.watch.prometheus import exposition
 from tests.system.rig import ENV
 from tests.watch.rig import command, see
@@ -49,6 +51,16 @@ def test_it_lasts_until_the_loss_is_good_again_and_not_only_as_low_as_an_untrain
 def test_it_ends_with_good_or_new_weights_and_not_with_a_restore_of_bad_ones(restores, lasts):
     (watch := watching([*LEARNING, *[1e4] * 30])).enter(Decision(131, restores=restores))
     assert bool(watch.onset) == lasts
+
+
+def test_the_checkpoint_that_a_retrain_abandoned_is_not_the_one_to_go_back_to():
+    from tests.protocol.test_checkpoint_history import commit_of
+
+    retrained = replace(commit_of(300), retraining=Retraining(undone=((51, 91),), abandoned=(90,)))
+    pointer = CommitPointer(history=tuple(map(KeptCheckpoint, [commit_of(50), commit_of(90), retrained])))
+    history = MetricsHistory()
+    watching([*LEARNING, *[1e4] * 30], history.loss_watch, 92)
+    assert figures(history, pointer, Path("run"))["good_checkpoint"] == 50
 
 
 def test_a_loss_that_explodes_by_steps_does_not_lift_its_own_ceiling_after_the_fields_have_grown():

@@ -393,10 +393,13 @@ def export(
     from headrace.ledger.ledger import Part, parts_of
     from headrace.ledger.source import Source
 
-    source, output = Source.with_records(Run.open(run_dir), at_hand, close), output or run_dir / "model.pt"
+    run = Run.open(run_dir)
+    source, output = Source.with_records(run, at_hand, close), output or run_dir / "model.pt"
     commit = source.pointer.commit if source.pointer else None
     if is_chosen := best or version is not None:
-        commit = choose(source.pointer, "best" if version is None else version).commit
+        commit = choose(
+            source.pointer, "best" if version is None else version, run.config.training.best_by
+        ).commit
     elif commit and source.is_untrained(commit):
         raise HeadraceError(
             f"The only checkpoint holds the untrained weights of version {commit.file.number}: wait for the "

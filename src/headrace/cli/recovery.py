@@ -25,7 +25,8 @@ def checkpoints(
     from headrace.core.checkpoints import describe_checkpoints
     from headrace.ledger.source import Source
 
-    rows = describe_checkpoints(Source.with_records(Run.open(run_dir), at_hand, close).pointer)
+    run = Run.open(run_dir)
+    rows = describe_checkpoints(Source.with_records(run, at_hand, close).pointer, run.config.training.best_by)
     if as_json or not rows:
         return print(json.dumps(rows) if as_json else "The run has no checkpoint yet.")
     names = sorted({name for row in rows for name in row["scores"]})

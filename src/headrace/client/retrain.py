@@ -56,7 +56,7 @@ def retrain(
         with suppress(HeadraceError):  # its takeover may be under way, and must not pass for this one's
             _await_takeover(run, RetrainRequest(pointer.retrains + 1, "latest"), lambda: "killed")
         pointer = _ask_leader(run, Ask()).pointer
-    request, file = _request(pointer, source)
+    request, file = _request(pointer, source, run.config.training.best_by)
     request = replace(request, id=SystemRandom().randrange(1, MOST_IDS))
     env = as_variable(request, file)
     try:
@@ -95,13 +95,13 @@ def _split(training: str | Sequence[str]) -> list[str]:
 
 
 def _request(
-    pointer: CommitPointer, source: int | str | os.PathLike[str]
+    pointer: CommitPointer, source: int | str | os.PathLike[str], best_by: str
 ) -> tuple[RetrainRequest, Path | None]:
     number = pointer.retrains + 1
     if isinstance(source, int) or (isinstance(source, str) and source.isdecimal()):
         return RetrainRequest(number, choose(pointer, int(source)).version), None
     if source == "best":
-        return RetrainRequest(number, choose(pointer, "best").version), None
+        return RetrainRequest(number, choose(pointer, "best", best_by).version), None
     if source in ("latest", "scratch"):  # with no commit, every trainer has failed before it joined
         return RetrainRequest(number, "latest" if source == "latest" and pointer.commit else "scratch"), None
     if not (file := Path(source).absolute()).is_file():

@@ -1,10 +1,14 @@
 """The checkpoints that a run keeps, as users see and name them."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, Literal
 
 from headrace.core.errors import HeadraceError
+from headrace.core.measures import has_blown_up
 from headrace.core.records import CommitPointer, KeptCheckpoint
+
+ROOM_FOR_A_COMMIT = "room for a commit"  # as what `status` is waiting for
+LATEST_FEW, BEST_FEW = 3, 2  # the runner-up too, since the best may be scored by only some trainers so far
 
 
 def kept_by(pointer: CommitPointer | None) -> tuple[KeptCheckpoint, ...]:
@@ -14,9 +18,13 @@ def kept_by(pointer: CommitPointer | None) -> tuple[KeptCheckpoint, ...]:
     return pointer.history or (KeptCheckpoint(pointer.commit),)
 
 
-def best_first(history: Sequence[KeptCheckpoint], by_loss: bool = False) -> list[KeptCheckpoint]:
-    """The later of two that are equal comes first. Any that is unscored, untrained or undone is left out."""
-    best_by = history[-1].best_by if history and not by_loss else ""
+def best_first(history: Sequence[KeptCheckpoint], best_by: str | None = None) -> list[KeptCheckpoint]:
+    """By the leader's `best_by`, unless one is given. The later of two that are equal comes first.
+
+    Any that is unscored, untrained or undone is left out, and so is one whose score blew up.
+    """
+    if best_by is None:
+        best_by = history[-1].best_by if history else ""
     name, sign = best_by.removeprefix("-"), -1 if best_by.startswith("-") else 1
     if best_by:
         scored = [
@@ -24,22 +32,57 @@ def best_first(history: Sequence[KeptCheckpoint], by_loss: bool = False) -> list
         ]
     else:
         scored = [(each.score.loss, -each.version, each) for each in history if each.score]
-    return [each for _, _, each in sorted(scored) if not (each.commit.untrained or _is_undone(each, history))]
+    return [
+        each
+        for value, _, each in sorted(scored)
+        if not (has_blown_up(value) or each.commit.untrained or is_undone(each, history))
+    ]
 
 
-def _is_undone(kept: KeptCheckpoint, history: Sequence[KeptCheckpoint]) -> bool:
+def _best_few(history: Sequence[KeptCheckpoint]) -> list[KeptCheckpoint]:
+    """If `best_by` is misspelt, or nobody gives that score, the held-out loss still keeps its best."""
+    return (best_first(history) or best_first(history, ""))[:BEST_FEW]
+
+
+def is_for_going_back(kept: KeptCheckpoint, history: Sequence[KeptCheckpoint]) -> bool:
+    """A retrain is about to begin from it, or the last one abandoned it."""
+    return kept.held_for == "retrain" or kept.version in history[-1].commit.retraining.abandoned[-1:]
+
+
+def precious(history: Sequence[KeptCheckpoint]) -> list[KeptCheckpoint]:
+    """Those that a disk gives up only if nothing could be committed otherwise."""
+    return [*_best_few(history)[:1], *(each for each in history if is_for_going_back(each, history))]
+
+
+def in_order_of_going(history: Sequence[KeptCheckpoint]) -> Iterator[KeptCheckpoint]:
+    """All but the latest, the least worthy first. Those that are left lie ever more thinly with age."""
+    left, best, last_to_go = list(history), _best_few(history), precious(history)
+
+    def worth(place: int) -> tuple[float, ...]:
+        each, age = left[place], left[-1].number - left[place].number
+        gap_without = left[place + 1].number - (left[place - 1].number if place else 0)
+        merit = BEST_FEW - best.index(each) if each in best else 0
+        need = each.held_for == "retrain", merit == BEST_FEW, each in last_to_go, bool(each.held_for)
+        was_abandoned = each.version in left[-1].commit.retraining.abandoned
+        return *need, merit, was_abandoned, age < LATEST_FEW, gap_without / age
+
+    while len(left) > 1:
+        yield left.pop(min(range(len(left) - 1), key=worth))
+
+
+def is_undone(kept: KeptCheckpoint, history: Sequence[KeptCheckpoint]) -> bool:
     return history[-1].commit.retraining.undoes(kept.version)
 
 
-def choose(pointer: CommitPointer | None, which: int | Literal["best"]) -> KeptCheckpoint:
+def choose(pointer: CommitPointer | None, which: int | Literal["best"], best_by: str = "") -> KeptCheckpoint:
     history = kept_by(pointer)
     if not history:
         raise HeadraceError("The run has no checkpoint yet: wait until a trainer has joined it.")
     versions = ", ".join(str(each.version) for each in history)
     if which == "best":
-        if ranked := best_first(history):
+        if ranked := best_first(history, best_by):
             return ranked[0]
-        if best_by := history[-1].best_by:
+        if best_by:
             raise HeadraceError(
                 f"No checkpoint has the score {best_by.removeprefix('-')!r}, which training.best_by names: "
                 f"have `evaluate` or a follower give it, or name one of the versions {versions}."
@@ -53,10 +96,10 @@ def choose(pointer: CommitPointer | None, which: int | Literal["best"]) -> KeptC
     raise HeadraceError(f"The run keeps no checkpoint of version {which}: choose one of {versions}.")
 
 
-def describe_checkpoints(pointer: CommitPointer | None) -> list[dict[str, Any]]:
+def describe_checkpoints(pointer: CommitPointer | None, best_by: str | None = None) -> list[dict[str, Any]]:
     """As `headrace.status` has them."""
     history = kept_by(pointer)
-    best = best_first(history)[:1]
+    best = best_first(history, best_by)[:1]
     return [
         {
             "version": each.version,
@@ -68,7 +111,7 @@ def describe_checkpoints(pointer: CommitPointer | None) -> list[dict[str, Any]]:
             "scores": {name: score.value for name, score in sorted(each.scores.items())},
             "best": each in best,
             "untrained": bool(each.commit.untrained),
-            "undone": _is_undone(each, history),
+            "undone": is_undone(each, history),
         }
         for each in history
     ]

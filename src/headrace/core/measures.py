@@ -73,8 +73,18 @@ def keep_latest(known: dict[str, T], news: Iterable[tuple[str, T]]) -> None:
         del known[next(iter(known))]
 
 
+def has_blown_up(score: float) -> bool:
+    """A score that is not finite travels as the largest, and so does any mean that it has a part in."""
+    return not abs(score) < LARGEST_METRIC
+
+
+def bounded(score: float) -> float:
+    return LARGEST_METRIC if math.isnan(score) else min(max(score, -LARGEST_METRIC), LARGEST_METRIC)
+
+
 def _weighted_mean(values: list[tuple[float, int]]) -> tuple[float, int]:
     """The result is within the bounds of a message, whatever the rounding."""
     total = sum(samples for _, samples in values)
     mean = math.fsum(value * samples for value, samples in values) / total
+    mean = max((value for value, _ in values if has_blown_up(value)), default=mean)
     return min(max(mean, min(values)[0]), max(values)[0]), min(total, MOST_WEIGHT)

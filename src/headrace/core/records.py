@@ -497,6 +497,7 @@ class Scored(Record):
 
     version: Natural
     scores: Means
+    report: Natural = 0  # see ReportScores.id
 
 
 class MeanScore(Struct, frozen=True, array_like=True):
@@ -520,7 +521,8 @@ class KeptCheckpoint(Struct, frozen=True, array_like=True):
     loss: float | None = None  # the mean of its last few versions' training losses
     score: Evaluated | None = None  # the first evaluation at or after its version
     scores: dict[str, MeanScore] = {}  # the same, for each name
-    best_by: str = ""  # the setting, so that whoever reads the pointer ranks checkpoints as the leader does
+    best_by: str = ""  # the leader's setting, so that every keeper ranks checkpoints as it does
+    held_for: Literal["", "score", "retrain"] = ""
 
     @property
     def version(self) -> int:

@@ -15,12 +15,14 @@ from typing import Any, Self
 
 from headrace.core.errors import HeadraceError
 from headrace.core.handlers import raise_if_a_handlers, tolerating
+from headrace.core.host import new_id
 from headrace.core.messages import HeldOutSamples, Hello, ReportScores, WantDonor, WantHeldOut
+from headrace.core.messages.following import MOST_SCORED
 from headrace.core.messages.trainers import WeightsKind
 from headrace.core.privacy import SAFE_PATH
 from headrace.core.records import Phase
 from headrace.core.run import Run
-from headrace.follower.mailbox import Delivery, collect, contents
+from headrace.follower.mailbox import Delivery, collect, contents, tell_scoring
 from headrace.transport.blocking import Connection
 from headrace.transport.keepers import ask
 
@@ -71,6 +73,7 @@ class Follower:
         self._delivery = Delivery()
         self._unread: list[int] = []  # the descriptor of that delivery's file, until it is given out
         self._failure = ""
+        self._unscored: list[int] = []  # the last few versions that it gave, and has had no report of
         self._start()
 
     def __iter__(self) -> Iterator[tuple[int, Weights]]:
@@ -100,6 +103,8 @@ class Follower:
             self._fail(error)
             return None
         self.version, self._is_committed = delivery.version, delivery.standing.covers(delivery.version)
+        self._unscored = [*self._unscored[1 - MOST_SCORED :], self.version]
+        self._tell_scoring()
         return self.version, weights
 
     @property
@@ -146,13 +151,36 @@ class Follower:
         """Give named scores of a version, by default the last one given. It waits for the network.
 
         Returns:
-            Whether the leader took them. A run that has closed takes none.
+            True once they are durable. False, with a warning, if the run has closed, or if no keeper has
+            confirmed them within 30 s.
         """
         version = self.version if version is None else operator.index(version)
         if not 0 <= version <= self.version:
             raise ValueError("Report the scores of a version that this follower has given.")
-        report = ReportScores(version, named_numbers(scores, 1, "report()", "score"))
-        return ask(self._reopened(), report, REPLY_S).answer is not None
+        numbers = named_numbers(scores, 1, "report()", "score")
+        if trouble := self._deliver(ReportScores(version, numbers, new_id(random.Random()))):
+            log.warning("The scores of version %d were not confirmed: %s.", version, trouble.rstrip("."))
+            return False
+        self._unscored = [each for each in self._unscored if each != version]
+        self._tell_scoring()
+        return True
+
+    def _deliver(self, report: ReportScores) -> str:
+        """Returns what kept it from being confirmed, if anything."""
+        give_up_at = time.monotonic() + PATIENCE_S
+        while not (replies := ask(self._reopened(), report, REPLY_S)).answer:
+            self._collect()
+            if replies.error or self._delivery.has_ended:
+                return replies.error or "the run has closed"
+            if time.monotonic() > give_up_at:
+                return replies.refusal or replies.waiting or "no keeper has answered"
+            time.sleep(RETRY_S)
+        return ""
+
+    def _tell_scoring(self) -> None:
+        """The last one given is held even after a report, since more may follow."""
+        if self._only_checkpoints and self.version >= 0 and self._stop.alive:
+            tell_scoring(self._socket, sorted({*self._unscored, self.version}))
 
     def close(self) -> None:
         """Ends its process. The weights that it gave stay valid."""
@@ -179,6 +207,7 @@ class Follower:
             )
         self._owner = os.getpid()
         self._stop = weakref.finalize(self, _end, self._owner, self._process, self._socket, self._unread)
+        self._tell_scoring()
 
     def _collect(self) -> None:
         if not self._stop.alive or self._delivery.has_ended:

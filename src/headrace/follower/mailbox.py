@@ -101,6 +101,7 @@ class Postbox:
         self._rooms: dict[int, _Room] = {}  # by the id of each array that is alive
         self._spares: deque[_Room] = deque(maxlen=MOST_SPARES)
         self.machine = _machine()
+        self._scoring: tuple[int, ...] = ()
 
     def allocate(self, nbytes: int) -> Bytes:
         """Any thread may call it."""
@@ -138,6 +139,13 @@ class Postbox:
         for fd in fds:
             os.close(fd)
 
+    def scoring(self) -> tuple[int, ...]:
+        """The versions that the program last said it may yet score."""
+        with suppress(OSError):
+            while encoded := self._own.recv(MOST_BYTES, socket.MSG_DONTWAIT):
+                self._scoring = msgspec.msgpack.decode(encoded, type=tuple[int, ...])
+        return self._scoring
+
     def _spare(self, nbytes: int) -> _Room | None:
         with suppress(IndexError):  # another thread took the last
             for _ in range(len(self._spares)):
@@ -148,6 +156,11 @@ class Postbox:
         return None
 
 
+def tell_scoring(programs: socket.socket, versions: list[int]) -> None:
+    with suppress(BlockingIOError, ConnectionError):  # it is told again if it is started again
+        programs.send(msgspec.msgpack.encode(versions), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+
+
 def collect(programs: socket.socket) -> tuple[Delivery, int | None] | None:
     """With a descriptor, for `contents` or to be closed. Raises EOFError once the sender has gone."""
     flags, room = socket.MSG_DONTWAIT | socket.MSG_CMSG_CLOEXEC, socket.CMSG_SPACE(4)
@@ -155,6 +168,8 @@ def collect(programs: socket.socket) -> tuple[Delivery, int | None] | None:
         encoded, attached, _, _ = programs.recvmsg(MOST_BYTES, room, flags)
     except BlockingIOError:
         return None
+    except ConnectionResetError:  # it went with something unread. What it had sent is still there.
+        return collect(programs)
     if not encoded:
         raise EOFError
     fd = memoryview(attached[0][2]).cast("i")[0] if attached else None

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from headrace.client.exits import is_being_reopened
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
+from headrace.core.host import new_id
 from headrace.core.layout import Member
 from headrace.core.messages import Standing, WantDonor
 from headrace.core.messages.testimony import Testimony
@@ -59,6 +60,7 @@ class FollowerService:
         self._member = TreeMember(self.host, kind, postbox.allocate, self._on_news, self._on_lost, postbox)
         self._began_at = self.host.now()
         self._is_looking = False
+        self._scorer = new_id(self.host.random) if only_checkpoints else 0
         self._look(0)
 
     def _on_news(self) -> None:
@@ -98,7 +100,8 @@ class FollowerService:
             self._run = run
         committed, version = self._member.standing.committed, self._delivery.version
         told = Testimony.of(f"A follower on {node_name()}", committed, version)
-        replies = ask(self._run, WantDonor("weights", failed, told), REPLY_S)
+        scoring = (*self._postbox.scoring(), *[version] * (version >= 0)) if self._scorer else ()
+        replies = ask(self._run, WantDonor("weights", failed, told, self._scorer, scoring), REPLY_S)
         is_due = self._only_checkpoints or self._unserved_s > CHECKPOINT_AFTER_S
         answer = replies.answer
         donor = answer.donor if answer and answer.pointer.phase is not Phase.CLOSED else None

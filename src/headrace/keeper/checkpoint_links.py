@@ -7,7 +7,6 @@ from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import Collect, Hello, Message, Snapshot, Stored, WantSnapshot
 from headrace.keeper.peers import PeerLinks
-from headrace.protocol.log.commit_log_events import NoteRoom
 from headrace.protocol.recovery.checkpoint import CheckpointEvent, Collected, Described, DonorLost
 from headrace.protocol.recovery.schedule_events import AskDonors
 from headrace.storage.blobs import CheckpointFiles
@@ -21,10 +20,8 @@ class CheckpointLinks(Receiver):
         peers: PeerLinks,
         ask: AskDonors,
         on_event: Callable[[CheckpointEvent], None],
-        on_room: Callable[[NoteRoom], None],
     ) -> None:
         self._host, self._files, self._peers, self._on_event = host, files, peers, on_event
-        self._on_room = on_room
         self.machine, donors = ask.machine, ask.donors  # the machine is only read here
         self._sources = [(donor.address, donor.id) for donor in donors]
         # A donor keeps its share for as long as the link on which it was asked is open.
@@ -48,10 +45,7 @@ class CheckpointLinks(Receiver):
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if link in self._keepers:
             snapshot = self.machine.snapshot
-            if isinstance(message, Stored) and snapshot and message.file == snapshot.file:
-                self._collected(self._keepers[link], True, message.room)
-            else:
-                self._collected(self._keepers[link], False)
+            self._collected(self._keepers[link], snapshot is not None and message == Stored(snapshot.file))
         elif isinstance(message, Snapshot) and 0 < message.file.nbytes <= MAX_FILE_BYTES:
             self.step(Described(self._donors[link], message))
         else:
@@ -68,8 +62,7 @@ class CheckpointLinks(Receiver):
         sources = self._sources if holder is None else [(self._peers.addresses[holder], 0)]
         request = Collect(self.machine.snapshot.file, sources)
         if keeper == self._peers.index:
-            room = self._files.disk.checkpoint_room
-            copy = self._files.collect(request, lambda synced: self._collected(keeper, synced, room()))
+            copy = self._files.collect(request, lambda synced: self._collected(keeper, synced))
             self._cancel[keeper] = copy.cancel
         else:
             link = self._host.dial(self._peers.addresses[keeper], self)
@@ -80,9 +73,7 @@ class CheckpointLinks(Receiver):
         self._cancel.pop(keeper)()
         self._keepers = {link: other for link, other in self._keepers.items() if other != keeper}
 
-    def _collected(self, keeper: int, synced: bool, room: int = 0) -> None:
-        if synced and room:
-            self._on_room(NoteRoom(room))
+    def _collected(self, keeper: int, synced: bool) -> None:
         self.stop_collecting(keeper)
         self.step(Collected(keeper, synced))
 

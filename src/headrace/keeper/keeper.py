@@ -29,6 +29,7 @@ from headrace.keeper.knocking import Knocker
 from headrace.keeper.leader import TICK_S, Leader, turn_away
 from headrace.keeper.log_writer import SwapRunner
 from headrace.keeper.peers import PeerLinks
+from headrace.keeper.room import RoomMaker
 from headrace.protocol.effects import Notice
 from headrace.protocol.log.election import (
     SEARCHING_S,
@@ -92,6 +93,7 @@ class Keeper(Receiver):
         self._blobs = BlobStore(host, disk, self._peers)
         self._repair = CheckpointRepair(host, disk, self._peers, self._blobs)
         self._history = HistoryRepair(host, disk, self._peers, self._blobs)
+        self._room = RoomMaker(disk, self._peers)
         self._ledger = LedgerRepair(host, disk, self._peers, self._blobs, config.ledger)
         self._election = Election(
             self._peers.machine,
@@ -169,6 +171,7 @@ class Keeper(Receiver):
 
     def _tick(self) -> None:
         self._blobs.tick(self._peers.clock())
+        self._room.tick()
         leader = self.leader
         progress = self._blobs.checkpoints.progress + self._history.progress + self._ledger.progress
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from random import Random
 
+from headrace.core.checkpoints import ROOM_FOR_A_COMMIT
 from headrace.core.config import Config
 from headrace.core.ensemble import members_in_answer
 from headrace.core.files import transfer_time_s
@@ -47,6 +48,7 @@ from headrace.protocol.log.commit_log_events import (
     Decide,
     FileSegment,
     KeepCheckpoint,
+    NoteRoom,
     RecordDigest,
     TermEnded,
 )
@@ -124,6 +126,7 @@ BUSY_S_A_STAGER, BUSY_S_A_FEEDER = 2e-4, 2e-5  # the longest callback of a sound
 UNCALLED_S = 2.0
 MAKE_WAY_AFTER_S = 60.0  # of leading with a hung disk
 HUNG_DISK = "a copy of the checkpoint: mend the disk of keeper {}, which hangs, or start the other keepers"
+FULL_DISK = ROOM_FOR_A_COMMIT + ": free some on the disk of keeper {}"
 
 Request = StagerJoin | FeederJoin | Ask | Stop | WantTrace | WantDonor | ReportScores
 LeaderEffect = MembershipEffect | CoordinatorEffect | ScheduleEffect | ShutdownEffect
@@ -276,6 +279,7 @@ class Leader:
             self._archiver.close()
         self._broadcaster.close()
         self._tracer.close()
+        self._guide.close()
         self._close_checkpoint_links()
         self._admission.children.drop_all()
 
@@ -290,8 +294,7 @@ class Leader:
         elif isinstance(message, WantTrace):
             self._tracer.serve(link, message)
         elif isinstance(message, WantDonor | ReportScores):
-            link.send(self._guide.answer(message))
-            link.finish()
+            self._guide.serve(link, message)
         elif isinstance(message, StagerJoin):
             asked = JoinAsked(message, self._rounds.needed)
             self._carry_out(self._membership.step(asked, self._clock()), link)
@@ -330,6 +333,7 @@ class Leader:
 
     def _on_published(self) -> None:
         assert self.commit_log.published is not None
+        self._guide.on_published()
         phase = self.commit_log.published.pointer.phase
         if self._reopen and phase is Phase.CLOSED:
             self._reopen = False
@@ -393,6 +397,7 @@ class Leader:
     def _on_heartbeat(self) -> None:
         self._unpack()
         shutdown, admission, now = self._shutdown, self._admission, self._now()
+        self.writer.step(NoteRoom(self._peers.machine.rooms(self._peers.clock())))
         if self.commit_log.log_state.phase in (Phase.RUNNING, Phase.DRAINING):
             outlook = Outlook(
                 statuses=self._membership.answering(now.awake),
@@ -516,8 +521,8 @@ class Leader:
     ) -> None:
         match self._checkpoint_links, effect:
             case None, AskDonors():
-                files, steps = self._blobs.checkpoints, (self._step_checkpoints, self.writer.step)
-                self._checkpoint_links = CheckpointLinks(self._host, files, self._peers, effect, *steps)
+                files, step = self._blobs.checkpoints, self._step_checkpoints
+                self._checkpoint_links = CheckpointLinks(self._host, files, self._peers, effect, step)
             case CheckpointLinks() as links, StartCollecting(keeper, holder):
                 links.start_collecting(keeper, holder)
             case CheckpointLinks() as links, StopCollecting(keeper):
@@ -567,6 +572,8 @@ class Leader:
         status["waiting_for"] = self._checkpoints.describe_wait() or None
         if self._checkpoints.restores.phase is RestorePhase.READING and self._blobs.disk_hangs:
             status["waiting_for"] = HUNG_DISK.format(self._peers.index)
+        elif full := self._peers.machine.lacking_room(self._peers.clock()):
+            status["waiting_for"] = FULL_DISK.format(", ".join(map(str, full)))
         # The leader knows only of the feeders that have reported to it, but the metrics history knows of all.
         status["max_block_ms"] = max(status["max_block_ms"], self._metrics.worst_block_ms)
         is_landing = self.commit_log.is_starting_afresh

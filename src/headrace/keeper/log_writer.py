@@ -1,5 +1,6 @@
 """The commit log's shell: it carries out that machine's effects on etcd, the blob store and the peers."""
 
+import logging
 from collections.abc import Callable
 from functools import partial
 
@@ -8,7 +9,7 @@ import numpy as np
 from headrace.core.config import TrainingSettings
 from headrace.core.host import Host
 from headrace.keeper.peers import PeerLinks
-from headrace.protocol.effects import Then
+from headrace.protocol.effects import Notice, Then
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import (
     AwaitCopies,
@@ -36,6 +37,8 @@ from headrace.protocol.log.swap import (
 )
 from headrace.storage.blobs import BlobStore
 from headrace.storage.interfaces import ConsensusStore
+
+log = logging.getLogger(__name__)
 
 
 class LogWriter:
@@ -87,6 +90,8 @@ class LogWriter:
                         self._on_published()
                     case Resign():
                         self._resign()
+                    case Notice(level, text):
+                        log.log(level, "%s", text)
 
     def is_stopped(self) -> bool:
         return self.commit_log.stopped

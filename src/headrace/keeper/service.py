@@ -35,6 +35,7 @@ from headrace.storage.identity import (
     record_identity,
     unused_mark,
 )
+from headrace.storage.sample_files import Folder
 from headrace.transport.host import RealHost
 from headrace.transport.keepers import Replies
 from headrace.transport.logs import start_logging
@@ -90,7 +91,7 @@ def _serve(
     _check_held(run, index, run.keeper_directory(index), held)
     world, member = RealHost(run), EtcdSupervisor(own, index)
     try:
-        disk = FileDisk(own.home, world, member.renew_custody)
+        disk = FileDisk(own.home, world, member.renew_custody, Folder(run).path)
     except OSError as error:
         path = os.path.realpath(error.filename or own.home)
         sys.exit(f"Cannot use {path} ({error.strerror}): mend that, and start this keeper again.")

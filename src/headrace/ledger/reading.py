@@ -59,14 +59,14 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
         ledger = Ledger.of(source)
         status = _status_of_ledger(ledger) | _past(entries).figures()
         status["members"] = describe_members(run, rank_states(ledger.summary))
-        return Reading(_status_of_pointer(pointer) | status, metrics_history, time, ledger)
+        return Reading(_status_of_pointer(run, pointer) | status, metrics_history, time, ledger)
     if log_state := _recall_log_state(entries):
         for account in log_state.accounts.values() if crashed else ():
             account.lost |= account.live
         status = _status_of_log_state(log_state, metrics_history)
         status["max_block_ms"] = max([status["max_block_ms"], *(row.blocked_ms for row in source.overruns())])
         status["members"] = describe_members(run, log_state.attendance.ranks)
-        return Reading(_status_of_pointer(pointer) | status, metrics_history, time, None)
+        return Reading(_status_of_pointer(run, pointer) | status, metrics_history, time, None)
     return _read(run, source, exact=True)
 
 
@@ -131,14 +131,14 @@ def _past(entries: list[Entry]) -> Chronicle:
     return (log_state or LogState()).past
 
 
-def _status_of_pointer(pointer: CommitPointer) -> dict[str, Any]:
+def _status_of_pointer(run: Run, pointer: CommitPointer) -> dict[str, Any]:
     return {
         "live": False,
         "phase": pointer.phase.value,
         "close": pointer.close,
         "version": pointer.decision.version if pointer.decision else -1,
         "committed": pointer.commit.file.number if pointer.commit else -1,
-        "checkpoints": describe_checkpoints(pointer),
+        "checkpoints": describe_checkpoints(pointer, run.config.training.best_by),
         "loss": pointer.decision.loss if pointer.decision and pointer.decision.restores is None else None,
     }
 

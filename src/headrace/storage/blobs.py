@@ -379,7 +379,7 @@ class CheckpointFiles:
             link.receiver.on_message(link, message, payload)
 
     def _answer(self, link: Link, file: FileRef, synced: bool) -> None:
-        link.send(Stored(file, self.disk.checkpoint_room()) if synced else Unavailable())
+        link.send(Stored(file) if synced else Unavailable())
 
 
 class CheckpointCopy:

@@ -12,16 +12,15 @@ The directory is reached through a descriptor, so one that is moved to its path 
 """
 
 import contextlib
-import errno
 import itertools
 import logging
 import os
 import re
-import shutil
 import time
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
 
@@ -31,8 +30,10 @@ import xxhash
 
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.columns import Bytes, checksum
+from headrace.core.messages import DiskSpace
 from headrace.core.records import CommitPointer, FileRef
-from headrace.storage.interfaces import LedgerKind, Mark
+from headrace.storage.interfaces import LedgerKind, Mark, Want
+from headrace.storage.space import NO_ROOM, SpaceGauge, check_room, lacked_by_save
 from headrace.transport.host import RealHost
 
 log = logging.getLogger(__name__)
@@ -49,6 +50,8 @@ CHUNK_BYTES = 4 << 20
 # run's versions are too long to notice so short a wait for etcd's log. See journal/teams.md.
 LARGE_BYTES, LARGE_SYNC_EVERY_S = 1 << 30, 0.025
 MAX_QUEUED_BYTES = 512 << 20  # for each kind; a larger file is taken only when none is waiting
+
+OnError = Callable[[OSError], None]
 
 
 class JobQueue:
@@ -116,15 +119,19 @@ class DamagedFiles:
 
 class FileDisk:
     def __init__(
-        self, directory: Path, host: RealHost, before_note: Callable[[], None] = lambda: None
+        self,
+        directory: Path,
+        host: RealHost,
+        before_note: Callable[[], None] = lambda: None,
+        saves: Path | None = None,
     ) -> None:
-        """`before_note` is called, on a thread, before each write of head.json."""
+        """`before_note` is called, on a thread, before each write of head.json. Stagers write in `saves`."""
         self._host, self._before_note = host, before_note
         self._queues: dict[str, JobQueue] = defaultdict(lambda: JobQueue(host))
         self._queued_bytes = dict.fromkeys(KINDS, 0)
         self._next_note: tuple[CommitPointer, list[Callable[[bool], None]]] | None = None
         self._noting = self._failing = False
-        self._checkpoint_room = 0
+        self._saves, self._is_looking = saves, False
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         for kind in KINDS:
             (directory / kind).mkdir(exist_ok=True)
@@ -137,6 +144,8 @@ class FileDisk:
         weakref.finalize(self, os.close, descriptor).atexit = False  # threads may outlast the loop
         self._directory = Path(f"/proc/self/fd/{descriptor}")
         self._damaged = DamagedFiles(self._directory / SET_ASIDE)
+        self._gauge = SpaceGauge(self._directory / "checkpoint")
+        self._on_error = partial(self._gauge.note_error, "records", 0)
         # Segments are only ever asked for by name. A list of them would grow for as long as the run lasts.
         self._checkpoints = {self._path(file): file for file in list_files(directory, "checkpoint")}
         self._noted = read_pointer(directory)
@@ -144,8 +153,21 @@ class FileDisk:
     def checkpoints(self) -> list[FileRef]:
         return list(self._checkpoints.values())
 
-    def checkpoint_room(self) -> int:
-        return self._checkpoint_room
+    def space(self) -> DiskSpace | None:
+        return self._gauge.space
+
+    def take_shortfalls(self) -> dict[Want, int]:
+        return self._gauge.take_shortfalls()
+
+    def look_after_save(self) -> None:
+        def looked(nbytes: int) -> None:
+            self._is_looking = False
+            if nbytes:
+                self._gauge.note_shortfall("save", nbytes)
+
+        if self._saves and not self._is_looking:
+            self._is_looking = True
+            self._host.in_thread(partial(lacked_by_save, self._saves, self._directory), looked)
 
     def write(self, file: FileRef, data: Bytes, done: Callable[[bool], None]) -> None:
         path, queued = self._path(file), self._queued_bytes[file.kind]
@@ -161,7 +183,7 @@ class FileDisk:
             self._host.after(0, lambda: done(False))
             return
         self._queued_bytes[file.kind] += data.nbytes
-        self._queues[file.kind].add(lambda: _store(path, file, data, self._damaged), written)
+        self._queues[file.kind].add(lambda: _store(path, file, data, self._damaged, self._on_error), written)
 
     def read(self, file: FileRef, done: Callable[[Bytes | None], None]) -> None:
         def loaded(data: Bytes | None) -> None:
@@ -172,10 +194,10 @@ class FileDisk:
     def begin(self, file: FileRef) -> "FileWriter":
         path, queue = self._path(file), self._queues[file.kind]
 
-        def stored(room: int) -> None:
-            self._checkpoints[path], self._checkpoint_room = file, room
+        def stored() -> None:
+            self._checkpoints[path] = file
 
-        return FileWriter(path, file, queue, self._damaged, stored)
+        return FileWriter(path, file, queue, self._damaged, self._gauge, stored)
 
     def verify(self, file: FileRef, done: Callable[[bool], None]) -> None:
         def looked(good: bool) -> None:
@@ -266,7 +288,7 @@ class FileDisk:
 
         def write() -> bool:
             self._before_note()
-            return replace_durably(self._directory / POINTER_FILE, content)
+            return replace_durably(self._directory / POINTER_FILE, content, self._on_error)
 
         self._host.in_thread(write, written)
 
@@ -285,9 +307,10 @@ class FileWriter:
         file: FileRef,
         queue: JobQueue,
         damaged: DamagedFiles,
-        on_stored: Callable[[int], None],
+        gauge: SpaceGauge,
+        on_stored: Callable[[], None],
     ) -> None:
-        self._damaged, self._room = damaged, 0
+        self._damaged, self._gauge = damaged, gauge
         self._path, self._file, self._queue, self._on_stored = path, file, queue, on_stored
         self._temporary = path.with_name(f"{path.name}.{next(self._numbers)}{TEMPORARY}")
         self._stream: BinaryIO | None = None
@@ -300,7 +323,7 @@ class FileWriter:
     def finish(self, done: Callable[[bool], None]) -> None:
         def finished(ok: bool) -> None:
             if ok:
-                self._on_stored(self._room)
+                self._on_stored()
             done(ok)
 
         self._queue.add(lambda: self._try(self._rename), finished)
@@ -314,14 +337,16 @@ class FileWriter:
                 work(*arguments)
         except OSError as error:
             log.error("Cannot write %s: %s", os.path.realpath(self._path), error.strerror)
+            self._gauge.note_error(self._file, self._file.nbytes - self._nbytes, error)
             self._discard()
-            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            if error.errno in NO_ROOM:
                 self._damaged.give_way()
         return not self._failed
 
     def _append(self, chunk: Bytes) -> None:
         if self._stream is None:
             _remake_directory(self._path.parent)
+            check_room(self._path.parent, self._file.nbytes)
             self._stream = self._temporary.open("wb")
         is_large = self._file.nbytes > LARGE_BYTES
         if self._unsynced >= self._most_unsynced:
@@ -347,7 +372,7 @@ class FileWriter:
         self._damaged.set_aside(self._path)
         self._temporary.replace(self._path)
         _sync_directory(self._path.parent)
-        self._room = _room_in(self._path.parent)
+        self._gauge.measure()
 
     def _discard(self) -> None:
         self._failed = True
@@ -371,14 +396,6 @@ def _scan(directory: Path, kind: Kind) -> Iterator[FileRef]:
                         yield file
 
 
-def _room_in(directory: Path) -> int:
-    """What its files take, and what is free. 0 if the file system does not say."""
-    with contextlib.suppress(OSError):
-        if (usage := shutil.disk_usage(directory)).total:
-            return usage.free + sum(path.stat().st_size for path in directory.iterdir())
-    return 0
-
-
 def _prune(directory: Path, below: int, keep: Collection[FileRef], damaged: DamagedFiles) -> None:
     kept = {file.name for file in keep}
     with contextlib.suppress(OSError):
@@ -399,12 +416,12 @@ def _matches(file: FileRef, data: Bytes) -> bool:
     return data.nbytes == file.nbytes and checksum(data) == file.digest
 
 
-def _store(path: Path, file: FileRef, data: Bytes, damaged: DamagedFiles) -> bool:
+def _store(path: Path, file: FileRef, data: Bytes, damaged: DamagedFiles, on_error: OnError) -> bool:
     if not _matches(file, data):
         return False
     _remake_directory(path.parent)
     damaged.set_aside(path)
-    return replace_durably(path, data.data)
+    return replace_durably(path, data.data, on_error)
 
 
 def _remake_directory(directory: Path) -> None:
@@ -452,7 +469,7 @@ def _is_good(path: Path, file: FileRef) -> bool:
         return False
 
 
-def replace_durably(path: Path, content: memoryview) -> bool:
+def replace_durably(path: Path, content: memoryview, on_error: OnError = lambda _: None) -> bool:
     temporary = path.with_name(path.name + TEMPORARY)
     try:
         with temporary.open("wb") as file:
@@ -467,6 +484,7 @@ def replace_durably(path: Path, content: memoryview) -> bool:
     except OSError as error:
         log.error("Cannot write %s: %s", os.path.realpath(path), error.strerror)
         _unlink(temporary)
+        on_error(error)
         return False
     return True
 

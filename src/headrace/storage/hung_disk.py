@@ -80,9 +80,6 @@ class WatchedDisk:
     def checkpoints(self) -> list[FileRef]:
         return self._disk.checkpoints()
 
-    def checkpoint_room(self) -> int:
-        return self._disk.checkpoint_room()
-
     def write(self, file: FileRef, data: Bytes, done: Callable[[bool], None]) -> None:
         if self._is_stuck(file.kind):
             return self._host.after(0, lambda: done(False))

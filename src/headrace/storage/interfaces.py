@@ -5,10 +5,13 @@ from typing import Literal, NamedTuple, Protocol
 
 from headrace.core.archive import Generation
 from headrace.core.columns import Bytes
+from headrace.core.messages import DiskSpace
 from headrace.core.records import CommitPointer, FileRef
 from headrace.protocol.log.swap import Contents
 
 LedgerKind = Literal["segment", "archive"]
+# What a disk had no room for: a checkpoint, any other of a keeper's files, or the stagers' saved samples.
+Want = FileRef | Literal["records", "save"]
 
 
 class Mark(NamedTuple):
@@ -76,8 +79,14 @@ class Disk(Protocol):
     def checkpoints(self) -> list[FileRef]:
         """Those that are there, going by the names. Answers at once."""
 
-    def checkpoint_room(self) -> int:
-        """The bytes that checkpoints took or could take, when the last was stored. 0 if that is unknown."""
+    def space(self) -> DiskSpace | None:
+        """None if that is not known. Answers at once."""
+
+    def take_shortfalls(self) -> dict[Want, int]:
+        """What there was no room for since the last call, each with the bytes that were lacking."""
+
+    def look_after_save(self) -> None:
+        """If a stager is saving samples on this disk, and runs out of room, that becomes a shortfall."""
 
     def write(self, file: FileRef, data: Bytes, done: Callable[[bool], None]) -> None:
         """False if the data does not match the digest, or the disk fails."""

@@ -10,6 +10,7 @@ deletes only what lies in its own directory, or what it wrote itself. No path te
 since either may be renamed, so the writer is known by the inode of its directory.
 """
 
+import io
 import os
 import re
 import struct
@@ -28,12 +29,14 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages.past import Label, StandsFor
 from headrace.core.privacy import make_private
 from headrace.core.run import Run
+from headrace.storage.space import PatientFile
 
 PREFIX = struct.Struct("<IQ")
 MOST_FRAME_BYTES = 64 << 20
 END_BYTES = 32
 USUAL_FOLDER = "carry-over"
 SPARE_BYTES = 16 << 20  # that a save gives back of a disk that it has filled, for the record of the close
+WAITING_SHARE = 0.1  # of the time for a save, for each wait for earlier checkpoints to give way
 NAME = re.compile(r"([0-9a-f]{16})-([0-9]{6,})-([0-9a-f]{16})\.(samples|partial)")
 
 
@@ -85,7 +88,7 @@ class Folder:
 
     def __init__(self, run: Run) -> None:
         elsewhere = os.path.expanduser(os.path.expandvars(run.config.staging.carry_over_dir))
-        self._home = run.directory
+        self._home, self._patience_s = run.directory, WAITING_SHARE * run.config.staging.carry_over_s
         self.path = self._home / (Path(elsewhere, f"run-{run.config.run.id}") if elsewhere else USUAL_FOLDER)
         is_inside = self.path.is_relative_to(self._home) and ".." not in Path(elsewhere).parts
         self.place = SavePlace(
@@ -125,7 +128,7 @@ class Folder:
             make_private(self.path)
         except HeadraceError as error:
             raise OSError(str(error).removesuffix(".")) from None
-        return open(self.path / str(name), "xb", opener=lambda path, flags: os.open(path, flags, 0o600))
+        return io.BufferedWriter(PatientFile(self.path / str(name), self._patience_s))
 
     def finish(self, name: FileName, file: IO[bytes]) -> None:
         """Syncs a file that `create` gave, and only then gives it the name under which it is read."""

@@ -9,6 +9,7 @@ from statistics import median
 from typing import Any, Literal
 
 from headrace.client.exits import Exits
+from headrace.core.checkpoints import ROOM_FOR_A_COMMIT
 from headrace.core.eras import describe_forgotten
 from headrace.core.records import Reason
 from headrace.core.run import Run
@@ -195,7 +196,12 @@ def _stoppages(run: Situation) -> Iterator[Finding]:
     current = run.current
     if awaited := run.status.get("waiting_for"):
         evidence, _, advice = awaited.rpartition(": ")
-        yield Finding("awaiting_replicas", "Not training", f"waiting for {evidence}", advice)
+        code, what = (
+            ("disks", "Not saving")
+            if evidence == ROOM_FOR_A_COMMIT
+            else ("awaiting_replicas", "Not training")
+        )
+        yield Finding(code, what, f"waiting for {evidence}", advice)
     if not run.trainers and not run.status.get("trainers"):
         what = "trainer" if run.status.get("groups") else "stager"
         advice = "start the training program" + " and a stager beside it" * (what == "stager")

@@ -4,6 +4,7 @@ import shlex
 from pathlib import Path
 from typing import Any
 
+from headrace.core.checkpoints import is_undone
 from headrace.core.metrics import MetricsHistory
 from headrace.core.records import CommitPointer, Reason
 from headrace.watch.situation import Finding
@@ -16,7 +17,8 @@ def figures(
     watch, counts = metrics_history.loss_watch, metrics_history.current.lately.counts
     if not (onset := watch.divergence(counts.get(f"dropped/{Reason.NON_FINITE}", 0) > 0)):
         return None
-    kept = [each.version for each in pointer.history] if pointer else []
+    history = pointer.history if pointer else ()
+    kept = [each.version for each in history if not is_undone(each, history)]
     good = max((version for version in kept if version <= onset.last_good), default=None)
     return {
         "after_version": max(0, onset.last_good),

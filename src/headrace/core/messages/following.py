@@ -12,6 +12,7 @@ from headrace.core.messages.trainers import BatchRef, WeightsKind
 from headrace.core.records import FileRef
 
 MOST_AVOIDED = 8
+MOST_SCORED = 4  # checkpoints that are held for one follower, beside the one on its way there
 
 
 class WantDonor(Message):
@@ -20,6 +21,9 @@ class WantDonor(Message):
     of: Literal["weights", "held_out"]
     failed: Natural = 0  # the stager that was named last time, if it did not serve
     testimony: Testimony = Testimony()
+    # A follower of checkpoints names itself, and those that it may yet score. They are held, with the latest.
+    scorer: Natural = 0
+    scoring: Annotated[tuple[Natural, ...], Meta(max_length=MOST_SCORED + 1)] = ()
 
 
 class Follow(Message):
@@ -65,10 +69,11 @@ class Standing(Message):
 
 
 class ReportScores(Message):
-    """To the leader, which sends an Answer if it takes them."""
+    """To the leader, which sends an Answer once they are durable."""
 
     version: Natural
     scores: Means
+    id: Natural = 0  # drawn for each report, so that one which is sent again counts once
 
 
 class WantHeldOut(Message):

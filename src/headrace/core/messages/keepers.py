@@ -25,6 +25,22 @@ class LeaderReach(Struct, array_like=True, frozen=True):
     training_nodes: int | None = None  # how many it hears, once it has led for long enough to know
 
 
+class DiskSpace(Struct, array_like=True, frozen=True):
+    """A keeper's disk, when it last took a checkpoint or met its quota."""
+
+    checkpoint_bytes: Natural
+    free_bytes: Natural
+    file_system: Natural = 0  # keepers that share one have the same number. 0 if it is shared with none.
+
+
+class DiskRoom(Struct, array_like=True, frozen=True):
+    """See keeper/room.py."""
+
+    space: DiskSpace | None = None
+    is_full: bool = False  # it is refusing what a commit needs
+    gives_up: tuple[Natural, ...] = ()  # the versions of earlier checkpoints
+
+
 class Heartbeat(Message):
     keeper: int
     leads: bool
@@ -40,6 +56,7 @@ class Heartbeat(Message):
     syncs_s: tuple[Seconds, Seconds] | None = None  # the least and the median of its disk's latest
     worked_s: float = 0.0  # its processor time so far: tells a keeper that is busy from one that is throttled
     testimony: Testimony | None = None  # what it has heard from witnesses, if `pointer` lacks any of that
+    room: DiskRoom = DiskRoom()
 
 
 class Knock(Message):
@@ -63,7 +80,6 @@ class Collect(Message):
 
 class Stored(Message):
     file: FileRef
-    room: Natural = 0  # in answer to Collect: see `Disk.checkpoint_room`
 
 
 class WantFile(Message):
@@ -77,7 +93,7 @@ class Ask(Message):
     """The leader sends an Answer; the others, Unavailable."""
 
     metrics_history: bool = False
-    keep_checkpoint: Natural | None = None  # a retrain is about to need it, so the next commit must leave it
+    keep_checkpoint: Natural | None = None  # a retrain is about to need it, so the history must hold it
     call_off: Natural = 0  # the id of a retrain whose trainers are no longer to take over
 
 

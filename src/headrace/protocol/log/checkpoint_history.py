@@ -5,26 +5,34 @@ checkpoint that has left the list never returns to it, so a keeper that goes by 
 that a newer one names. No restore reads the list: only the user goes back to an earlier checkpoint (C5).
 """
 
+import logging
 import math
-from collections import OrderedDict, deque
-from collections.abc import Iterable
+from collections import Counter, OrderedDict, deque
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from statistics import fmean
+from typing import Literal
 
 from msgspec.structs import replace
 
-from headrace.core.checkpoints import best_first
+from headrace.core.checkpoints import in_order_of_going, is_for_going_back, precious
 from headrace.core.config import MB, TrainingSettings
 from headrace.core.measures import keep_latest
+from headrace.core.messages import DiskRoom
 from headrace.core.records import Commit, CommitPointer, Decision, Evaluated, KeptCheckpoint, MeanScore
+from headrace.protocol.effects import Notice
 
 MOST_KEPT = 16  # every swap and every keeper's heartbeat carries the list
-LATEST_FEW, BEST_FEW = 3, 2  # the runner-up too, since the best may be scored by only some trainers so far
 LOSS_VERSIONS = 10  # a checkpoint's training loss is the mean over so many
 MOST_LOSSES, MOST_SCORES = 4096, 256  # enough for the versions that pass while a checkpoint is stored
-# What the earlier checkpoints leave of a disk. Only a commit thins them, so the next must always fit.
+# What the earlier checkpoints leave of a disk. If that proves too little, more give way (keeper/room.py).
 SPARE_CHECKPOINTS = 3  # the latest, the next, and one that was given up or has yet to be removed
 SPARE_BYTES = 128 * MB  # for the ledger, and for etcd, whose log grows by 64 MB at a time
+HOLD_S = (
+    120.0  # after a retrain or a follower was last heard from. One is silent while it reads a checkpoint.
+)
+MOST_HOLDS = 1024
+RETRAIN, EARLIER_SCORERS = -1, -2  # in place of a follower's id
 
 
 class CheckpointHistory:
@@ -35,6 +43,7 @@ class CheckpointHistory:
         scores: Iterable[Evaluated],
         settings: TrainingSettings,
         restore: tuple[int, int] = (0, 0),
+        now: float = 0.0,
     ) -> None:
         """`used` is as in `KeptCheckpoint`, for the pointer's commit. `scores` are the latest evaluations.
 
@@ -43,16 +52,44 @@ class CheckpointHistory:
         self._settings, self._kept = settings, list(pointer.history)
         if pointer.commit and not self._kept:  # an earlier release kept no history
             self._kept = [KeptCheckpoint(pointer.commit, 1, used)]
-        self.wanted: int | None = None  # a version that the next commit must leave
-        self._disk_room = math.inf  # the least that a keeper has told of since the last commit
-        self._losses: OrderedDict[int, float] = OrderedDict()  # of this term's latest updates
+        self._holds: dict[int, tuple[tuple[int, ...], float]] = {}  # by holder: versions, and until when
+        for holder, purpose in (RETRAIN, "retrain"), (EARLIER_SCORERS, "score"):
+            self._hold(holder, tuple(each.version for each in self._kept if each.held_for == purpose), now)
+        self._rooms: dict[int, DiskRoom] = {}  # by keeper
+        self._notices: list[Notice] = []
+        self._told_of = MOST_KEPT  # the fewest checkpoints that the log has said there to be room for
+        self._losses: OrderedDict[int, float] = OrderedDict()  # of the latest updates
         self._scores = {each.version: each for each in [*(k.score for k in self._kept if k.score), *scores]}
         self._named = deque[tuple[str, MeanScore]](maxlen=MOST_LOSSES)  # for a commit that is on its way
         self._note_restore(*restore)
 
-    def note_room(self, nbytes: int) -> None:
-        """Only from a disk that has just taken a checkpoint: one that is full for a while costs none."""
-        self._disk_room = min(self._disk_room, nbytes)
+    def note_rooms(self, rooms: dict[int, DiskRoom], now: float) -> bool:
+        """Returns whether any checkpoint has left the list for that."""
+        before, self._rooms = self._rooms, rooms
+        self._holds = {holder: hold for holder, hold in self._holds.items() if now < hold[1]}
+        return rooms != before and self._fit_disks()
+
+    def take_notices(self) -> list[Notice]:
+        notices, self._notices = self._notices, []
+        return notices
+
+    def hold_for_retrain(self, version: int, now: float) -> None:
+        self._hold(RETRAIN, (version,), now)
+
+    def hold_for_scorer(self, scorer: int, versions: tuple[int, ...], now: float) -> None:
+        self._hold(scorer, versions, now)
+
+    def _hold(self, holder: int, versions: tuple[int, ...], now: float) -> None:
+        if holder < 0 or holder in self._holds or len(self._holds) < MOST_HOLDS:
+            self._holds[holder] = versions, now + HOLD_S
+
+    def _held_for(self, version: int) -> Literal["", "score", "retrain"]:
+        holders = [holder for holder, (versions, _) in self._holds.items() if version in versions]
+        return "retrain" if RETRAIN in holders else "score" if holders else ""
+
+    def note_losses(self, losses: Iterable[tuple[int, float]]) -> None:
+        """Of the last updates before this term."""
+        self._losses.update(losses)
 
     def note_version(self, decision: Decision) -> None:
         if decision.restores is not None:
@@ -122,18 +159,24 @@ class CheckpointHistory:
         if last and (last.commit.state, last.commit.first_weights) == (commit.state, commit.first_weights):
             self._kept[-1] = replace(last, commit=commit)  # its file was lost, and has been saved again
             return
-        recent = range(version - LOSS_VERSIONS + 1, version + 1)
-        loss = fmean([self._losses[each] for each in recent if each in self._losses] or [math.nan])
+        if last and last.commit.retraining != commit.retraining:
+            self._holds.pop(RETRAIN, None)
+        recent = range(max(version - LOSS_VERSIONS, self._restore[0]) + 1, version + 1)
+        loss = fmean([self._losses.get(each, math.nan) for each in recent] or [math.nan])
         number = last.number + 1 if last else 1
         self._kept.append(KeptCheckpoint(commit, number, used, loss if math.isfinite(loss) else None))
         for named in self._named:
             self._attach(len(self._kept) - 1, *named)
-        self._thin()
+        self._fit_bounds()
+        self._fit_disks()
 
     def kept(self) -> tuple[KeptCheckpoint, ...]:
         """Oldest first, with the latest."""
         best_by = self._settings.best_by
-        self._kept = [replace(self._scored(place), best_by=best_by) for place in range(len(self._kept))]
+        self._kept = [
+            replace(self._scored(place), best_by=best_by, held_for=self._held_for(each.version))
+            for place, each in enumerate(self._kept)
+        ]
         return tuple(self._kept)
 
     def _scored(self, place: int) -> KeptCheckpoint:
@@ -145,24 +188,49 @@ class CheckpointHistory:
         score = self._scores[version]
         return replace(kept, score=score if math.isfinite(score.loss) else None)
 
-    def _thin(self) -> None:
-        kept = list(self.kept())
-        largest = max(each.commit.file.nbytes for each in kept)
-        on_disk = max(self._disk_room - SPARE_CHECKPOINTS * largest - SPARE_BYTES, largest)  # the best stays
-        room, self._disk_room = min(self._settings.history_bytes(largest), on_disk), math.inf
-        # If `best_by` is misspelt, or nobody gives that score, the held-out loss still keeps its best.
-        best = (best_first(kept) or best_first(kept, by_loss=True))[:BEST_FEW]
-        abandoned = kept[-1].commit.retraining.abandoned
-        needed, self.wanted = (self.wanted, *abandoned[-1:]), None  # these stay, even beyond the bound
+    def _fit_bounds(self) -> None:
+        """Those that are held, or are for going back, stay even beyond the setting."""
+        kept = self.kept()
+        room = self._settings.history_bytes(max(each.commit.file.nbytes for each in kept))
+        # One that stays only for its score takes the room of no other.
+        unheld = [replace(each, held_for="") if each.held_for == "score" else each for each in kept]
+        beyond = {each.version for each in _beyond(unheld, room) if not is_for_going_back(each, unheld)}
+        self._kept = [each for each in kept if each.version not in beyond or each.held_for]
+        for each in list(in_order_of_going(self._kept))[: max(0, len(self._kept) - MOST_KEPT)]:
+            self._kept.remove(each)
 
-        def worth(place: int) -> tuple[int, bool, bool, float]:
-            each, age = kept[place], kept[-1].number - kept[place].number
-            gap_without = kept[place + 1].number - (kept[place - 1].number if place else 0)
-            merit = BEST_FEW - best.index(each) if each in best else 0
-            return merit, each.version in abandoned, age < LATEST_FEW, gap_without / age
+    def _fit_disks(self) -> bool:
+        kept = self.kept()
+        largest = max((each.commit.file.nbytes for each in kept), default=0)
+        sharers = Counter(room.space.file_system for room in self._rooms.values() if room.space)
+        staying, going, short = precious(kept), set[int](), list[int]()
+        for keeper, room in sorted(self._rooms.items()):
+            versions = {each.version for each in kept[:-1] if each.version in room.gives_up}
+            if space := room.space:
+                free = (space.free_bytes - SPARE_BYTES) / (
+                    sharers[space.file_system] if space.file_system else 1
+                )
+                left = space.checkpoint_bytes + free - SPARE_CHECKPOINTS * largest
+                beyond = _beyond(kept, max(left, largest))  # one stays, to go back to
+                versions |= {each.version for each in beyond if each not in staying and not each.held_for}
+            going, short = going | versions, short + [keeper] * bool(versions)
+        self._kept = [each for each in kept if each.version not in going]
+        is_forced = any(going.intersection(room.gives_up) for room in self._rooms.values())
+        if is_forced or (going and len(self._kept) < self._told_of):
+            self._told_of = len(self._kept)
+            text = (
+                f"The disk of keeper {', '.join(map(str, short))} is short of room, so only "
+                f"{len(self._kept)} checkpoint(s) stay: deleting {', '.join(map(str, sorted(going)))}"
+            )
+            self._notices.append(Notice(logging.WARNING, text))
+        return bool(going)
 
-        while len(kept) > MOST_KEPT or sum(each.commit.file.nbytes for each in kept[:-1]) > room:
-            if not (spare := [place for place, each in enumerate(kept[:-1]) if each.version not in needed]):
-                break
-            del kept[min(spare, key=worth)]
-        self._kept = kept
+
+def _beyond(history: Sequence[KeptCheckpoint], room: float) -> Iterator[KeptCheckpoint]:
+    """Those that must go for the earlier ones to fit so many bytes."""
+    nbytes = sum(each.commit.file.nbytes for each in history[:-1])
+    for each in in_order_of_going(history):
+        if nbytes <= room:
+            return
+        nbytes -= each.commit.file.nbytes
+        yield each

@@ -58,6 +58,7 @@ from headrace.protocol.log.commit_log_events import (
     FileIfAsked,
     FileSegment,
     KeepCheckpoint,
+    KeepForScorer,
     LogEffect,
     LogEvent,
     NameArchive,
@@ -132,7 +133,8 @@ class CommitLog:
         self.pointer = migrations.decode(keys[POINTER_KEY], CommitPointer)
         self.log_state = LogState.unpack(keys)
         used, scores = self.log_state.used_by_commit, self.log_state.scores.values()
-        self.history = CheckpointHistory(self.pointer, used, scores, settings, self.log_state.restore)
+        self.history = CheckpointHistory(self.pointer, used, scores, settings, self.log_state.restore, now)
+        self.history.note_losses(self.log_state.losses)
         self._rank_order = RankOrder(self.log_state)
         self.published: PublishedState | None = None
         self.phase, self.swapped_at, self.timing = SwapPhase.IDLE, now, SwapTiming()
@@ -143,8 +145,8 @@ class CommitLog:
         # The next segment.
         self._entries: list[Entry] = []
         self._unfiled_bytes = 0
-        # The segments that take the latest layout and terms of a stop, even with no entries.
-        self._layout_in = self._stop_in = 0
+        # The segments that take the latest layout, terms of a stop and history, even with no entries.
+        self._layout_in = self._stop_in = self._history_in = 0
         self._asked_to_file = False  # while the one before was on its way
         # The segment on its way. The term begins by publishing the commit pointer that it found.
         self._filing: _Filing | None = None
@@ -220,10 +222,14 @@ class CommitLog:
             case NoteLostNode(name):
                 # One more, as a version that is being decided may yet reach it.
                 log_state.lost_nodes[name] = self.version + (self._proposed is not None)
-            case NoteRoom(nbytes):
-                self.history.note_room(nbytes)
+            case NoteRoom(rooms) if not log_state.closed:
+                has_shrunk, notices = self.history.note_rooms(rooms, now), self.history.take_notices()
+                self._history_in = log_state.segments + 1 if has_shrunk else self._history_in
+                return [*notices, *(self._file_segment(wall) if has_shrunk else [])]
             case KeepCheckpoint(version):
-                self.history.wanted = version
+                self.history.hold_for_retrain(version, now)
+            case KeepForScorer(scorer, versions):
+                self.history.hold_for_scorer(scorer, versions, now)
             case SetKeepRate(rate, doubted_load, period_s):
                 log_state.doubted_period_s = period_s
                 log_state.keep_rate, log_state.doubted_load = rate, doubted_load
@@ -309,7 +315,7 @@ class CommitLog:
     def _file_segment(self, wall: float) -> list[LogEffect]:
         self._asked_to_file = self._unpublished is not None
         # A run that is being reopened must not be published as closed once more.
-        changed_in = max(self._layout_in, self._stop_in)
+        changed_in = max(self._layout_in, self._stop_in, self._history_in)
         is_changed = changed_in > self.log_state.segments and not self.log_state.closed
         has_news = self._entries or is_changed
         if self._unpublished or not has_news or self.stopped:

@@ -3,8 +3,9 @@
 from dataclasses import dataclass
 
 from headrace.core.layout import Layout
+from headrace.core.messages import DiskRoom
 from headrace.core.records import ArchiveRef, CommitPointer, Entry, EventBatch, FileRef, TrainOn, Version
-from headrace.protocol.effects import FileReceipts, Then
+from headrace.protocol.effects import FileReceipts, Notice, Then
 from headrace.protocol.log.peers import Learn, PointerCopied
 from headrace.protocol.log.swap import CompareAndSwap, SwapEnded
 
@@ -30,16 +31,24 @@ class SetLayout:
 
 @dataclass(slots=True)
 class NoteRoom:
-    """A keeper has stored a checkpoint, and its disk has this much room for all of them."""
+    """What the keepers say of their disks. It comes with each heartbeat."""
 
-    nbytes: int
+    rooms: dict[int, DiskRoom]
 
 
 @dataclass(slots=True)
 class KeepCheckpoint:
-    """A retrain is about to need it, so the next commit leaves it in the history."""
+    """A retrain is about to need it, so the history holds it for a while."""
 
     version: int
+
+
+@dataclass(slots=True)
+class KeepForScorer:
+    """A follower may yet score these checkpoints, and none that it named before."""
+
+    scorer: int
+    versions: tuple[int, ...]
 
 
 @dataclass(slots=True)
@@ -89,6 +98,7 @@ Write = (
     | NoteLostNode
     | NoteRoom
     | KeepCheckpoint
+    | KeepForScorer
     | SetKeepRate
     | SetStop
     | BeginTrainingOn
@@ -214,5 +224,5 @@ class Resign:
 
 LogEffect = (
     StoreSegment | CompareAndSwap | Learn | AwaitCopies | SwapLater | ChangeDone | Published | Resign
-    | Then[LogEvent]
+    | Notice | Then[LogEvent]
 )  # fmt: skip

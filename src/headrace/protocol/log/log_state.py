@@ -32,6 +32,7 @@ from headrace.core.records import (
     Phase,
     PhaseChange,
     Reason,
+    Scored,
     TrainOn,
     Version,
     held_out_figures,
@@ -111,6 +112,7 @@ ATTENDANCE_KEY, FORMAT_KEY = "books/attendance", "books/format"
 FORGET_AFTER_SEGMENTS = 2000
 MAX_TRAINERS_REMEMBERED = 8192
 MAX_OUTAGES = 16
+MAX_LOSSES, MAX_REPORTS = 32, 256
 # In place of the step that is due, and above any, once a stream has ended and once its bridge has too.
 STREAM_ENDED, BRIDGE_ENDED = 1 << 62, (1 << 62) + 1
 
@@ -196,6 +198,8 @@ class LogState(Struct):
     member_steps: dict[int, int] = field(default_factory=dict)  # the latest of each member that is running
     trained_on: list[tuple[int, int]] = field(default_factory=list)  # updates before `restore`: (first, end)
     metrics_at: int = 0  # the latest version that gave any of `metrics`
+    losses: list[tuple[int, float]] = field(default_factory=list)  # of the last updates since `restore`
+    reports: list[int] = field(default_factory=list)  # the ids of the followers' latest
 
     @property
     def closed(self) -> bool:
@@ -382,6 +386,8 @@ class LogState(Struct):
                 account.lost, account.ended_at = True, self.segments
             case Version():
                 self._enter_version(entry)
+            case Scored(report=report) if report:
+                self.reports = [*self.reports[1 - MAX_REPORTS :], report]
             case Commit(file, used_since=used_since):
                 self.undone = replace(self.undone, retraining=entry.retraining)
                 if file.number == self.restore[0]:  # only its commit says what a retrain undoes
@@ -484,13 +490,14 @@ class LogState(Struct):
                 if first < (end := min(version.decision.restores + 1, number)):
                     self.trained_on.append((first, end))
             self.uncommitted, self.restore = [], (number, version.decision.restores)
-            self.lost_nodes = {}
+            self.lost_nodes, self.losses = {}, []
             self.undone = self.undone.after_restore(number, version.decision.restores)
             self._forget_undone_scores()
             self._recount_training_on()
             if self.metrics_at > version.decision.follows:
                 self.metrics = {}
             return
+        self.losses = [*self.losses[1 - MAX_LOSSES :], (number, version.decision.loss)]
         keep_latest(self.metrics, version.decision.metrics)
         self.metrics_at = number if version.decision.metrics else self.metrics_at
         carried = sum(partial.carried for partial in version.partials)

@@ -14,7 +14,7 @@ from collections import deque
 from dataclasses import dataclass, field
 from statistics import median
 
-from headrace.core.messages import Heartbeat, LeaderReach
+from headrace.core.messages import DiskRoom, Heartbeat, LeaderReach
 from headrace.core.messages.testimony import Testimony
 from headrace.core.records import CommitPointer
 from headrace.protocol.log.slow_keepers import Stumbles
@@ -71,6 +71,13 @@ class Advertise:
 
 
 @dataclass(slots=True)
+class RoomMeasured:
+    """What our heartbeats say of our disk from now on."""
+
+    room: DiskRoom
+
+
+@dataclass(slots=True)
 class CopiesWanted:
     """The leader waits until enough keepers' disks lead to this commit pointer's segment."""
 
@@ -91,7 +98,8 @@ class NoteWritten:
 
 PeersEvent = (
     PeersTicked | HeartbeatHeard | Learn | Testified | Advertise | CopiesWanted | CountCopies | NoteWritten
-)
+    | RoomMeasured
+)  # fmt: skip
 
 
 # Effects.
@@ -160,7 +168,7 @@ class Peers:
         self._delays = RecurringDelay()
         self._stumbles = Stumbles()
         self._accused: int | None = None
-        self._own = Advertise()
+        self._own, self._room = Advertise(), DiskRoom()
         self._heard: dict[int, tuple[Heartbeat, float]] = {}  # each keeper's last, and when it came
         self._progress: dict[int, int] = {}  # the most that each has told of, as a restart begins at 0
         self._awaited: int | None = None  # the segment of the latest `CopiesWanted`, until it is answered
@@ -184,6 +192,16 @@ class Peers:
     def fresh(self, now: float) -> list[int]:
         """The other keepers that have been heard from lately."""
         return [keeper for keeper, (_, at) in self._heard.items() if at > now - FRESH_S]
+
+    def rooms(self, now: float) -> dict[int, DiskRoom]:
+        """Ours, and those of the keepers that have been heard from lately."""
+        return {self.index: self._room} | {keeper: self._heard[keeper][0].room for keeper in self.fresh(now)}
+
+    def lacking_room(self, now: float) -> list[int]:
+        """The keepers whose disks are full, if it is for them that nothing can be committed."""
+        rooms = self.rooms(now)
+        full = sorted(keeper for keeper, room in rooms.items() if room.is_full)
+        return full if len(rooms) - len(full) < self.copies <= len(rooms) else []
 
     def slow(self, now: float) -> int | None:
         """The keeper that we find slow, if a majority do."""
@@ -228,6 +246,7 @@ class Peers:
             (min(self._notes_s) / 2, self.sync_s) if len(self._notes_s) == self._notes_s.maxlen else None,
             worked_s,
             self.testimony if self.objection else None,
+            self._room,
         )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:
@@ -246,6 +265,9 @@ class Peers:
                 return []
             case Advertise():
                 self._own = event
+                return []
+            case RoomMeasured(room):
+                self._room = room
                 return []
             case CopiesWanted(pointer):
                 self._awaited = _last_segment(pointer)

@@ -6,7 +6,16 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from headrace.core.measures import LARGEST_METRIC, LONGEST_METRIC_NAME, MOST_METRICS, Maxima, Means, Measures
+from headrace.core.measures import (
+    LARGEST_METRIC,
+    LONGEST_METRIC_NAME,
+    MOST_METRICS,
+    Maxima,
+    Means,
+    Measures,
+    bounded,
+    has_blown_up,
+)
 from headrace.trainer.team.tensors import local, number_in
 
 SIZE_EVERY = 8  # versions
@@ -22,11 +31,13 @@ def measures_of(
 ) -> Measures | None:
     if metrics is None:
         return Measures((), maxima, (), size) if maxima or size else None
-    return Measures(named_numbers(metrics, samples, "step()", "metric"), maxima, (), size)
+    # One that is not finite is left out, so that one batch does not spoil everybody's mean.
+    given = named_numbers(metrics, samples, "step()", "metric")
+    return Measures(tuple(each for each in given if not has_blown_up(each[1])), maxima, (), size)
 
 
 def named_numbers(metrics: Mapping[str, Any], samples: int, taker: str, what: str) -> Means:
-    """A value that is not finite is left out, so that one batch does not spoil everybody's mean."""
+    """A value that is not finite becomes the largest that can travel."""
     if (
         not isinstance(metrics, Mapping)
         or len(metrics) > MOST_METRICS
@@ -37,7 +48,7 @@ def named_numbers(metrics: Mapping[str, Any], samples: int, taker: str, what: st
             f"most {LONGEST_METRIC_NAME} characters."
         )
     values = {name: _number(name, value, what) for name, value in metrics.items()}
-    return tuple((str(name), v, samples) for name, v in values.items() if abs(v) <= LARGEST_METRIC)
+    return tuple((str(name), bounded(value), samples) for name, value in values.items())
 
 
 @torch.no_grad()

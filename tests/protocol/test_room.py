@@ -1,0 +1,80 @@
+"""Earlier checkpoints never cost a commit, and a full disk costs only those that it must."""
+
+from contextlib import contextmanager
+
+import pytest
+
+from headrace.core.messages import Answer
+from tests.protocol.script import KEEPERS, story
+from tests.protocol.test_checkpoint_history import files_of, is_on_every_disk
+
+
+@pytest.fixture(autouse=True)
+def tiny_model(monkeypatch):
+    monkeypatch.setattr("headrace.protocol.log.checkpoint_history.SPARE_BYTES", 0)
+    monkeypatch.setattr("headrace.keeper.room.RECORDS_BYTES", 1)
+
+
+@contextmanager
+def with_history(count, **options):
+    with story(homes=(0,), checkpoint_every_s=0.3, **options) as run:
+        run.until("several are kept", lambda: len(run.pointer.history) >= count and is_on_every_disk(run), 20)
+        yield run
+
+
+def commit(run, count, within_s=30):
+    goal = run.pointer.history[-1].number + count
+    run.until("more are committed", lambda: run.pointer.history[-1].number >= goal, within_s)
+
+
+def close_whole(run):
+    run.close_and_audit()
+    run.until("all have exited", lambda: all(run.site.posts[name].retired for name in KEEPERS), 30)
+    assert is_on_every_disk(run)
+
+
+@pytest.mark.parametrize("keepers", [3, 5])
+def test_keepers_that_share_a_disk_leave_room_for_the_next_checkpoint_of_each(keepers):
+    with with_history(2, keepers=keepers) as run:
+        nbytes, disks = run.pointer.commit.file.nbytes, list(run.site.platters)
+        for disk in disks:
+            disk.room, disk.sharers = int(6.7 * keepers * nbytes), disks
+        for _ in range(10):
+            commit(run, 1)
+            run.until("all have it", lambda: is_on_every_disk(run), 1)
+            assert disks[0].free >= keepers * nbytes
+        close_whole(run)
+        assert len(files_of(run)) >= 4
+
+
+@pytest.mark.parametrize("is_quota", [False, True], ids=["disk", "quota"])
+@pytest.mark.parametrize("left", [1, -1], ids=["room for records", "none at all"])
+@pytest.mark.parametrize("full", [(0, 1), (1, 2), (0, 1, 2)], ids=str)
+def test_commits_go_on_when_other_files_fill_most_disks(full, left, is_quota):
+    with with_history(8) as run:
+        for disk in (run.site.platters[index] for index in full):
+            disk.room, disk.is_quota = disk.taken + left, is_quota
+        commit(run, 4, within_s=8)
+        assert len(files_of(run)) >= 5
+        run.close_and_audit()
+
+
+def test_one_full_disk_costs_no_checkpoint():
+    with with_history(8) as run:
+        before, disk = files_of(run), run.standbys_disks[0]
+        disk.room = disk.taken - 1
+        commit(run, 5)
+        assert before < files_of(run) and all(map(disk.holds, before))
+
+
+def test_status_says_which_disks_hold_up_commits():
+    with with_history(1) as run:
+        for disk in run.site.platters[:2]:
+            disk.room = run.pointer.commit.file.nbytes + 1
+        run.next(Answer, lambda answer: answer.status.get("waiting_for"), within_s=20)
+        assert run.waiting_for == "room for a commit: free some on the disk of keeper 0, 1"
+        for disk in run.site.platters:
+            disk.room = 0
+        commit(run, 2)
+        run.next(Answer, within_s=20)
+        assert not run.waiting_for
