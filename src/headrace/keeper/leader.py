@@ -569,11 +569,8 @@ class Leader:
             "error": error or None,
             "long_gaps": self._gaps.describe(),
         }
-        status["waiting_for"] = self._checkpoints.describe_wait() or None
-        if self._checkpoints.restores.phase is RestorePhase.READING and self._blobs.disk_hangs:
-            status["waiting_for"] = HUNG_DISK.format(self._peers.index)
-        elif full := self._peers.machine.lacking_room(self._peers.clock()):
-            status["waiting_for"] = FULL_DISK.format(", ".join(map(str, full)))
+        wait = _wait_for_disks(self._checkpoints.restores.phase, self._blobs, self._peers)
+        status["waiting_for"] = wait or self._checkpoints.describe_wait() or None
         # The leader knows only of the feeders that have reported to it, but the metrics history knows of all.
         status["max_block_ms"] = max(status["max_block_ms"], self._metrics.worst_block_ms)
         is_landing = self.commit_log.is_starting_afresh
@@ -587,6 +584,13 @@ def turn_away(link: Link, message: Request, error: str = "", waiting: str = "") 
     """The answer of a keeper that is not the leader."""
     link.send(Redirect("") if isinstance(message, FeederJoin) else Unavailable(error, waiting))
     link.finish()
+
+
+def _wait_for_disks(restore: RestorePhase, blobs: BlobStore, peers: PeerLinks) -> str:
+    if restore is RestorePhase.READING and blobs.disk_hangs:
+        return HUNG_DISK.format(peers.index)
+    full = peers.machine.lacking_room(peers.clock())
+    return FULL_DISK.format(", ".join(map(str, full))) if full else ""
 
 
 def _busy_s(stagers: int, feeders: int) -> float:
