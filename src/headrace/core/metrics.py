@@ -368,7 +368,7 @@ class MetricsHistory(Struct):
                 self.blocks.add(blocked_ms, step, rank)
                 self.coverage.add(step, rank, offered, kept)
             for score in entry.scores:
-                self.held_out.add(score.version, score.loss, score.samples)
+                self.held_out.add(score.version, score.loss, score.weight)
         elif isinstance(entry, Version) and entry.decision.restores is None:
             self.training.add(entry.decision.version, entry.decision.loss)
             self.pace.add(entry)

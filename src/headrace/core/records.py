@@ -113,14 +113,27 @@ class Evaluated(Record):
     is_unchecked: bool = False  # its stager never heard the digest on record, to compare the two
     steps: tuple[Steps, ...] = ()  # the stretches of the run that the samples were drawn from
     scores: Means = ()  # whatever else `evaluate` returned
+    unfilled: Int31 = 0  # places that a rare shape or a limit on bytes left empty. They count as samples do.
+
+    @property
+    def weight(self) -> int:
+        return self.samples + self.unfilled
 
     def pooled(self, other: "Evaluated") -> "Evaluated":
         """With another for the same version."""
-        samples = self.samples + other.samples
-        mine, theirs = self.samples / max(1, samples), other.samples / max(1, samples)
+        samples, unfilled = self.samples + other.samples, min(self.unfilled + other.unfilled, MAX_COUNT)
+        mine, theirs = (each.weight / max(1, self.weight + other.weight) for each in (self, other))
         loss = mine * self.loss + theirs * other.loss
         steps, scores = united(self.steps + other.steps), pool_means(self.scores, other.scores)
-        return Evaluated(self.version, min(samples, MAX_COUNT), loss, self.state, steps=steps, scores=scores)
+        return Evaluated(
+            self.version,
+            min(samples, MAX_COUNT),
+            loss,
+            self.state,
+            steps=steps,
+            scores=scores,
+            unfilled=unfilled,
+        )
 
 
 def held_out_figures(scores: Sequence[Evaluated]) -> dict[str, Any]:

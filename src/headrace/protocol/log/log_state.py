@@ -205,8 +205,8 @@ class LogState(Struct):
     def score(self) -> Evaluated | None:
         """The latest that is about whole. Trainers' scores come in one by one, and each alone is noisy."""
         last_two = [self.scores[version] for version in sorted(self.scores, reverse=True)[:2]]
-        enough = 0.8 * max((score.samples for score in last_two), default=0)
-        return next((score for score in last_two if score.samples >= enough), None)
+        enough = 0.8 * max((score.weight for score in last_two), default=0)
+        return next((score for score in last_two if score.weight >= enough), None)
 
     @property
     def used_by_commit(self) -> int:
