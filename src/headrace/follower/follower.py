@@ -71,6 +71,7 @@ class Follower:
         self._delivery = Delivery()
         self._unread: list[int] = []  # the descriptor of that delivery's file, until it is given out
         self._failure = ""
+        self._schemas: dict[str, bytes] = {}  # by kind, since the next stager may not have had a rare one
         self._start()
 
     def __iter__(self) -> Iterator[tuple[int, Weights]]:
@@ -137,6 +138,7 @@ class Follower:
                     message, payload = connection.receive(PATIENCE_S) or (None, None)
                     if isinstance(message, HeldOutSamples) and payload is not None:
                         if message.ref.parts:
+                            message.ref.schemas = self._schemas = self._schemas | message.ref.schemas
                             return Batch(message.ref, payload, run.config)
                         empty += 1
             time.sleep(random.Random().uniform(0, RETRY_S))  # not by the program's own random numbers
