@@ -67,6 +67,13 @@ def test_a_limit_in_bytes_is_kept_and_filled_with_no_bias_against_large_samples(
         assert np.mean(used > 3 * MEAN_BYTES) == pytest.approx(large, rel=0.15)
 
 
+def test_a_half_batch_with_more_bytes_does_not_hide_what_a_whole_one_took():
+    cost = Speed().cost
+    for samples, nbytes in [(32, 30_000), (64, 40_000), (32, 30_000), (32, 45_000)] * 4:
+        cost.observe(samples, nbytes, samples / 100)
+    assert cost.largest_s == pytest.approx(0.64, rel=0.1)
+
+
 def test_no_sample_is_fresh_twice_or_lost_by_being_carried_over():
     node = Node(size=1000, max_bytes=16 * MEAN_BYTES)
     draws = [draw for batch, _, _ in node.train(500) for draw in batch if draw.fresh]

@@ -27,7 +27,7 @@ def filled(steps, held_out_mb, size_of=lambda step: 9):
 
 
 def evaluation(pool, size):
-    return [(draw.span.put, priority) for draw in pool.draw(size) for priority in range(draw.lo, draw.hi)]
+    return [(draw.span.put, priority) for draw in pool.draw(size)[0] for priority in range(draw.lo, draw.hi)]
 
 
 def test_it_stays_within_its_room_and_spans_the_whole_run():
@@ -51,4 +51,4 @@ def test_an_evaluation_is_full_repeats_nothing_and_favours_no_size_of_block():
 
 
 def test_an_empty_reserve_sets_no_evaluation():
-    assert filled(0, held_out_mb=1).draw(8) == []
+    assert filled(0, held_out_mb=1).draw(8) == ([], 0)

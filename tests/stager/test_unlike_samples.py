@@ -59,7 +59,7 @@ def test_an_evaluation_claims_only_the_steps_whose_shape_it_has(run, later_bytes
         keep(buffer.reservoir, step, "mesh", later_bytes if step >= 10 else 8, era=step // 10)
     seen = set()
     for _ in range(20):
-        draws = buffer.draw(20)
+        draws, _ = buffer.draw(20)
         steps = [draw.span.put.step for draw in draws]
         assert buffer.steps_of(draws) == ((min(steps), max(steps)),)
         seen.update(steps)

@@ -20,6 +20,7 @@ from headrace.stager.past.choices import fair_draw
 from headrace.stager.past.files import DiskTask, SampleFiles
 from headrace.stager.past.heir import Heir
 from headrace.stager.samples.blocks import StoredBlock
+from headrace.stager.samples.held_out import HeldOutReservoir
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.undone import UndoneSamples
 from tests.simulator.saved import Folder
@@ -42,7 +43,10 @@ class Node:
         memory = SimpleNamespace(take=lambda nbytes: np.empty(nbytes, np.uint8))
         self.view = SimpleNamespace(config=grid.config, host=host, memory=memory, assignment=None)
         self.view.me = grid.random.getrandbits(60)
-        self.reservoirs = tuple(Reservoir(use, ROOM_BYTES, grid.random) for use in Use)
+        self.reservoirs = (
+            Reservoir(Use.REPLAY, ROOM_BYTES, grid.random),
+            HeldOutReservoir(ROOM_BYTES, grid.random),
+        )
         folder = grid.folders.setdefault(machine, Folder(lambda: CommitPointer(phase=Phase.CLOSING)))
         undone = UndoneSamples(self.reservoirs[Use.REPLAY], 1, grid.random)
         self.files = SampleFiles(self.view, self.reservoirs, undone, folder, pytest.fail)

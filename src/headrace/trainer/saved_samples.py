@@ -13,7 +13,7 @@ import numpy as np
 import torch
 
 from headrace.core.columns import LENGTH, Columns, parse_schema
-from headrace.core.eras import Era, SampleSave, Use, place_of, stretches
+from headrace.core.eras import Era, SampleSave, Steps, Use, place_of, spanning, stretches
 from headrace.core.errors import HeadraceError
 from headrace.core.meanings import Meanings, is_unstated
 from headrace.core.messages.past import Label
@@ -78,8 +78,11 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
         self._eras = eras
         self._shares = {at: worth / max(1, eras[at].samples[use]) for at, worth in found.items()}
         saved = _with_the_latest_meaning(saved)
-        left = {place_of(eras, each.label.era) for each in saved}
-        self.steps = stretches((at in left, era.steps) for at, era in enumerate(eras) if era.samples[use])
+        own: dict[int, Steps | None] = {}  # an era's steps are also those that were trained on
+        for each in saved:
+            at, step = place_of(eras, each.label.era), each.label.span.put.step
+            own[at] = spanning(own.get(at), (step, step)) if held_out else eras[at].steps
+        self.steps = stretches((at in own, own.get(at)) for at, era in enumerate(eras) if era.samples[use])
         self._saved = [each for each in saved if kind in (None, each.label.span.put.kind)]
         self._ends = list(accumulate(each.hi - each.lo for each in self._saved))
         if saved and not self._saved:
@@ -103,7 +106,8 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
         number = put.first + Permutation(self._seed, put).index(priority)
         item["@id"] = SampleId(put.rank, put.incarnation, put.step, put.kind, number)
         share = self._shares[place_of(self._eras, saved.label.era)] / saved.label.worth
-        item["@chance"] = saved.label.chance * min(1.0, share)
+        # A held-out sample's label has its era's mean chance, and its worth says how far its own differs.
+        item["@chance"] = min(saved.label.chance * share, 1.0 if saved.label.use else saved.label.chance)
         return item
 
 

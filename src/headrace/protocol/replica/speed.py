@@ -37,6 +37,7 @@ class Cost:
         self._recent: deque[tuple[float, float, float]] = deque(maxlen=STEADY)  # logs of two sizes and a time
         self._sums = [0.0] * 5  # of the least-squares fit: xx, xz, zz, xy and zy
         self._largest = 0, 0  # the bytes and the samples of the largest batch that has been timed
+        self._longest = 0, 0  # the samples and the bytes of the one with the most samples
 
     @property
     def is_known(self) -> bool:
@@ -53,8 +54,8 @@ class Cost:
 
     @property
     def largest_s(self) -> float:
-        """What the largest batch that it has had would take now."""
-        return self.predict_s(self._largest[1], self._largest[0])
+        """What the largest batch that it has had, in bytes or in samples, would take now."""
+        return max(self.predict_s(self._largest[1], self._largest[0]), self.predict_s(*self._longest))
 
     def predict_s(self, samples: float, nbytes: float) -> float:
         """0 before any batch has been timed."""
@@ -66,6 +67,7 @@ class Cost:
             self._fit(*(new - old for new, old in zip(now, self._recent[-1], strict=True)))
         self._recent.append(now)
         self._largest = max(self._largest, (nbytes, samples))
+        self._longest = max(self._longest, (samples, nbytes))
         levels = [y - self._shape(x, z) for x, z, y in self._recent]
         recent, steady = median_low(levels[-RECENT:]), median_low(levels)
         chance = BY_CHANCE * median_low(abs(level - steady) for level in levels)

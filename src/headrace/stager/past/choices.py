@@ -32,7 +32,8 @@ class Excerpt(NamedTuple):
     block: StoredBlock
     use: Use
     sieve: Sieve  # for the share of it that goes
-    worth: float  # these two are as in Label
+    chance: float  # these three are as in Label
+    worth: float
     load: float
 
 
@@ -75,7 +76,7 @@ def _choose(reservoir: Reservoir, places: list[int], nbytes: float, random: Rand
         return
     strata = [reservoir.strata[at] for at in places]
     sizes = np.array([s.nbytes - (BLOCK_OVERHEAD_BYTES - LABEL_BYTES) * len(s.blocks) for s in strata], float)
-    left = np.array([reservoir.strata[at].samples / reservoir.weight(at) for at in places])
+    left = np.array([reservoir.strata[at].samples / reservoir.due(at) for at in places])
     shares = np.minimum(1, threshold_for(nbytes, sizes, left) / left).tolist()
     slice_bytes = max(LEAST_SLICE_BYTES, nbytes / SLICES)
     for at, stratum, size, share in zip(places, strata, sizes.tolist(), shares, strict=True):
@@ -85,9 +86,11 @@ def _choose(reservoir: Reservoir, places: list[int], nbytes: float, random: Rand
             sieve = Sieve(min(1.0, (share * size / due - LABEL_BYTES + 1) / mean_bytes), random)
             drawn = stratum.samples * sieve.share * due / len(stratum.blocks)
             scale = max(1.0, reservoir.part(at) / drawn) / stratum.mean_worth
+            worths = dict(zip(stratum.blocks, stratum.worths().tolist(), strict=True))
             for block in _spread_over_the_steps(stratum.blocks, count, random):
                 load = block.load if block.worth else reservoir.loads.at(block.born)
-                yield Excerpt(block, reservoir.use, sieve, scale * (block.worth or 1.0), load)
+                chance = min(1.0, max(LEAST_CHANCE, stratum.chance_of(block)))
+                yield Excerpt(block, reservoir.use, sieve, chance, scale * worths[block], load)
 
 
 def _spread_over_the_steps(blocks: list[StoredBlock], count: int, random: Random) -> list[StoredBlock]:
@@ -102,7 +105,7 @@ def _spread_over_the_steps(blocks: list[StoredBlock], count: int, random: Random
 def _pieces(choices: list[Excerpt]) -> Iterator[Piece]:
     """Samples that may have killed trainers stay behind, since the record of that does not travel."""
     while choices:
-        block, use, sieve, worth, load = choices.pop()
+        block, use, sieve, chance, worth, load = choices.pop()
         ranges = [
             through
             for seen in block.seen
@@ -113,7 +116,6 @@ def _pieces(choices: list[Excerpt]) -> Iterator[Piece]:
         for lo, hi, count in (each for whole in ranges for each in deaths.counts(block.deaths, *whole)):
             if count < deaths.SERVED_APART:
                 draw = Draw(block, lo, hi, False)
-                chance = min(1.0, max(LEAST_CHANCE, draw.chance))
                 label = Label(draw.span, use, era, used_in, chance, _uses_of(uses, lo, hi), worth, load)
                 yield Piece(label, block.columns.schema, block.columns.cut(lo, hi))
 

@@ -66,12 +66,11 @@ class Heir:
             return
         data = view.memory.take(len(columns.data))
         data[:] = columns.data
-        block = StoredBlock(
-            span, Columns(admitted.schema, len(span), data), 0, 0.0, 0.0, view.host.random.random(), []
-        )
+        block = StoredBlock(span, Columns(admitted.schema, len(span), data), 0, 0.0, 0.0, 0.0, [])
         block.seen, block.era, block.used_in = new, label.era, label.used_in
         block.used, block.stands_for = 1, 1 / label.chance
         block.is_carried, block.worth, block.load = is_carried, label.worth or 1.0, label.load
+        block.luck = reservoir.key_for(block)
         if is_used:
             block.uses.extend(chain(*label.uses or [(label.used_in, 0, len(span))]))
         if self._undone and is_used:

@@ -111,7 +111,7 @@ class Batcher:
         if batch and self._is_too_long(session, session.speed.cost.predict_s(count_of(batch), nbytes)):
             batch, rest, nbytes = _first_fit(draws, in_time)
         if session.supply.shares > 1 and not session.supply.exact:
-            batch, more = split(batch, _most_for_a_team(batch, session.supply))
+            batch, more = split(batch, most_for_a_team(batch, session.supply))
             rest, nbytes = more + rest, sum(draw.nbytes for draw in batch)
         self._carried = [buffer.spare(draw) if draw.passed_over else draw for draw in rest]
         buffer.give_back(self._carried)
@@ -222,7 +222,7 @@ class Batcher:
         )
 
 
-def _most_for_a_team(draws: list[Draw], supply: Supply) -> int:
+def most_for_a_team(draws: list[Draw], supply: Supply) -> int:
     """How many of these samples can be dealt so that each share keeps to its limits, and to the floor."""
     count, size = count_of(draws), supply.size // supply.shares
     if size == FEWEST_SAMPLES < count:
@@ -273,7 +273,7 @@ def _first_fit(draws: list[Draw], may_have: Fits) -> tuple[list[Draw], list[Draw
             rest.append(draw)
             continue
         if not may_have(samples + count, nbytes + size):
-            count = _longest_start(draw, samples, nbytes, may_have)
+            count = longest_start(draw, samples, nbytes, may_have)
             rest.append(replace(draw, lo=draw.lo + count))
             if not count:
                 continue
@@ -297,7 +297,7 @@ def split(draws: list[Draw], samples: int) -> tuple[list[Draw], list[Draw]]:
     return first, rest
 
 
-def _longest_start(draw: Draw, samples: int, nbytes: int, may_have: Fits) -> int:
+def longest_start(draw: Draw, samples: int, nbytes: int, may_have: Fits) -> int:
     def too_many(count: int) -> bool:
         return not may_have(samples + count, nbytes + replace(draw, hi=draw.lo + count).nbytes)
 

@@ -1,7 +1,7 @@
 """The held-out samples that a stager keeps, and its side of an evaluation: samples out, and a loss back.
 
 They never enter the replay buffer, which is all that batches are drawn from and blocks are handed on from.
-Their fate is final as they arrive. A uniform draw from the whole run stays (reservoir.py), and
+Their fate is final as they arrive. A fair draw from the whole run stays (held_out.py), and
 letting one go is not a drop.
 
 One may kill whoever evaluates it (deaths.py). Those that two trainers have died with count in no score until
@@ -18,15 +18,16 @@ from weakref import WeakKeyDictionary
 from msgspec.structs import replace
 
 from headrace.core.columns import Columns
-from headrace.core.eras import Steps, Use, place_of
+from headrace.core.eras import Steps, place_of, spanning, stretches
 from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, WantEvalBatch
 from headrace.core.messages.samples import Death
 from headrace.core.records import Evaluated, HeldOut
 from headrace.core.samples import MAX_COUNT, Holdout, Span
 from headrace.protocol.replica.session import TrainerSession
 from headrace.stager.samples import deaths
+from headrace.stager.samples.batching import count_of, longest_start, most_for_a_team, split
 from headrace.stager.samples.blocks import Draw, StoredBlock, lay_out
-from headrace.stager.samples.reservoir import Reservoir
+from headrace.stager.samples.held_out import HeldOutReservoir
 from headrace.stager.view import View
 
 MOST_PARTS = 64  # of an evaluation; each costs a little Python at both ends
@@ -39,10 +40,11 @@ log = logging.getLogger(__name__)
 class EvalBuffer:
     def __init__(self, view: View) -> None:
         self._view, self._holdout = view, Holdout(view.config)
-        self.reservoir = Reservoir(Use.EVALUATION, view.budget.held_out_bytes, view.host.random)
+        self.reservoir = HeldOutReservoir(view.budget.held_out_bytes, view.host.random)
         # The samples that each trainer may be reading, the version that they are for, and since when.
         self._lent: WeakKeyDictionary[TrainerSession, tuple[int, list[Draw], float]] = WeakKeyDictionary()
-        self._covered: WeakKeyDictionary[TrainerSession, tuple[Steps, ...]] = WeakKeyDictionary()  # by those
+        # The steps that those stand for, and as how many samples they count.
+        self._covered: WeakKeyDictionary[TrainerSession, tuple[tuple[Steps, ...], int]] = WeakKeyDictionary()
         self._has_suspects = False
         self._scores: list[Evaluated] = []  # of the latest version, until its digest is on record
         self._digests: dict[int, int] = {}  # on record, by version
@@ -85,9 +87,8 @@ class EvalBuffer:
         view.event_buffer.counts["holding"] -= len(span)
         era = self.reservoir.eras[-1].number
         view.event_buffer.note_kept(era, [span.put.step], held_out=len(span))
-        block = StoredBlock(
-            span, columns, 0, 0.0, 0.0, view.host.random.random(), [], used=1, stands_for=1 / chance
-        )
+        block = StoredBlock(span, columns, 0, 0.0, 0.0, 0.0, [], used=1, stands_for=1 / chance)
+        block.luck = self.reservoir.key_for(block)
         self.reservoir.note_seen(block, 0, len(span), era)
         self.reservoir.shrink()
         return True
@@ -106,9 +107,7 @@ class EvalBuffer:
             if draws[0].is_apart:
                 draws[0].block.deaths = deaths.without(draws[0].block.deaths, draws[0].lo, draws[0].hi)
             elif math.isfinite(message.loss):
-                samples = sum(len(draw.span) for draw in draws)
-                score = Evaluated(version, samples, message.loss, session.replica.state)
-                self._scores.append(replace(score, steps=self._covered[session], scores=message.scores))
+                self._scores.append(self._score(session, message, count_of(draws)))
                 self._write_scores()
         if view.closing:
             return None
@@ -120,12 +119,44 @@ class EvalBuffer:
         )
         # A trial that follows a slow evaluation comes too late every time, so it goes first once it has.
         overdue = self._next_trial() if draws and draws[0].is_apart else []
-        scored = overdue or (_unsuspected(self.draw(size)) if size else [])
-        if not (draws := scored or self._next_trial()):
+        drawn, places = self.draw(size) if size and not overdue else ([], 0)
+        scored = _unsuspected(drawn)
+        places = math.ceil(places * count_of(scored) / max(1, count_of(drawn)))
+        if not (draws := overdue or self._within_limits(scored, session) or self._next_trial()):
             return None
         self._lent[session] = version, draws, view.clock()
-        self._covered[session] = self.steps_of(draws)
-        return EvalBatch(version, BatchRef(NO_BATCH, *lay_out(draws, view.memory, schemas)))
+        self._covered[session] = self.steps_of(draws), places
+        return EvalBatch(version, self.lay_out(draws, schemas))
+
+    def _within_limits(self, draws: list[Draw], session: TrainerSession) -> list[Draw]:
+        supply, room_bytes = session.supply, self._view.most_batch_bytes(len(session.supply.batches))
+        draws = _first_bytes(draws, min(supply.max_bytes or math.inf, room_bytes))
+        if draws and supply.shares > 1 and supply.max_bytes:
+            return split(draws, most_for_a_team(draws, supply))[0]
+        return draws
+
+    def _score(self, session: TrainerSession, message: EvalLoss, samples: int) -> Evaluated:
+        """A batch that is short for its rare shape or its large samples counts as much as a whole one."""
+        steps, places = self._covered[session]
+        places = max(places, samples)
+        return Evaluated(
+            message.version,
+            samples,
+            message.loss,
+            session.replica.state,
+            steps=steps,
+            scores=tuple(
+                (name, mean, min(MAX_COUNT, round(over * places / samples)))
+                for name, mean, over in message.scores
+            ),
+            unfilled=places - samples,
+        )
+
+    def lay_out(self, draws: list[Draw], schemas: dict[str, bytes]) -> BatchRef:
+        """The draw has made up for unequal chances, so a loss that is weighted by them must not."""
+        parts, schemas = lay_out(draws, self._view.memory, self.reservoir.schemas | schemas)
+        chance = self.reservoir.chance
+        return BatchRef(NO_BATCH, [replace(part, chance=chance) for part in parts], schemas)
 
     def note_death(self, session: TrainerSession) -> None:
         """Its link is down. Had it reached a later version, it would have been past its evaluation."""
@@ -155,23 +186,41 @@ class EvalBuffer:
         self._has_suspects = bool(lent)
         return []
 
-    def draw(self, size: int) -> list[Draw]:
-        """Up to this many samples, each with about the same chance, and none of them twice."""
-        return self.reservoir.draw(size, MOST_PARTS, {})
+    def draw(self, size: int) -> tuple[list[Draw], int]:
+        """See `HeldOutReservoir.evaluation`."""
+        return self.reservoir.evaluation(size, MOST_PARTS)
 
     def draw_for_follower(self, size: int, most_bytes: float) -> list[Draw]:
         """It has at least one sample, if there is any."""
-        size = min(size, self.reservoir.samples)
-        size = min(size, max(1, int(most_bytes * self.reservoir.samples / max(1, self.reservoir.nbytes))))
-        return _unsuspected(self.draw(size)) if size else []
+        fitting = most_bytes * self.reservoir.samples / max(1, self.reservoir.nbytes)
+        return _first_bytes(_unsuspected(self.draw(min(size, math.ceil(2 * fitting)))[0]), most_bytes)
 
     def steps_of(self, draws: list[Draw]) -> tuple[Steps, ...]:
-        """What these stand for. A batch has one shape of each kind, which may leave out whole eras."""
-        reservoir, drawn = self.reservoir, {draw.block.era for draw in draws}
-        left_out = {era.number for era in reservoir.eras} - {
-            reservoir.eras[place_of(reservoir.eras, era)].number for era in drawn
-        }
-        return reservoir.steps(left_out if reservoir.reshaped_kinds else ())
+        """What these stand for. A batch has one shape of each kind, which only some steps may have."""
+        reservoir, eras = self.reservoir, self.reservoir.eras
+        steps, lacks = [each.steps if each.samples else None for each in reservoir.strata], reservoir.lacks()
+        if reservoir.reshaped_kinds:
+            steps = [None] * len(eras)
+            for draw in draws:
+                at, step = place_of(eras, draw.block.era), draw.block.span.put.step
+                steps[at] = spanning(steps[at], (step, step))
+            lacks = tuple(era.number for era, own in zip(eras, steps, strict=True) if own is None)
+        return stretches(
+            (era.number not in lacks, own)
+            for era, own in zip(eras, steps, strict=True)
+            if own or era.samples[reservoir.use]
+        )
+
+
+def _first_bytes(draws: list[Draw], most_bytes: float) -> list[Draw]:
+    """The first sample, and the next until one does not fit. To pass over that would favour small ones."""
+    samples = nbytes = 0
+    for draw in draws:
+        if nbytes + (size := draw.nbytes) > most_bytes:
+            samples += longest_start(draw, samples, nbytes, lambda _, total: total <= most_bytes)
+            return split(draws, max(1, samples))[0]
+        samples, nbytes = samples + draw.hi - draw.lo, nbytes + size
+    return draws
 
 
 def _unsuspected(draws: list[Draw]) -> list[Draw]:

@@ -7,17 +7,18 @@ save, or from another stager. Room is shared in the same proportion, as far as t
 The open era's stratum keeps the blocks with the lowest random keys, as they still arrive. In a closed
 era, a block from elsewhere counts by its `worth`.
 
-If some stretches of time have been thinned more than others, draws are weighted: see replay_weights.py.
+If some stretches of time have been thinned more than others, draws are weighted: see replay_weights.py,
+and held_out.py for evaluations.
 """
 
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
 from itertools import accumulate
 from random import Random
 
-from headrace.core.eras import Era, Steps, Use, place_of, spanning, stretches
+from headrace.core.eras import Era, Use, place_of
 from headrace.stager.samples.blocks import Draw, StoredBlock, fits
 from headrace.stager.samples.replay_weights import Loads, Weigh
 from headrace.stager.samples.shapes import ShapeIndex
@@ -33,7 +34,7 @@ class Reservoir:
     def __init__(self, use: Use, capacity: float, random: Random) -> None:
         self.use, self.capacity, self._random = use, capacity, random
         self.eras: Sequence[Era] = (Era(),)
-        self.strata = [Stratum()]  # one for each era
+        self.strata: Sequence[Stratum] = [Stratum()]  # one for each era
         self.consumers, self.loads = 1, Loads()
         self.nbytes = self.samples = 0  # the strata's sums
         self.shapes = ShapeIndex()
@@ -53,6 +54,11 @@ class Reservoir:
     @property
     def has_several_kinds(self) -> bool:
         return len(self._first_schemas) > 1
+
+    @property
+    def schemas(self) -> dict[str, bytes]:
+        """One for each kind that has been here."""
+        return self._first_schemas | self.latest_schemas
 
     @property
     def nblocks(self) -> int:
@@ -75,13 +81,21 @@ class Reservoir:
         before, self.eras, self.consumers = self.eras, eras, max(1, consumers)
         if [era.number for era in before] == [era.number for era in eras]:
             return
-        parts: list[list[Stratum]] = [[] for _ in eras]
-        for era, stratum in zip(before, self.strata, strict=True):
-            parts[at := place_of(eras, era.number)].append(stratum)
+        parts: list[list[int]] = [[] for _ in eras]
+        for place, (era, stratum) in enumerate(zip(before, self.strata, strict=True)):
+            parts[at := place_of(eras, era.number)].append(place)
             # A number that a fallen leader gave may be given again, so no block keeps one that has gone.
             for block in stratum.blocks if eras[at].number != era.number else ():
                 block.era = eras[at].number
-        self.strata = [merged(each) for each in parts]
+        self.strata = [self._merged(before, places) for places in parts]
+
+    def _merged(self, eras: Sequence[Era], places: list[int]) -> Stratum:
+        """One stratum for those at these places, among the eras as they were."""
+        return merged([self.strata[at] for at in places])
+
+    def key_for(self, block: StoredBlock) -> float:
+        """The `luck` of a block that is to come."""
+        return self._random.random()
 
     def note_seen(self, block: StoredBlock, lo: int, hi: int, era: int, is_first: bool = True) -> None:
         """These samples have just been used or held out. Call `shrink` afterwards."""
@@ -132,14 +146,19 @@ class Reservoir:
         """Lets blocks go, from the era that has kept the largest share, until the rest fit or one is left."""
         while self.nbytes > self.capacity:
             held = [at for at, stratum in enumerate(self.strata) if stratum.blocks]
-            stratum = self.strata[max(held, key=self._kept_share)]
+            stratum = self.strata[at := max(held, key=self._kept_share)]
             if len(held) == len(stratum.blocks) == 1:
                 return
             if stratum.is_few:
-                self.remove(stratum.sizes.least_needed(stratum.blocks, self.capacity, self._random))
+                block = stratum.sizes.least_needed(stratum.blocks, self.capacity, self._random)
+                self._let_go(at, block, is_by_key=True)
+            elif stratum is self.strata[-1] or self.is_loading:
+                self._let_go(at, stratum.worst(), is_by_key=True)
             else:
-                is_open = stratum is self.strata[-1] or self.is_loading
-                self.remove(stratum.worst() if is_open else self._random.choice(stratum.blocks))
+                self._let_go(at, self._random.choice(stratum.blocks), is_by_key=False)
+
+    def _let_go(self, at: int, block: StoredBlock, is_by_key: bool) -> None:
+        self.remove(block)
 
     def _kept_share(self, at: int) -> float:
         stratum = self.strata[at]
@@ -148,7 +167,11 @@ class Reservoir:
         if stratum.rounding is None:
             stratum.rounding = self._random.random()
         samples = stratum.samples * (1 - stratum.rounding / len(stratum.blocks))
-        return samples * self.consumers / self.weight(at)
+        return samples * self.consumers / self.due(at)
+
+    def due(self, at: int) -> float:
+        """Room is shared among the eras in proportion to this."""
+        return self.weight(at)
 
     def part(self, at: int) -> float:
         """How many of that era's samples this stager answers for, beside the other stagers."""
@@ -218,13 +241,4 @@ class Reservoir:
             for era, stratum in zip(self.eras, self.strata, strict=True)
             if not stratum.samples and era.samples[self.use] > (small if stratum.stands_for else 0)
             if not (self.is_refilling and stratum.steps)
-        )
-
-    def steps(self, without: Container[int] = ()) -> tuple[Steps, ...]:
-        """The stretches of the run from which `draw` draws, less the eras with these numbers."""
-        lacks = self.lacks()
-        return stretches(
-            (era.number not in lacks and era.number not in without, spanning(era.steps, stratum.steps))
-            for era, stratum in zip(self.eras, self.strata, strict=True)
-            if era.samples[self.use] or stratum.samples or not any(era.forgotten)
         )

@@ -194,6 +194,11 @@ class Thresholds:
         """The lowest of the thresholds that were added after the first `count`."""
         return self._rising[bisect_left(self._rising, (count, 0.0))][1] if count < self.count else inf
 
+    def lowest_since_each(self, counts: NDArray[np.int64]) -> NDArray[np.float64]:
+        numbers, thresholds = np.array([*self._rising, (self.count, inf)]).T
+        lowest: NDArray[np.float64] = thresholds[np.searchsorted(numbers, counts)]
+        return lowest
+
 
 class Sieve:
     """Lets the same share of each stretch of samples through, as nearly as whole samples allow.

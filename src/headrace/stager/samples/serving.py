@@ -36,6 +36,11 @@ class BatchServer:
         self._empty_at = 0.0  # when the buffer was last seen with nothing to serve
         self._awaits_a_shape = False  # a trainer waits, as no shape has enough for its exact batch
 
+    @property
+    def schemas(self) -> dict[str, bytes]:
+        """One for each kind that has come for training, fresh or from an earlier job."""
+        return self._buffer.reservoir.schemas | self._buffer.schemas
+
     def serve(self, sessions: Iterable[TrainerSession]) -> Iterator[tuple[TrainerSession, BatchServed]]:
         view, buffer, now = self._view, self._buffer, self._view.clock()
         if not buffer.ready:
@@ -160,7 +165,7 @@ class BatchServer:
         served = draws + self.batcher.padding(session, draws)
         nbytes += sum(draw.nbytes for draw in served[len(draws) :])
         view.make_room_for_batch(nbytes, len(session.supply.batches) + 1)
-        parts, schemas = lay_out(served, view.memory, buffer.schemas)
+        parts, schemas = lay_out(served, view.memory, self.schemas)
         self._batches += 1
         batch = ServedBatch(
             parts, draws, count_of(served), nbytes, view.clock(), measures=self._ranges.news_in(draws)

@@ -45,15 +45,19 @@ class SizeMix:
         most = max(held, key=kept_share)
         return max((block for block in blocks if size_class(block) == most), key=lambda block: block.luck)
 
-    def picks(self, blocks: list[StoredBlock], weights: Sequence[float], random: Random) -> Iterator[int]:
-        """The blocks' places, in a random order whose first has the era's mix."""
+    def odds(self, blocks: list[StoredBlock]) -> list[float]:
+        """For each, such that a pick has the era's mix."""
         held = Counter(map(size_class, blocks))
         # A rare class is here only by luck, and that has weighted it already.
         usual = [each for each in held if self._worth * self.had[each] * len(blocks) >= self.had.total()]
         rare = len(blocks) - sum(held[each] for each in usual)
         scale = (self._worth * len(blocks) - rare) / max(1, sum(self.had[each] for each in usual))
         by_class = {each: scale * self.had[each] / held[each] for each in usual}
-        odds = {at: weights[at] * by_class.get(size_class(block), 1.0) for at, block in enumerate(blocks)}
+        return [by_class.get(size_class(block), 1.0) for block in blocks]
+
+    def picks(self, blocks: list[StoredBlock], weights: Sequence[float], random: Random) -> Iterator[int]:
+        """The blocks' places, in a random order whose first has the era's mix."""
+        odds = {at: weights[at] * own for at, own in enumerate(self.odds(blocks))}
         while odds:
             yield (at := random.choices(list(odds), list(odds.values()))[0])
             del odds[at]

@@ -1,10 +1,10 @@
 """One era's part of a reservoir (reservoir.py), and how samples are drawn from it."""
 
 from array import array
-from bisect import bisect_right
-from collections.abc import Collection, Iterator
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
 from random import Random
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,7 +14,7 @@ from headrace.stager.samples.blocks import BlockPool, Draw, StoredBlock, fits
 from headrace.stager.samples.replay_weights import Floats, Loads, Weigh
 from headrace.stager.samples.sizes import FEW, SizeMix, size_class
 
-MORE_SPARES = 64  # places that are tried if most have samples of another shape than the batch's
+MORE_SPARES = 76  # places that are tried if most have samples of another shape than the batch's
 
 
 class Stratum(BlockPool):
@@ -22,8 +22,8 @@ class Stratum(BlockPool):
 
     def __init__(self) -> None:
         super().__init__(0, lambda block: block.luck)
-        self._counts = array("q")  # of seen samples, in the order of `blocks`
-        self._ranks = array("H")  # likewise. Sixteen bits are sorted in linear time.
+        self.counts = array("q")  # of seen samples, in the order of `blocks`
+        self.ranks = array("H")  # likewise. Sixteen bits are sorted in linear time.
         self._births, self._weights = array("d"), array("d")  # likewise
         self._worths, self._loads = array("d"), array("d")  # likewise
         self.is_inherited = False  # some block has come from elsewhere
@@ -42,44 +42,62 @@ class Stratum(BlockPool):
     @property
     def is_few(self) -> bool:
         """It holds a few single samples, and has had some of unlike sizes."""
-        return self.samples == len(self.blocks) <= FEW and len(self.sizes.had) > 1 and all(self._counts)
+        return self.samples == len(self.blocks) <= FEW and len(self.sizes.had) > 1 and all(self.counts)
 
     def add(self, block: StoredBlock) -> None:
         super().add(block)
-        self._counts.append(sum(hi - lo for lo, hi in block.seen))
-        self._ranks.append(block.span.put.rank % (1 << 16))
+        self.counts.append(sum(hi - lo for lo, hi in block.seen))
+        self.ranks.append(block.span.put.rank % (1 << 16))
         self._births.append(block.born)
         self._weights.append(1.0)
         self._worths.append(block.worth or 1.0)
         self._loads.append(block.load)
         self.is_inherited |= block.worth > 0
         self._is_uneven |= self._worths[-1] != self._worths[0]
-        self.samples += self._counts[-1]
-        self.sizes.had[size_class(block)] += self._counts[-1]
+        self.samples += self.counts[-1]
+        self._note_had(block, self.counts[-1])
         self.steps = spanning(self.steps, (block.span.put.step, block.span.put.step))
 
     def note_seen(self, block: StoredBlock, lo: int, hi: int) -> None:
         if block not in self:  # what was seen of it before has been let go
             block.seen = []
             self.add(block)
-        self._counts[self._place[block.luck]] += hi - lo
+        self.counts[self._place[block.luck]] += hi - lo
         self.samples += hi - lo
-        self.sizes.had[size_class(block)] += hi - lo
+        self._note_had(block, hi - lo)
         if block.seen and block.seen[-1][1] == lo:
             lo = block.seen.pop()[0]
         block.seen.append((lo, hi))
 
+    def _note_had(self, block: StoredBlock, samples: int) -> None:
+        self.sizes.had[size_class(block)] += samples
+
+    def _columns(self) -> list["array[Any]"]:
+        return [self.counts, self.ranks, self._births, self._weights, self._worths, self._loads]
+
     def remove(self, block: StoredBlock) -> None:
-        self.samples -= self._counts[self._place[block.luck]]
-        columns: list[array[Any]] = [self._counts, self._ranks, self._births, self._weights]
-        for column in *columns, self._worths, self._loads:
+        self.samples -= self.counts[self._place[block.luck]]
+        for column in self._columns():
             column[self._place[block.luck]] = column[-1]
             column.pop()
         super().remove(block)
 
+    def absorb_counts(self, other: "Stratum") -> None:
+        self.stands_for += other.stands_for
+        self.left_out += other.left_out
+        self.first_uses += other.first_uses
+
+    def worths(self) -> Floats:
+        """Of each block's samples, beside the others here."""
+        return np.array(self._worths)
+
+    def chance_of(self, block: StoredBlock) -> float:
+        """For its label. What its worth makes up for already is no part of it."""
+        return Draw(block, 0, 0, False).chance
+
     @property
     def mean_worth(self) -> float:
-        return float(np.dot(self._worths, self._counts)) / self.samples if self.samples else 1.0
+        return float(np.dot(self.worths(), self.counts)) / self.samples if self.samples else 1.0
 
     def even_out(self) -> None:
         """Makes the mean worth 1. Those of two eras cannot be compared."""
@@ -97,7 +115,7 @@ class Stratum(BlockPool):
             if self.is_inherited:
                 weights = np.where(earlier > 0, loads.weights(earlier), weights)
             self._weights = array("d", weights.tobytes())
-            self.mean_weight = float(np.average(weights, weights=np.multiply(self._counts, self._worths)))
+            self.mean_weight = float(np.average(weights, weights=np.multiply(self.counts, self._worths)))
 
     def _odds(self) -> Floats:
         return np.frombuffer(self._worths) * (np.frombuffer(self._weights) if self.is_weighted else 1.0)
@@ -105,47 +123,31 @@ class Stratum(BlockPool):
     def draw(
         self, wanted: int, each: int, most_weighed: int, schemas: dict[str, bytes] | None, random: Random
     ) -> list[Draw]:
-        """Cut the circle into arcs of `each` samples and take some, so that each sample has the same chance.
+        """Each sample has the same chance. The circle is in order of rank, so each batch has the whole mix.
 
-        The circle is in order of rank, and the arcs are evenly spaced, so that each batch has the whole mix.
         With weights, each block lends the circle only a part of its samples, from a random one on.
         """
         if self.is_few:
             return self._draw_few(wanted, schemas, random)
         stride = -(-len(self.blocks) // max(most_weighed, 2 * wanted))
         first = random.randrange(stride)
-        order = np.frombuffer(self._ranks, np.uint16)[first::stride].argsort(kind="stable")
-        counts = np.frombuffer(self._counts, np.int64)[first::stride][order]
+        ranks = np.frombuffer(self.ranks, np.uint16)[first::stride]
+        order = ranks.argsort(kind="stable")
+        counts = np.frombuffer(self.counts, np.int64)[first::stride][order]
         sums, shift = counts.cumsum(), 0
         if self.is_weighted or self._is_uneven:
             weights = self._odds()[first::stride][order]
             lent = (_parts(counts, weights, wanted).cumsum() + random.random()).astype(np.int64)
             if lent[-1] >= wanted:
                 sums, shift = lent, random.getrandbits(62)
-        ends = sums.data
-        total = ends[-1]
-        turn, arcs = random.randrange(total), range(0, total, each)
-        needed = -(-wanted // each)
-        spaced = [arcs[number * len(arcs) // needed] for number in range(needed)]
-        spares = random.sample(arcs, min(len(arcs), 3 * max(needed, 4)))  # in case of misfits
-        draws = []
-        for at in _then_more(dict.fromkeys(spaced + spares), arcs, random):
-            stop = min(at + each, total)
-            while wanted and at < stop:
-                point = (at + turn) % total
-                place = bisect_right(ends, point)
-                block = self.blocks[index := first + int(order[place]) * stride]
-                lo, hi = _run_from(block.seen, (ends[place] - point - 1 + shift) % int(counts[place]) + 1)
-                count = min(hi - lo, ends[place] - point, stop - at, wanted)
-                at += count
-                if fits(block, schemas):
-                    weight = (
-                        self._weights[index] if shift and self._tells_weights and self.is_weighted else 1.0
-                    )
-                    draws.append(Draw(block, lo, lo + count, False, replay_weight=weight))
-                    wanted -= count
-            if not wanted:
-                break
+        tells_weights, draws = shift and self._tells_weights and self.is_weighted, []
+        circle = Circle(self.blocks, first + order * stride, ranks[order], sums, shift)
+        for index, lo, hi in circle.runs(wanted, each, random):
+            if fits(block := self.blocks[index], schemas):
+                weight = self._weights[index] if tells_weights else 1.0
+                draws.append(Draw(block, lo, min(hi, lo + wanted), False, replay_weight=weight))
+                if (wanted := wanted - (hi - lo)) <= 0:
+                    break
         return draws
 
     def _draw_few(self, wanted: int, schemas: dict[str, bytes] | None, random: Random) -> list[Draw]:
@@ -159,6 +161,45 @@ class Stratum(BlockPool):
         return draws[:wanted]
 
 
+class Circle(NamedTuple):
+    """The samples that some blocks lend, laid end to end."""
+
+    blocks: list[StoredBlock]
+    order: NDArray[np.intp]  # their indices
+    regions: NDArray[Any]  # a rising number for each, such as its rank
+    sums: NDArray[np.int64]  # where each ends
+    shift: int  # says at which of its samples each begins
+
+    def runs(self, wanted: int, each: int, random: Random) -> Iterator[tuple[int, int, int]]:
+        """Cuts it into arcs of `each` samples, and gives their runs: a block's index, a start and an end.
+
+        First come enough arcs for `wanted`, in random order, and then some spares. They are evenly spaced, so
+        that each region has its share. That could meet every rank at the same step, or every step at the same
+        box. So each *cell*, which is what a region has of one spacing, is first turned by its own luck.
+        """
+        ends, regions, turns = self.sums.data, self.regions.data, dict[int, int]()
+        total = ends[-1]
+        turn, arcs = random.randrange(total), range(0, total, each)
+        needed = min(len(arcs), -(-wanted // each))
+        spaced, spacing = [arcs[number * len(arcs) // needed] for number in range(needed)], total // needed
+        random.shuffle(spaced)
+        for at in _then_spares(spaced, arcs, random):
+            stop = min(at + each, total)
+            while at < stop:
+                point = (at + turn) % total
+                region, start = regions[bisect_right(ends, point)], point - point % spacing
+                first, last = bisect_left(regions, region), bisect_right(regions, region) - 1
+                start, end = max(start, ends[first - 1] if first else 0), min(start + spacing, ends[last])
+                point = start + (point + turns.setdefault(start, random.getrandbits(62))) % (end - start)
+                place = bisect_right(ends, point)
+                seen = self.blocks[index := int(self.order[place])].seen
+                before_end = (ends[place] - point - 1 + self.shift) % sum(hi - lo for lo, hi in seen) + 1
+                lo, hi = _run_from(seen, before_end)
+                count = min(hi - lo, min(end, ends[place]) - point, end - (at + turn) % total, stop - at)
+                at += count
+                yield index, lo, lo + count
+
+
 def _parts(counts: NDArray[np.int64], weights: Floats, wanted: int) -> Floats:
     """In proportion to the weights, as far as that leaves enough samples to choose from."""
     parts = counts * weights
@@ -167,9 +208,10 @@ def _parts(counts: NDArray[np.int64], weights: Floats, wanted: int) -> Floats:
     return lent
 
 
-def _then_more(first: Collection[int], arcs: range, random: Random) -> Iterator[int]:
+def _then_spares(first: list[int], arcs: range, random: Random) -> Iterator[int]:
     yield from first
-    yield from (at for at in random.sample(arcs, min(len(arcs), MORE_SPARES)) if at not in first)
+    taken, spares = set(first), min(len(arcs), 3 * len(first) + MORE_SPARES)
+    yield from (at for at in random.sample(arcs, spares) if at not in taken)
 
 
 def merged(strata: list[Stratum]) -> Stratum:
@@ -178,9 +220,7 @@ def merged(strata: list[Stratum]) -> Stratum:
         each.even_out()
     for other in strata:
         if other is not largest:
-            largest.stands_for += other.stands_for
-            largest.left_out += other.left_out
-            largest.first_uses += other.first_uses
+            largest.absorb_counts(other)
             had = largest.sizes.had + other.sizes.had
             for block in other.blocks:
                 largest.add(block)

@@ -16,7 +16,6 @@ from headrace.core.columns import Bytes, checksum
 from headrace.core.config import MB
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import (
-    BatchRef,
     Follow,
     HeldOutSamples,
     Message,
@@ -31,8 +30,7 @@ from headrace.core.weight_tree import SILENT_S, Branch, WeightsFile
 from headrace.protocol.recovery.donor import HEADER_BYTES, KEEP_S, SnapshotDonor
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import SaveWanted, ShareSaved
-from headrace.stager.samples.blocks import lay_out
-from headrace.stager.samples.eval_buffer import NO_BATCH, EvalBuffer
+from headrace.stager.samples.eval_buffer import EvalBuffer
 from headrace.stager.training.trainers import Trainers
 from headrace.stager.view import TICK_S, View
 
@@ -199,14 +197,14 @@ class FollowerLinks(Receiver):
         if view.clock() < self._read_from or len(self._readers) >= MOST_READERS:
             return link.send(Unavailable())
         draws = self._held_out.draw_for_follower(size, MOST_HELD_OUT_BYTES)
-        parts, schemas = lay_out(draws, view.memory, {})
+        ref = self._held_out.lay_out(draws, self._trainers.server.schemas)
         pieces, nbytes = [], 0
         for number, draw in enumerate(draws):
             columns, extents = draw.block.columns, []
             for start, stop in columns.extents(draw.lo, draw.hi):
                 pieces.append(columns.data[start:stop])
                 extents.append((nbytes, nbytes := nbytes + stop - start))
-            parts[number] = replace(parts[number], extents=extents)
-        link.send(HeldOutSamples(checksum(*pieces), BatchRef(NO_BATCH, parts, schemas)), *pieces)
+            ref.parts[number] = replace(ref.parts[number], extents=extents)
+        link.send(HeldOutSamples(checksum(*pieces), ref), *pieces)
         self._readers.append(link)
         self._read_from = view.clock() + max(HELD_OUT_GAP_S, nbytes / HELD_OUT_BYTES_PER_S)

@@ -166,7 +166,7 @@ class Trainers(Receiver):
             self.server.shorten(batch, message.samples)
         self.step(session, message)
         if isinstance(message, WantEvalBatch | EvalLoss):
-            if answer := self._eval_buffer.answer(session, message, self._buffer.schemas):
+            if answer := self._eval_buffer.answer(session, message, self.server.schemas):
                 link.send(answer)
         elif isinstance(message, KeptMean):
             if len(payload) == session.model.nbytes and len(self.kept_means) < len(self.sessions):

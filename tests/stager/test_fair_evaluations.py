@@ -1,0 +1,209 @@
+"""One table of streams, in which what is evaluated is held against what was offered."""
+
+from collections import namedtuple
+from random import Random
+from statistics import fmean, pstdev
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from headrace.core.columns import LENGTH, Columns, encode_schema
+from headrace.core.config import MB, Config, StagingSettings, TrainingSettings
+from headrace.core.dealing import dealable
+from headrace.core.eras import Era, Use
+from headrace.core.messages import EvalLoss, WantBatch, WantEvalBatch
+from headrace.core.samples import Holdout, PutId, Span
+from headrace.protocol.replica.supply import Supply
+from headrace.stager.past.choices import fair_draw
+from headrace.stager.past.heir import Heir
+from headrace.stager.past.outdated import OutdatedSamples
+from headrace.stager.samples.blocks import StoredBlock
+from headrace.stager.samples.eval_buffer import EvalBuffer
+from headrace.stager.samples.reservoir import Reservoir
+from headrace.stager.samples.undone import UndoneSamples
+from headrace.stager.view import View
+
+TRAINING = TrainingSettings(held_out_share=0.5)
+STEPS = [s for s in range(100, 1000) if PutId(0, 1, s, "a", 1) in Holdout(Config(training=TRAINING))][:240]
+# What arrived of one put. The loss of a sample is 1 if it `is_hard`, and else 0.
+Put = namedtuple("Put", "at rank count is_hard chance kind shape nbytes", defaults=(1.0, "a", 0, 100))
+
+
+def overloaded(chance, nbytes=100, count=40):
+    return [
+        Put(at, 0, count, True, nbytes=nbytes)
+        if at < 60
+        else Put(at, 0, int(count * chance), False, chance, nbytes=nbytes)
+        for at in range(240)
+    ]
+
+
+MEMBERS = [Put(at, rank, 2 if rank else 46, not rank, shape=rank) for at in range(2) for rank in range(24)]
+STREAMS = {  # with the megabytes for them
+    "even": ([Put(at, 0, 9, at < 60) for at in range(240)], 8),
+    "overloaded": (overloaded(0.05), 8),
+    "overloaded and full": (overloaded(0.1, nbytes=2000, count=10), 0.4),
+    "a shape for each member": (MEMBERS, 8),
+    "those beside another kind": (MEMBERS + [Put(at, 0, 92, True, kind="b") for at in range(2)], 8),
+    "a kind that the policy favours": (
+        [Put(at, 0, *own) for at in range(240) for own in ((10, True), (3, False, 0.1, "b"))],
+        8,
+    ),
+    "a few large ones": (
+        [Put(at, 0, 1, not at % 10, nbytes=100 if at % 10 else 10_000) for at in range(240)],
+        8,
+    ),
+}
+
+
+class Session:
+    def __init__(self, want):
+        self.supply, self.replica = Supply(Random(0), None), SimpleNamespace(state=0)
+        self.supply.on_want(want, 0.0, 0.0, 0.0)
+
+
+class Node:
+    def __init__(self, megabytes, seed):
+        config = Config(staging=StagingSettings(held_out_mb=megabytes), training=TRAINING)
+        memory = SimpleNamespace(locate=lambda _: 0, take=lambda nbytes: np.empty(nbytes, np.uint8))
+        self.view = View(SimpleNamespace(random=Random(seed), now=float), memory, config, 1, lambda: None)
+        self.view.version = 0
+        self.buffer = EvalBuffer(self.view)
+        self.reservoirs = Reservoir(Use.REPLAY, 8 * MB, Random(seed)), self.buffer.reservoir
+
+    def take(self, puts):
+        for put in puts:
+            assert self.buffer.claim(*block_of(put), put.chance)
+        return self
+
+    def inherit(self, other, nbytes):
+        eras, random = other.buffer.reservoir.eras, self.view.host.random
+        self.buffer.reservoir.follow([*eras, Era(eras[-1].number + 1)], 1)
+        undone = UndoneSamples(self.reservoirs[0], 1, random)
+        heir = Heir(self.view, self.reservoirs, OutdatedSamples(self.reservoirs, undone, pytest.fail), undone)
+        for label, schema, parts in fair_draw(other.reservoirs, ([], range(9)), (0, nbytes), random)[0]:
+            heir.take(label, Columns(schema, len(label.span), np.concatenate(parts)))
+        return self
+
+    def evaluation(self, want):
+        self.session = Session(want)
+        return self.buffer.answer(self.session, WantEvalBatch(0, want.size), {}).ref
+
+    def score(self, want, hard):
+        parts = self.evaluation(want).parts
+        samples = [(part.span.put, at) for part in parts for at in range(part.span.lo, part.span.hi)]
+        assert len(set(samples)) == len(samples) <= want.size and len({part.chance for part in parts}) == 1
+        loss = fmean(put in hard for put, _ in samples)
+        self.buffer.answer(self.session, EvalLoss(0, loss, (("same", loss, len(samples)),)), {})
+        return self.buffer._scores.pop()
+
+
+def block_of(put):
+    schema = encode_schema([(f"x{put.shape}", np.dtype("u1"), (), True)])
+    lengths = np.full(put.count, put.nbytes, LENGTH)
+    data = np.concatenate([lengths.view(np.uint8), np.zeros(lengths.sum(), np.uint8)])
+    span = Span(PutId(put.rank, 1, STEPS[put.at], put.kind, put.count), 0, put.count)
+    return span, Columns(schema, put.count, data)
+
+
+def eras_of(*stretches):
+    return [Era(number, samples=(0, sum(put.count for put in puts))) for number, puts in enumerate(stretches)]
+
+
+def in_one_era(puts, megabytes, seed):
+    node = Node(megabytes, seed).take(puts)
+    node.buffer.reservoir.follow(eras_of(puts), 1)
+    return node
+
+
+def in_two_eras(puts, megabytes, seed):
+    early, late = puts[: len(puts) // 3], puts[len(puts) // 3 :]
+    node = Node(megabytes, seed).take(early)
+    node.buffer.reservoir.follow(eras_of(early, []), 1)
+    node.take(late).buffer.reservoir.follow(eras_of(early, late), 1)
+    return node
+
+
+def in_merged_eras(puts, megabytes, seed):
+    node = in_two_eras(puts, megabytes, seed)
+    node.buffer.reservoir.follow([*eras_of(puts), Era(2)], 1)
+    return node
+
+
+def after_two_resumes(puts, megabytes, seed):
+    node = in_two_eras(puts, megabytes, seed)
+    for job in 1, 2:
+        node = Node(megabytes, f"{seed} {job}").inherit(node, 0.3 * MB)
+    return node
+
+
+@pytest.mark.parametrize(
+    ("history", "trainers"), [(in_one_era, 4), (in_two_eras, 1), (in_merged_eras, 1), (after_two_resumes, 4)]
+)
+@pytest.mark.parametrize("stream", STREAMS)
+def test_the_held_out_loss_is_that_of_all_that_was_offered(stream, trainers, history):
+    puts, megabytes = STREAMS[stream]
+    hard, losses = {block_of(put)[0].put for put in puts if put.is_hard}, []
+    for seed in range(20):
+        node = history(puts, megabytes, seed)
+        for _ in range(40 // trainers):
+            score, *others = (node.score(WantBatch(32, 25_000), hard) for _ in range(trainers))
+            for other in others:
+                score = score.pooled(other)
+            assert score.scores[0][1] == pytest.approx(score.loss)
+            losses.append(score.loss)
+    due = np.average([put.is_hard for put in puts], weights=[put.count / put.chance for put in puts])
+    assert fmean(losses) == pytest.approx(due, abs=0.06 if due > 0.1 else 0.015)
+
+
+@pytest.mark.parametrize("stream", STREAMS)
+def test_a_follower_that_asks_for_everything_gets_a_fair_draw_too(stream):
+    puts, megabytes = STREAMS[stream]
+    hard, losses = {block_of(put)[0].put for put in puts if put.is_hard}, []
+    for node in (in_two_eras(puts, megabytes, seed) for seed in range(20)):
+        for draws in (node.buffer.draw_for_follower(1 << 30, 64 * MB) for _ in range(30)):
+            losses.append(
+                np.average([d.span.put in hard for d in draws], weights=[len(d.span) for d in draws])
+            )
+    due = np.average([put.is_hard for put in puts], weights=[put.count / put.chance for put in puts])
+    assert fmean(losses) == pytest.approx(due, abs=0.06)
+
+
+@pytest.mark.parametrize("use", Use)
+@pytest.mark.parametrize(("ranks", "boxes", "steps"), [(32, 1, 40), (16, 1, 40), (1, 40, 32), (4, 40, 8)])
+def test_no_regular_stream_makes_a_draw_of_one_step_or_one_box(ranks, boxes, steps, use):
+    node = Node(8, 0)
+    for at, rank, box in np.ndindex(steps, ranks, boxes):
+        node.take([put := Put(at, rank, 2, False, nbytes=box)])
+        node.reservoirs[0].note_seen(
+            StoredBlock(*block_of(put), 0, 0, 0, node.view.host.random.random(), []), 0, 2, 0
+        )
+    means = []
+    for _ in range(100):
+        draws = node.buffer.draw_for_follower(32, MB) if use else node.reservoirs[0].draw(32, 32, {})
+        means.append(fmean(d.nbytes if boxes > 1 else STEPS.index(d.span.put.step) for d in draws))
+    assert pstdev(means) < 1.3 * pstdev(range(40)) / 32**0.5
+
+
+@pytest.mark.parametrize("shares", [1, 4])
+@pytest.mark.parametrize("max_bytes", [5_000, 25_000])
+def test_an_evaluation_keeps_to_the_loops_bytes_in_each_share(max_bytes, shares):
+    node = in_one_era(*STREAMS["a few large ones"], 0)
+    for _ in range(100):
+        parts = node.evaluation(WantBatch(48 * shares, max_bytes * shares, shares=shares)).parts
+        sizes = [sum(stop - start for start, stop in part.extents) for part in parts]
+        assert dealable(sizes, shares, 48, max_bytes) == len(sizes) > 0
+        draws = node.buffer.draw_for_follower(1000, max_bytes)
+        assert len(draws) == 1 or 0 < sum(draw.nbytes for draw in draws) <= max_bytes
+
+
+def test_a_score_names_no_step_beyond_those_that_were_held_out():
+    node = Node(8, 0).take([Put(at, 0, 9, False) for at in range(50, 60)])
+    node.buffer.reservoir.follow([Era(samples=(9000, 90), steps=(0, 999))], 1)
+    assert node.score(WantBatch(8), set()).steps == ((STEPS[50], STEPS[59]),)
+
+
+def test_an_evaluation_has_the_fields_of_a_kind_that_it_did_not_draw():
+    node = Node(8, 0).take([Put(0, 0, 1000, False), Put(0, 0, 1, False, kind="rare")])
+    assert all(node.evaluation(WantBatch(2)).schemas.keys() == {"a", "rare"} for _ in range(10))
