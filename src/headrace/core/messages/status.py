@@ -131,9 +131,10 @@ class SampleStatus(Struct, array_like=True, gc=False):
     capacity: Amount = 0.0  # the bytes of a fill of 1, since nodes may differ in memory
     stock: Amount = 0.0  # bytes of unseen samples that can be served
     grain: Amount = 0.0  # see ReplayBuffer.grain
-    intake: Amount = 0.0  # see IntakeMeter in stager/metrics.py
+    intake: Amount = 0.0  # see stager/intake.py
     demand_weight: float = 0.0
     arrears_share: Amount = 0.0  # of that intake: see stager/samples/arrears.py
+    pause_s: Amount = 0.0  # that its trainers make again and again
 
 
 class Status(Message):
