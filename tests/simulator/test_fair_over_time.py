@@ -372,3 +372,29 @@ def test_the_drain_of_arrears_has_an_end_though_the_ranks_were_gone_before_it_be
         run.world.run(3)
         run.finish()
     assert LEAST_DRAIN_S < run.drain_s < LEAST_DRAIN_S + 15
+
+
+def validate(run: Run, train_s: float, pause_s: float, times: int) -> None:
+    for _ in range(times):
+        run.world.run(train_s)
+        for post in run.site.of("trainer"):
+            post.program.busy = "after", pause_s
+        run.world.run(pause_s)
+
+
+@pytest.mark.parametrize(("train_s", "pause_s"), [(3, 7), (5, 15)])
+def test_validations_hide_no_overload(train_s, pause_s):
+    with running(0.8, step_s=1, faults=True) as run:
+        validate(run, train_s, pause_s, 8)
+        began = run.world.now
+        validate(run, train_s, pause_s, 3)
+        assert run.site.posts["feeder-1"].program._news.keep_rate < 0.6
+        parts = [part for at, _, own in run.batches if at > began for part in own]
+    assert np.average([part.fresh for part in parts], weights=[len(part.span) for part in parts]) > 0.45
+
+
+def test_validations_that_leave_time_for_the_load_cost_no_sample():
+    with running(0.25, step_s=1, faults=True) as run:
+        validate(run, 4, 7, 7)
+        run.finish()
+    assert (run.used == run.offered).all()

@@ -29,7 +29,8 @@ from headrace.protocol.replica.node import cast_ballots, count_yet_to_vote, want
 from headrace.protocol.replica.session_events import ShareSaved, Ticked
 from headrace.protocol.replica.speed import MOST_MISSES_IN_A_ROW
 from headrace.stager.control import Uplink
-from headrace.stager.metrics import IntakeMeter, MetricsSampler
+from headrace.stager.intake import IntakeMeter
+from headrace.stager.metrics import MetricsSampler
 from headrace.stager.past.carry_over import CarryOver
 from headrace.stager.past.files import InThread
 from headrace.stager.samples.shuffle import Shuffler
@@ -165,11 +166,15 @@ class Stager(Receiver):
         self._updates.fetch(self._lacks())
         self._joiner.on_assignment()
         if view.closing and not view.event_buffer.signed_off:
-            self._shuffler.close()
+            is_empty = self._shuffler.close()
             self._carry_over.save()
             # The ledger takes nothing after the close, which waits for this.
             is_scoring = any(map(self._shuffler.eval_buffer.awaits_score, self.trainers.sessions.values()))
-            if self._carry_over.may_sign_off and not (is_scoring or self.trainers.last_checkpoint.is_coming):
+            if (
+                is_empty
+                and self._carry_over.may_sign_off
+                and not (is_scoring or self.trainers.last_checkpoint.is_coming)
+            ):
                 view.event_buffer.sign_off()
         if assignment.phase is Phase.CLOSED:
             self._carry_over.tidy()
@@ -242,7 +247,7 @@ class Stager(Receiver):
         self._followers.tick()
         self._carry_over.tick(has_trainers=bool(self.trainers.sessions))
         if not view.closing:
-            self._shuffler.tick(idle=not self.trainers.active())
+            self._shuffler.tick(idle=not self.trainers.active(), pause_s=self._intake.pauses.usual_s)
         waiting_bytes = self.trainers.server.waiting_bytes(active := self.trainers.active())
         self._intake.tick(view.clock(), len(active), buffer.used_bytes, waiting_bytes)
         self._overflow = 0.8 * self._overflow + buffer.evicted_bytes / buffer.capacity
@@ -378,6 +383,7 @@ class Stager(Receiver):
                 arrears_share=buffer.arrears_share,
                 grain=buffer.grain,
                 intake=self._intake.rate,
+                pause_s=self._intake.pauses.usual_s,
                 demand_weight=demand_weight(
                     sum(session.supply.scale for session in active), max(0.0, 1 - fill)
                 ),

@@ -275,6 +275,7 @@ class Admission:
                 queued=self._queued(reports, capacity / (1 - held_out)),
             )
             if self._config.staging.stock == "steps":
+                pausing = [s for s in statuses if s.node.active or s.samples.pause_s] or fed
                 self._horizon.update(
                     self._clock(),
                     Flows(
@@ -287,6 +288,7 @@ class Admission:
                         cycle_s=self._rounds.times.cycle_s,
                         trainers=sum(status.node.active for status in fed),
                         staffed=len(fed) / len(statuses),
+                        pause_s=statistics.median_high(status.samples.pause_s for status in pausing),
                         is_full=self.throttle.rate < 1,
                         arrears_share=statistics.fmean(min(1.0, s.samples.arrears_share) for s in fed),
                     ),

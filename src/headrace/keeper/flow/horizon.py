@@ -10,6 +10,8 @@ admission.py). Meanwhile nothing is dropped, and stagers serve the newest steps 
 training catches up on the backlog. If it lasts, the backlog is thinned, and every step has had its share.
 
 A *period* is a step of the simulation, but at least long enough to ride out a pause or a few batches.
+Trainers that pause again and again, as to validate, make the stock swing as a step does. So such a pause
+counts as the step, if it is the longer.
 Nothing is thinned while the length of a step is unknown, as when the leader or the feeders are new.
 """
 
@@ -63,6 +65,7 @@ class Flows(NamedTuple):
     cycle_s: float = 0.0  # from one version to the next, so with the exchange
     is_full: bool = False  # memory holds no more
     arrears_share: float = 0.0  # of the intake, for what gathered in a stall: see stager/samples/arrears.py
+    pause_s: float = 0.0  # the trainers' habit, for which `intake` allows
 
 
 class Patience:
@@ -109,6 +112,7 @@ class Horizon:
         self._excessive_at = float("-inf")
         self._steps_s: deque[float] = deque(maxlen=512)  # the readings since the load grew heavy
         self._follows_latest = False
+        self._measured: tuple[float, Flows] | None = None  # the last that had an intake, and when
         self._tried_intake = 0.0  # what is supplied in place of the measured one, since the stock ran dry
         self._history: deque[tuple[float, float, float]] = deque(maxlen=1 << 14)  # time, demand and stock
 
@@ -119,11 +123,17 @@ class Horizon:
 
     def update(self, now: float, flows: Flows) -> None:
         tick_s, self._updated_at = now - self._updated_at, now
+        if flows.intake:
+            self._measured = now, flows
+        elif self._measured and now - self._measured[0] < 2 * flows.pause_s:  # they will be back
+            last = self._measured[1]
+            flows = flows._replace(intake=last.intake, trainers=last.trainers, staffed=last.staffed)
         if flows.trainers > self._trainers:
             self._joined_at = now
         self._trainers = flows.trainers
-        step_s = min(flows.step_s, LONGEST_S)
-        usual_s = self._usual_step_s(now, step_s)
+        pause_s = min(flows.pause_s, LONGEST_S) if flows.step_s else 0.0
+        usual_s = max(pause_s, self._usual_step_s(now, min(flows.step_s, LONGEST_S)))
+        flows = flows._replace(step_s=(step_s := max(pause_s, min(flows.step_s, LONGEST_S))))
         if now - self._doubted_at < self.period_s:  # a pause must not decide what is thinned
             step_s = usual_s
         # The stock must outlast whole rounds. With a light load those wait for samples, and say nothing.

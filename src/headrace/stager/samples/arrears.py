@@ -9,7 +9,7 @@ trickle then uses up the rest, as does any time that newer samples leave. See jo
 from collections import deque
 from statistics import median_low
 
-STALL_S, STALL_WAITS = 10.0, 4  # the least; and in usual waits for a version
+STALL_S, STALL_WAITS, STALL_PAUSES = 10.0, 4, 2  # the least; in usual waits for a version; in usual pauses
 LEAST_WAITS = 3  # that make one usual, since a model may compile more than once
 FIRST_SHARE, LEAST_SHARE = 0.5, 0.03
 LEAST_DRAIN_S, DRAIN_STALLS = 30.0, 2  # that an overloaded run's drain spends on arrears alone
@@ -39,8 +39,19 @@ class ArrearsPlan:
     def _owed_part(self) -> float:
         return self._owed_s / (self._owed_s + FIRST_SHARE * self._trained_s) if self._owed_s else 0.0
 
-    def tick(self, now: float, version: int, has_samples: bool, has_arrears: bool, are_last: bool) -> None:
-        """`are_last` says that the run drains, and has nothing but arrears left here."""
+    def tick(
+        self,
+        now: float,
+        version: int,
+        has_samples: bool,
+        has_arrears: bool,
+        are_last: bool,
+        pause_s: float = 0.0,
+    ) -> None:
+        """`are_last` says that the run drains, and has nothing but arrears left here.
+
+        A pause of `pause_s` is the trainers' habit, and so a part of their pace: see stager/intake.py.
+        """
         tick_s, self._ticked_at = now - self._ticked_at, now
         if not has_arrears:
             self._stalled_s = self._owed_s = self._drained_s = 0.0
@@ -55,4 +66,4 @@ class ArrearsPlan:
             self._waits_s.append(self._waited_s)
             self._version, self._waited_s = version, 0.0
         usual_s = median_low(self._waits_s) if len(self._waits_s) >= LEAST_WAITS else 0.0
-        self.is_stalled = self._waited_s > max(STALL_S, STALL_WAITS * usual_s)
+        self.is_stalled = self._waited_s > max(STALL_S, STALL_WAITS * usual_s, STALL_PAUSES * pause_s)

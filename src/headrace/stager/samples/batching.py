@@ -13,7 +13,7 @@ from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.speed import FEWEST_SAMPLES
 from headrace.protocol.replica.supply import Supply
 from headrace.stager.samples import deaths
-from headrace.stager.samples.blocks import Draw, fits, without
+from headrace.stager.samples.blocks import Draw, count_of, fits, without
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.shortlist import LENGTH, MOST_PASSED_OVER, Shortlist
 from headrace.stager.view import View
@@ -302,7 +302,3 @@ def longest_start(draw: Draw, samples: int, nbytes: int, may_have: Fits) -> int:
         return not may_have(samples + count, nbytes + replace(draw, hi=draw.lo + count).nbytes)
 
     return bisect_left(range(1, draw.hi - draw.lo), True, key=too_many)
-
-
-def count_of(draws: list[Draw]) -> int:
-    return sum(draw.hi - draw.lo for draw in draws)

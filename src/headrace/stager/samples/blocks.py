@@ -96,6 +96,10 @@ class Draw:
         return sum(stop - start for start, stop in self.block.columns.extents(self.lo, self.hi))
 
 
+def count_of(draws: list[Draw]) -> int:
+    return sum(draw.hi - draw.lo for draw in draws)
+
+
 def without(draws: list[Draw], taken: list[Draw]) -> list[Draw]:
     """What is left of these draws, less the samples that the others have."""
     if not taken:

@@ -25,8 +25,8 @@ from headrace.core.records import Evaluated, HeldOut
 from headrace.core.samples import MAX_COUNT, Holdout, Span
 from headrace.protocol.replica.session import TrainerSession
 from headrace.stager.samples import deaths
-from headrace.stager.samples.batching import count_of, longest_start, most_for_a_team, split
-from headrace.stager.samples.blocks import Draw, StoredBlock, lay_out
+from headrace.stager.samples.batching import longest_start, most_for_a_team, split
+from headrace.stager.samples.blocks import Draw, StoredBlock, count_of, lay_out
 from headrace.stager.samples.held_out import HeldOutReservoir
 from headrace.stager.view import View
 

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from random import Random
 
 from headrace.core.meanings import Shape
-from headrace.stager.samples.blocks import Draw, without
+from headrace.stager.samples.blocks import Draw, count_of, without
 from headrace.stager.samples.reservoir import Reservoir
 from headrace.stager.samples.sampling import rounded
 from headrace.stager.samples.undone import UndoneSamples
@@ -39,17 +39,17 @@ class ReplayMix:
             return []
         if undone.samples and self._is_former(shape := undone.next_shape, fresh) and undone.due_among(1):
             draws = undone.draw(size, dict([shape]))
-            return draws + reservoir.draw_shape(shape, size - _count(draws), MIX)
+            return draws + reservoir.draw_shape(shape, size - count_of(draws), MIX)
         if not reservoir.samples or not self._is_former(shape := reservoir.pick().block.shape, fresh):
             return []
         draws = reservoir.draw_shape(shape, size, MIX)
-        return draws if _count(draws) > 1 else []
+        return draws if count_of(draws) > 1 else []
 
     def draw(self, wanted: int, size: int, schemas: dict[str, bytes]) -> list[Draw]:
         """Up to so many, for a batch of this size that has these schemas so far."""
         reservoir, undone = self._reservoir, self._undone
         draws = undone.draw(undone.due_among(wanted), schemas) if undone.samples else []
-        wanted -= _count(draws)
+        wanted -= count_of(draws)
         if not (reservoir.reshaped_kinds and reservoir.has_several_kinds and size > 1):
             return draws + reservoir.draw(wanted, MIX, schemas)
         # Left to itself, a draw would give the places of all misfits to the kinds that always fit.
@@ -68,15 +68,11 @@ class ReplayMix:
 
     def top_up(self, draws: list[Draw], size: int, schemas: dict[str, bytes]) -> list[Draw]:
         """Makes a batch up to this size with undone samples that fit it, and then with other replays."""
-        draws = draws + self._undone.draw(max(0, size - _count(draws)), schemas)
-        blocks = list(self._reservoir.shapes.fitting(schemas)) if _count(draws) < size else []
+        draws = draws + self._undone.draw(max(0, size - count_of(draws)), schemas)
+        blocks = list(self._reservoir.shapes.fitting(schemas)) if count_of(draws) < size else []
         for block in self._random.sample(blocks, min(size, len(blocks))):
             for draw in without([Draw(block, lo, hi, False) for lo, hi in block.seen], draws):
-                if count := min(draw.hi - draw.lo, size - _count(draws)):
+                if count := min(draw.hi - draw.lo, size - count_of(draws)):
                     lo = self._random.randint(draw.lo, draw.hi - count)
                     draws = [*draws, Draw(block, lo, lo + count, False)]
         return draws
-
-
-def _count(draws: list[Draw]) -> int:
-    return sum(draw.hi - draw.lo for draw in draws)

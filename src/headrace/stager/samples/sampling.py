@@ -117,6 +117,10 @@ class DrawOrder(Generic[Block]):
         self._taken_share = taken_share
 
     @property
+    def recent(self) -> list[Block]:
+        return [block for block, _, _ in self._blocks.values()]
+
+    @property
     def has_only_postponed(self) -> bool:
         return self._overdue_last and not self._recent
 

@@ -9,8 +9,8 @@ from collections.abc import Iterable, Iterator
 from headrace.core.eras import Use
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import BatchServed, ServedBatch
-from headrace.stager.samples.batching import Batcher, count_of, split
-from headrace.stager.samples.blocks import Draw, lay_out
+from headrace.stager.samples.batching import Batcher, split
+from headrace.stager.samples.blocks import Draw, count_of, lay_out
 from headrace.stager.samples.ranges import FieldRanges
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.shapes import Shape
@@ -52,6 +52,8 @@ class BatchServer:
         hungry = [session for session in sessions if session.is_hungry(view.facts, now)]
         if hungry:  # a block may have arrived too old, or have aged in a pause, since the last tick
             buffer.expire(view.host.now())
+        if buffer.is_busy:  # what it would draw may be due to be dropped
+            return
         for session in sorted(hungry, key=lambda session: session.supply.wanted_at):
             waited_s = now - max(session.supply.wanted_at, self._empty_at)
             if not self._batches and buffer.ready and self._awaits_a_mix(waited_s):

@@ -42,6 +42,7 @@ TRUSTED_BYTES = 16 * MB
 MOST_OWED_BLOCKS = 8  # how much a member that could not be sent to is owed afterwards
 RANK_BALANCES = 64  # further ranks share them. So many mix well by chance.
 REDIAL_S = 0.2
+BETWEEN_TURNS_S = 0.002
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
 REWEIGH_S, REWEIGHED_PER_S = 0.5, 20_000  # blocks
 BACKLOG_LEFT = 0.5  # of a thinned reserve
@@ -196,7 +197,7 @@ class Shuffler:
         self._outlets: dict[int, Outlet] = {}
         self._balances: dict[int, float] = {}  # bytes that each member is owed
         self._rank_balances: defaultdict[int, dict[int, float]] = defaultdict(dict)  # the same, of some ranks
-        self._retry_due = False
+        self._retry_due = self._work_due = False
         self._stocked_at = 0.0  # when a block was last added to the buffer
         self._arrears, self._reweigh_at = ArrearsPlan(view.clock()), 0.0
         self._was_overloaded = False  # or its load in doubt, when the run was last seen running
@@ -263,8 +264,8 @@ class Shuffler:
             self._queue.append(arrival)
             self._shuffle()
 
-    def tick(self, idle: bool) -> None:
-        """`idle` says that no trainer here is taking samples."""
+    def tick(self, idle: bool, pause_s: float = 0.0) -> None:
+        """`idle` says that no trainer here is taking samples. `pause_s` is as in `ArrearsPlan.tick`."""
         view = self._view
         demand_weights = view.assignment.samples.demand_weights if view.assignment else {}
         consumers = view.assignment.samples.handovers.get(view.me, []) if view.assignment else []
@@ -284,10 +285,12 @@ class Shuffler:
             self.buffer.queue.postpone(view.host.now(), after_s)
         elif overdue_s := self._stocking.overdue_s:
             self.buffer.queue.hurry(view.host.now() - overdue_s)
-        if view.assignment is None or view.event_buffer.full:
+        else:
+            self.buffer.queue.forget_survey()
+        if view.assignment is None or view.event_buffer.full or self._goes_on_with_chores():
             return
         if view.config.staging.stock == "steps":
-            self._mind_arrears()
+            self._mind_arrears(pause_s)
         self._reweigh()
         if idle or view.me in view.assignment.samples.laggards:
             self._hand_over(consumers, keep_bytes=-1)
@@ -296,14 +299,29 @@ class Shuffler:
             if level_bytes := self._bytes_for(self._stocking.level_s):
                 self._hand_over(consumers, GIVE_DOWN_TO * level_bytes)
 
-    def close(self) -> None:
-        """The run is over: drop everything."""
+    def close(self) -> bool:
+        """The run is over: drop everything. Call it until it says that nothing is left."""
         for queue in self._queue, self._unrecorded:
             while queue:
                 self._keep(queue.popleft())
-        self.buffer.drop_born_before(float("inf"), Reason.RUN_ENDED)
+        if not self.buffer.is_busy:
+            self.buffer.drop_born_before(float("inf"), Reason.RUN_ENDED)
         while self._outlets:
             self._outlets.popitem()[1].close()
+        return not self._goes_on_with_chores()
+
+    def _goes_on_with_chores(self) -> bool:
+        """Whether the buffer has any. Messages are read and answered between its turns."""
+
+        def work() -> None:
+            self._work_due = False
+            self.buffer.work()
+            self._goes_on_with_chores()
+
+        if self.buffer.is_busy and not self._work_due:
+            self._work_due = True
+            self._view.host.after(BETWEEN_TURNS_S, work)
+        return self.buffer.is_busy
 
     def _keep_unrecorded(self) -> None:
         while self._unrecorded and not self._view.event_buffer.full:
@@ -395,14 +413,16 @@ class Shuffler:
         arrival.inlet.take(block)
         self._on_samples()
 
-    def _mind_arrears(self) -> None:
+    def _mind_arrears(self, pause_s: float) -> None:
         view, buffer, arrears = self._view, self.buffer, self._arrears
         if not self._is_draining:
             self._was_overloaded = bool(self._stocking.limit_s or self._stocking.backlog_after_s)
             if self._stocking.step_s or self._was_overloaded:  # ranks that have ended report no step
                 self._ended_overloaded = self._was_overloaded
         are_last = self._is_draining and not buffer.queue
-        arrears.tick(view.clock(), view.version, buffer.ready > 0, buffer.arrears_bytes > 0, are_last)
+        arrears.tick(
+            view.clock(), view.version, buffer.ready > 0, buffer.arrears_bytes > 0, are_last, pause_s
+        )
         if arrears.is_stalled:
             buffer.set_apart(view.host.now())
         elif self._ended_overloaded and arrears.has_drained_enough and (left := self._bytes_for(LEFT_S)):
@@ -417,12 +437,14 @@ class Shuffler:
 
     def _thin(self) -> None:
         stocking = self._stocking
-        if not (limit_bytes := self._bytes_for(stocking.limit_s)):
+        if not (limit_bytes := self._bytes_for(stocking.limit_s)) or self.buffer.is_busy:
             return
         if stocking.backlog_after_s:  # the backlog's steps have had their share
             stagers = sorted(self._view.members)
             left_bytes = self._bytes_for(BACKLOG_LEFT * stocking.reserve_s)
             self.buffer.thin_backlog_to(left_bytes, bisect_left(stagers, self._view.me), len(stagers))
+            if self.buffer.is_busy:
+                return
         # Where a few samples make the stock, each large one would set off the thinning that drops it.
         buffer = self.buffer
         block_bytes = buffer.grain * buffer.capacity - BLOCK_OVERHEAD_BYTES

@@ -1,15 +1,20 @@
 """The unseen blocks that wait to be drawn, and the few among them that are *open*, or being drawn from.
 
 To draw from all at once would leave every block half used, and half of the buffer wasted.
+
+That is fair only if each block that is opened is used up. While a backlog grows, a block is closed as it
+joins that: a short one has then been used whole, and a long one in small part. So if the newer blocks are of
+unlike lengths, samples are meanwhile drawn from them all.
 """
 
+from bisect import bisect_right
 from collections.abc import Callable, Iterator
-from itertools import islice
+from itertools import accumulate, islice
 from math import inf
 from random import Random
 from statistics import median_low
 
-from headrace.stager.samples.blocks import Draw, StoredBlock, fits
+from headrace.stager.samples.blocks import Draw, StoredBlock, count_of, fits
 from headrace.stager.samples.sampling import DrawnShares, DrawOrder
 from headrace.stager.samples.shapes import ShapeIndex
 
@@ -17,6 +22,8 @@ MIX = 16  # blocks that each half of a batch is drawn from
 MOST_OPEN = 4 * MIX  # if many of them are small
 HURRIED = 4  # an open block that is overdue gives this many times its share
 OPEN_GRACE = 1.5  # times the wait after which other blocks join the backlog
+UNLIKE = 4  # the longest block's samples, over the shortest's
+SURVEYED_PER_S = 50_000  # blocks
 
 
 class UnseenQueue:
@@ -29,6 +36,10 @@ class UnseenQueue:
         self._open: dict[StoredBlock, int] = {}  # with their sizes
         self._shapes = ShapeIndex()  # in which each block counts as one
         self._backlog_after_s = 0.0
+        # The newer blocks by kind and rank, if they are unlike; and where each one's samples end, among all.
+        self._newer: list[StoredBlock] = []
+        self._ends: list[int] = []
+        self._survey_at = -inf
 
     def __iter__(self) -> Iterator[StoredBlock]:
         return iter(self._blocks)
@@ -54,7 +65,7 @@ class UnseenQueue:
 
     def hurry(self, born_before: float) -> None:
         """From now on, samples that were put before this time are drawn ahead of the others."""
-        self._backlog_after_s = 0.0
+        self._backlog_after_s, self._newer = 0.0, []
         self._order.set_overdue(born_before, last=False)
         for block in self._open:
             if block.born < born_before:
@@ -64,6 +75,8 @@ class UnseenQueue:
         """From now on, samples that have waited this long are the backlog, and are drawn after the others."""
         self._backlog_after_s = after_s
         self._order.set_overdue(now - after_s, last=True)
+        if now >= self._survey_at:
+            self._survey(now)
         if self._order.has_only_postponed and all(map(self.is_overdue, self._open)):
             return  # there is nothing to make way for
         for block in list(filter(self.is_overdue, self._open)):
@@ -72,6 +85,18 @@ class UnseenQueue:
                 continue
             del self._open[block]
             self._order.add(block, block.span.put, self._waits_from(block))
+
+    def _survey(self, now: float) -> None:
+        blocks = [*self._order.recent, *(block for block in self._open if not self.is_overdue(block))]
+        lengths, self._newer = [len(block.span) for block in blocks], []
+        if blocks and max(lengths) > UNLIKE * min(lengths):
+            self._random.shuffle(blocks)
+            self._newer = sorted(blocks, key=lambda block: (block.span.put.kind, block.span.put.rank))
+            self._ends = list(accumulate(block.waiting for block in self._newer))
+        self._survey_at = now + len(blocks) / SURVEYED_PER_S
+
+    def forget_survey(self) -> None:
+        self._newer = []
 
     def is_overdue(self, block: StoredBlock) -> bool:
         return self._order.is_overdue(self._waits_from(block))
@@ -87,6 +112,8 @@ class UnseenQueue:
     def draw(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
         """Draw from the open blocks in proportion to their sizes, so that all wait about as long."""
         draws: list[Draw] = []
+        while wanted and self._newer and (more := self._draw_newer(wanted, schemas)):
+            draws, wanted = draws + more, wanted - count_of(more)
         while wanted and self._blocks:
             self._open_more()
             sizes = [(block, size) for block, size in self._open.items() if fits(block, schemas)]
@@ -99,6 +126,21 @@ class UnseenQueue:
             for block, size in sizes:
                 count, owed = divmod(owed + asked * size, total)
                 if count:
+                    draws.append(draw := self._take(block, count))
+                    wanted -= draw.hi - draw.lo
+        return draws
+
+    def _draw_newer(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
+        """Runs of samples from evenly spaced places, less those that have gone or do not fit."""
+        total, each, draws = self._ends[-1], -(-wanted // MIX), []
+        turn, runs = self._random.randrange(total), -(-wanted // each)
+        for run in self._random.sample(range(runs), runs):
+            at = turn + run * total // runs
+            stop = at + min(each, wanted, total)
+            while at < stop:
+                block = self._newer[place := bisect_right(self._ends, at % total)]
+                at += (count := min(stop - at, self._ends[place] - at % total))
+                if block in self._blocks and fits(block, schemas):
                     draws.append(draw := self._take(block, count))
                     wanted -= draw.hi - draw.lo
         return draws

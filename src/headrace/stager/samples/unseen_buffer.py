@@ -1,0 +1,303 @@
+"""The unseen part of the replay buffer: whole blocks, bounded in bytes.
+
+When it is full, or is thinned, the blocks with the worst priorities go (see sampling.py), and are reported.
+To drop some hundred thousand takes seconds, in which a silent stager would be declared lost. So such work is
+a *chore*, of which a few thousand blocks are done at a time.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import replace
+from heapq import nsmallest
+from itertools import islice
+from math import inf
+from random import Random
+
+import numpy as np
+
+from headrace.core.columns import Columns
+from headrace.core.config import Config
+from headrace.core.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
+from headrace.core.messages.samples import Death
+from headrace.core.records import Reason
+from headrace.core.samples import Span
+from headrace.stager.samples import deaths
+from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, BlockPool, Draw, StoredBlock, count_of
+from headrace.stager.samples.replay_weights import ReplayWeights
+from headrace.stager.samples.sampling import DrawnShares, Sieve, Thresholds, rounded, threshold_for
+from headrace.stager.samples.shapes import ShapeIndex
+from headrace.stager.samples.sifting import BacklogSieves
+from headrace.stager.samples.sizes import Overflows
+from headrace.stager.samples.unseen_queue import UnseenQueue
+
+SPARED = 1e9  # a weight in the drop policy
+BLOCKS_A_TURN = 4096
+
+Chore = Iterator[None]  # it yields after each block
+
+
+class UnseenBuffer:
+    def __init__(self, config: Config, random: Random, drop: Callable[[Draw, Reason], None]) -> None:
+        usual = divide_trainer_node(config, USUAL_NODE_BYTES, Models())  # until `resize`
+        self._config, self._random, self._report_drop = config, random, drop
+        self._unseen = BlockPool(usual.unseen_bytes, lambda block: block.priority)
+        self._shares, self._room = DrawnShares(), Overflows(self._unseen)
+        self.queue, self._arrears = (UnseenQueue(random, self._shares, self._take) for _ in range(2))
+        self._stalled_until, self._arrears_bytes = -inf, 0.0  # older samples are arrears: see arrears.py
+        self.arrears_share = 0.0  # of the fresh samples in a batch
+        self._weights = ReplayWeights(config.training.replay_share)
+        self._thresholds, self._sieves = Thresholds(), BacklogSieves(config.run.seed, random)
+        self._overflows = Thresholds()  # the same for arrears, which only lack of memory thins
+        self.ready = 0  # unseen samples that can be drawn
+        self.shapes = ShapeIndex()  # of those
+        self.served = 0  # unseen samples in batches whose fate is not known yet
+        self.evicted_bytes = 0
+        self._ready_bytes = 0.0
+        self.schemas: dict[str, bytes] = {}
+        self._chores: deque[Chore] = deque()
+
+    @property
+    def capacity(self) -> float:
+        return self._unseen.capacity
+
+    @property
+    def fill(self) -> float:
+        return self._unseen.nbytes / self._unseen.capacity
+
+    @property
+    def ready_bytes(self) -> float:
+        """The bytes of the samples in `ready`. Unlike `fill`, it leaves out what has been drawn."""
+        return max(0.0, self._ready_bytes) if self.ready else 0.0
+
+    @property
+    def arrears_bytes(self) -> float:
+        """Of `ready_bytes`."""
+        return min(max(0.0, self._arrears_bytes), self.ready_bytes) if self._arrears else 0.0
+
+    @property
+    def blocks(self) -> int:
+        return len(self._unseen.blocks)
+
+    @property
+    def payload(self) -> float:
+        """The share of `fill` that is not overhead."""
+        return 1 - BLOCK_OVERHEAD_BYTES * len(self._unseen.blocks) / max(1, self._unseen.nbytes)
+
+    @property
+    def grain(self) -> float:
+        """The size of the block that an unseen byte is in, on average, as a share of the buffer."""
+        return self._unseen.squares / max(1, self._unseen.nbytes) / self._unseen.capacity
+
+    def add(
+        self,
+        span: Span,
+        columns: Columns,
+        hop: int,
+        born: float,
+        chance: float = 1.0,
+        died: tuple[Death, ...] = (),
+    ) -> None:
+        put, random = span.put, self._random.random
+        weight = self._config.drops.weight(put.rank, put.kind)
+        block = StoredBlock(
+            span, columns, hop, born, (1 - random()) * chance / weight, random(), [(0, len(span))]
+        )
+        block.chance, block.weight, block.thinnings = chance, weight, self._thresholds.count
+        block.deaths = died
+        self.schemas[put.kind] = columns.schema
+        self._sieves.note_arrival(put)
+        self._shares.note_arrival(put, len(span))
+        self._room.note_arrival(block)
+        self._weights.note_held(born, len(span), chance, weight)
+        self._count_ready(block, len(span))
+        self._add_unseen(block)
+
+    @property
+    def is_busy(self) -> bool:
+        """With a chore. Call `work` until it is not, and meanwhile draw nothing and begin no other."""
+        return bool(self._chores)
+
+    def work(self) -> None:
+        while self._chores and len(list(islice(self._chores[0], BLOCKS_A_TURN))) < BLOCKS_A_TURN:
+            self._chores.popleft()
+
+    def _begin(self, chore: Chore) -> None:
+        self._chores.append(chore)
+        self.work()
+
+    def set_apart(self, now: float) -> None:
+        """All that has been put so far is in arrears."""
+        self._begin(self._set_apart(now))
+
+    def _set_apart(self, now: float) -> Chore:
+        """A block's age says in which queue it is, so the oldest go first."""
+        while True:
+            births = nsmallest(BLOCKS_A_TURN, (block.born for block in self.queue if block.born <= now))
+            until = births[-1] if len(births) == BLOCKS_A_TURN else now
+            blocks = [block for block in self.queue if block.born <= until]
+            for block in blocks:
+                block.chance, block.thinnings = self._chance(block), self._thresholds.count
+            self._stalled_until = until
+            for block in blocks:
+                self.queue.remove(block)
+                self._arrears.add(block)
+                self._arrears_bytes += block.bytes_of(block.waiting)
+            if until == now:
+                return
+            yield from [None] * BLOCKS_A_TURN
+
+    def thin_arrears_to(self, nbytes: float) -> None:
+        """Leave the same share of each step, to stand for the rest."""
+        blocks = sorted((each for each in self._arrears if not each.is_sifted), key=lambda each: each.born)
+        if (total := sum(block.bytes_of(block.waiting) for block in blocks)) > nbytes:
+            self._begin(self._sift([(blocks, Sieve(nbytes / total, self._random))]))
+
+    def thin_backlog_to(self, nbytes: float, place: int = 0, stagers: int = 1) -> None:
+        """Leave a few samples of each step, to stand for the rest. This is one of so many stagers."""
+        backlog = (block for block in self.queue if self.queue.is_overdue(block) and not block.is_sifted)
+        blocks = sorted(backlog, key=lambda block: block.born)
+        if (total := sum(block.bytes_of(block.waiting) for block in blocks)) > nbytes:
+            self._begin(self._sift(self._sieves.for_share(blocks, nbytes / total, place, stagers)))
+
+    def _sift(self, sieves: Iterable[tuple[list[StoredBlock], Sieve]]) -> Chore:
+        random = self._random.random
+        for block, sieve in ((each, sieve) for own, sieve in sieves for each in own if each in self._unseen):
+            chance, kept = sieve.share * self._chance(block), []
+            for draw in self._empty(block):
+                through, caught = sieve.split(draw.lo, draw.hi)
+                kept += through
+                for lo, hi in caught:
+                    self._drop(replace(draw, lo=lo, hi=hi), Reason.THINNED)
+            if kept:  # as a block apart, since what is out in batches keeps the chance that it had
+                left = replace(block, unseen=kept, seen=[], used=0, stands_for=0.0, luck=random())
+                left.chance, left.thinnings, left.is_sifted = chance, self._thresholds.count, True
+                left.priority = (1 - random()) * chance / block.weight
+                self._count_ready(left, sum(hi - lo for lo, hi in kept))
+                self._add_unseen(left)
+            yield
+
+    def thin_to(self, nbytes: float) -> None:
+        """Drop unseen blocks at random, so that about this much is left beside arrears and spared ones."""
+        if self.ready_bytes - self.arrears_bytes <= nbytes or not self.queue:
+            return
+        blocks = [block for block in self.queue if block.weight != SPARED]
+        sizes = np.array([block.bytes_of(block.waiting) for block in blocks])
+        if sizes.sum() <= nbytes:
+            return
+        bounds = np.array([self._chance(block) / block.weight for block in blocks])
+        threshold = threshold_for(nbytes, sizes, bounds)
+        self._thresholds.add(threshold)
+        self._overflows.add(inf)
+        self._begin(self._evict_all([each for each in blocks if each.priority >= threshold], Reason.THINNED))
+
+    def spare(self, draw: Draw) -> Draw:
+        """For a draw that is to be given back and taken again: no thinning takes it, if it is a whole block.
+
+        Large samples wait longest on a shortlist, and would otherwise be dropped more often than small ones.
+        """
+        block = draw.block
+        if not draw.fresh or len(block.span) > 1 or block.weight == SPARED:
+            return draw
+        spared = replace(block, chance=draw.chance, weight=SPARED, luck=self._random.random(), unseen=[])
+        spared.priority, spared.thinnings = spared.luck * draw.chance / SPARED, self._thresholds.count
+        return replace(draw, block=spared)
+
+    def expire(self, now: float) -> None:
+        if (max_age_s := self._config.drops.max_age_s) and not self.is_busy:
+            self.drop_born_before(now - max_age_s, Reason.TOO_OLD)
+
+    def _drop_fatal(self, block: StoredBlock) -> None:
+        ranges, block.unseen = block.unseen, []
+        for lo, hi, count in (piece for each in ranges for piece in deaths.counts(block.deaths, *each)):
+            if count < deaths.FATAL:
+                block.unseen.append((lo, hi))
+            else:
+                self._count_ready(block, lo - hi)
+                self._drop(Draw(block, lo, hi, True), Reason.FATAL)
+        if not block.unseen:
+            self._empty(block)
+
+    def drop_born_before(self, time: float, reason: Reason) -> None:
+        self._begin(self._evict_all([block for block in self._unseen.blocks if block.born < time], reason))
+
+    def _evict_all(self, blocks: list[StoredBlock], reason: Reason) -> Chore:
+        for block in blocks:
+            if block in self._unseen:
+                self._evict(block, reason)
+            yield
+
+    def surrender(self, with_arrears: bool = True) -> list[Draw]:
+        """Give up what is unseen of some block, for another stager to have."""
+        block = self._random.choice(self._unseen.blocks)
+        if self.queue and not with_arrears and block.born <= self._stalled_until:
+            block = self.queue.pick()
+        weight = self._config.drops.weight(block.span.put.rank, block.span.put.kind)
+        self._weights.note_held(block.born, -block.waiting, self._chance(block), weight)
+        return self._empty(block)
+
+    def _add_unseen(self, block: StoredBlock) -> None:
+        if block not in self._unseen:
+            self._unseen.add(block)
+            self._queue_of(block).add(block)
+        self._evict_overflow()
+
+    def _queue_of(self, block: StoredBlock) -> UnseenQueue:
+        return self._arrears if block.born <= self._stalled_until else self.queue
+
+    def _evict_overflow(self) -> None:
+        for worst in self._room.victims():
+            self.evicted_bytes += worst.nbytes
+            self._thresholds.add(worst.priority)
+            self._overflows.add(worst.priority)
+            self._evict(worst, Reason.BUFFER_FULL)
+
+    def _evict(self, block: StoredBlock, reason: Reason) -> None:
+        for draw in self._empty(block):
+            self._drop(draw, reason)
+
+    def _drop(self, draw: Draw, reason: Reason) -> None:
+        # Only the survivors of a random thinning stand for the others. Nobody wants the rest made up for.
+        if reason in (Reason.THINNED, Reason.BUFFER_FULL):
+            self._weights.note_dropped(draw.block.born, draw.hi - draw.lo)
+        self._report_drop(draw, reason)
+
+    def _threshold(self, block: StoredBlock) -> float:
+        heeded = self._overflows if block.born <= self._stalled_until else self._thresholds
+        return heeded.lowest_since(block.thinnings)
+
+    def _chance(self, block: StoredBlock) -> float:
+        return min(block.chance, block.weight * self._threshold(block))
+
+    def _count_ready(self, block: StoredBlock, more: int) -> None:
+        self.ready += more
+        self.shapes.note(block, more)
+        self._shares.note_waiting(block.span.put, more)
+        self._weights.note_waiting(block.born, more)
+        self._ready_bytes += block.bytes_of(more)
+        self._arrears_bytes += block.bytes_of(more) if block.born <= self._stalled_until else 0.0
+
+    def _empty(self, block: StoredBlock) -> list[Draw]:
+        draws = [Draw(block, lo, hi, True, self._chance(block)) for lo, hi in block.unseen]
+        block.unseen = []
+        self._count_ready(block, -count_of(draws))
+        self._unseen.remove(block)
+        self._queue_of(block).remove(block)
+        return draws
+
+    def _draw_fresh(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
+        owed = rounded(self._random, wanted * self.arrears_share) if self._arrears else 0
+        draws = self._arrears.draw(owed, schemas)
+        for queue in self.queue, self._arrears:
+            draws += queue.draw(wanted - count_of(draws), schemas)
+        return draws
+
+    def _take(self, block: StoredBlock, most: int) -> Draw:
+        lo, hi = block.unseen.pop()
+        stop = min(hi, lo + most)
+        self._count_ready(block, lo - stop)
+        self.served += stop - lo
+        if stop < hi:
+            block.unseen.append((stop, hi))
+        elif not block.unseen:
+            self._empty(block)
+        return Draw(block, lo, stop, True, self._chance(block))
