@@ -131,6 +131,9 @@ class Memory(Protocol):
     def cool(self, nbytes: int) -> None:
         """No more than this stays warm. The rest may be given back once it is idle."""
 
+    def limit(self, nbytes: float) -> None:
+        """Beyond this much, the pages between pieces go back at once, and not when they have lain idle."""
+
     def age(self) -> None:
         """Advance the count of how long free pages have been idle."""
 

@@ -69,6 +69,12 @@ class BatchRef(Message):
     mark: int | None = None  # the offset of an int64, where the trainer keeps `batch` while it copies that
 
 
+class Recall(Message):
+    """The batch has samples past `max_age_s`. It is to be given back, unless the loop has it already."""
+
+    batch: int
+
+
 class Exhausted(Message):
     """Answers a WantBatch when the stream has ended and no batch is left but those that the trainer holds.
 
