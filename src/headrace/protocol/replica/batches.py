@@ -61,6 +61,13 @@ class Batches:
         self._asked, self.exhausted = None, False
         return is_wanted
 
+    def recall(self, batch: int) -> BatchRef | None:
+        """Returns it, if the loop has yet to take it."""
+        if (ref := self._next) is None or ref.batch != batch:
+            return None
+        self._next = None
+        return ref
+
     def note_exhausted(self) -> None:
         self._asked, self.exhausted = None, True
 

@@ -124,6 +124,12 @@ class OwnGradients:
     def on_batch(self, ref: BatchRef) -> Effects:
         if self._batches.receive(ref):
             return [ev.CopyBatch(ref)]
+        return self._exchange(ref)
+
+    def on_recall(self, batch: int) -> Effects:
+        return self._exchange(ref) if (ref := self._batches.recall(batch)) else []
+
+    def _exchange(self, ref: BatchRef) -> Effects:
         effects = self._give_back(ref, "unused") + self._batches.ask()
         if isinstance(self.phase, Submitting):  # an Abandon ends any draft
             effects += self._open_draft(self.phase.samples, self._compute_s)

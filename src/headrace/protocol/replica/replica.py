@@ -30,6 +30,7 @@ from headrace.core.messages import (
     Message,
     Present,
     Probe,
+    Recall,
     Repeat,
     Save,
     Saved,
@@ -258,6 +259,8 @@ class ReplicaMachine:
                 return self._check_before(message)
             case Probe():
                 return [Present()]
+            case Recall(batch):
+                return self._gradients.on_recall(batch)
             case Exhausted():
                 self._batches.note_exhausted()
             case EvalBatch() if self._may_evaluate(message):
