@@ -44,3 +44,21 @@ def test_clocks_that_differ_or_drift_age_nothing(offset_s, rate):
     for now in range(0, 86400, 60):
         assert transit.delay_s(offset_s + rate * now, now + 0.01) == pytest.approx(0, abs=1e-6)
     assert transit.delay_s(offset_s + rate * now, now + 3.01) == pytest.approx(3, abs=0.01)
+
+
+@pytest.mark.parametrize("when", ["after", "during"])
+def test_what_grew_too_old_while_the_loop_was_away_is_not_trained_on(when):
+    with story(max_age_s=0.5) as run:
+        posts, truth = run.site.of("trainer"), run.site.truth
+        posts[0].program.busy = when, 3.0
+        run.wait(3.0)
+        before = len(truth.applied)
+        run.wait(2.0)
+        ages_s = [
+            at - truth.puts[part.span.put].at
+            for at, name, parts in truth.applied[before:]
+            for part in parts
+            if part.fresh and name == "trainer-0"
+        ]
+        assert max(ages_s) < 1.0
+        run.close_and_audit()

@@ -50,6 +50,9 @@ class Memory:
     def cool(self, nbytes: int) -> None:
         """Nothing is warm."""
 
+    def limit(self, nbytes: float) -> None:
+        """A free page costs nothing."""
+
     def unmap(self, part: Bytes) -> None:
         """Nothing is mapped."""
 

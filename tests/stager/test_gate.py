@@ -62,3 +62,35 @@ def test_the_credit_fills_a_link_of_any_speed_and_builds_only_a_short_queue(byte
         rig.sleep(max(round_trip_s, in_flight / bytes_per_s))
         rig.gate.note_arrival(0.0, in_flight)
     assert round_trip_s * bytes_per_s <= in_flight <= max(2.01 * MB, 0.05 * bytes_per_s)
+
+
+class HeldLink:
+    def hold(self, held):
+        self.held = held
+
+
+def announcing(rig, megabytes, room_mb):
+    links = [HeldLink() for _ in megabytes]
+    for link, size in zip(links, megabytes, strict=True):
+        rig.gate.watch(link)
+        rig.gate.expect(link, size * MB)
+        rig.gate.admit(lambda _: room_mb * MB)
+    return links
+
+
+@pytest.mark.parametrize(("room_mb", "large"), [(-1, 0), (10, 1), (100, 2), (1000, 4)])
+def test_large_blocks_are_read_as_there_is_room_and_small_ones_at_once(room_mb, large):
+    rig = Rig(step_s=2)
+    links = announcing(rig, [48, 48, 48, 48, 1], room_mb)
+    rig.gate.shut_for(0.5)
+    rig.timers.run()
+    assert [link.held for link in links] == [False] * large + [True] * (4 - large) + [False]
+
+
+@pytest.mark.parametrize("end", ["has come", "is cut", "stalls"])
+def test_a_large_block_makes_way_for_the_next(end):
+    rig = Rig(step_s=2)
+    first, second, third = announcing(rig, [48] * 3, 10)
+    {"has come": rig.gate.end_turn, "is cut": rig.gate.forget, "stalls": lambda _: rig.sleep(1)}[end](first)
+    rig.gate.admit(lambda _: 10 * MB)
+    assert third.held and not second.held

@@ -229,3 +229,34 @@ def test_a_file_that_is_warmed_and_unmapped_keeps_its_bytes():
     for thread in set(threading.enumerate()) - others:
         thread.join()
     assert ArenaView(arena.fd).data[arena.locate(file) :][: len(file)].tobytes() == file.tobytes() == content
+
+
+@pytest.mark.parametrize("small_bytes", [20_000, 300_000])
+def test_pieces_that_grow_leave_no_pages_beyond_the_limit_and_spoil_none(small_bytes):
+    arena, random = Arena(), Random(0)
+    arena.limit(40 * MIB)
+
+    def take(nbytes):
+        (piece := arena.take(nbytes)).fill(7)
+        assert os.fstat(arena.fd).st_blocks * 512 < 42 * MIB
+        return piece
+
+    held = [take(small_bytes) for _ in range(32 * MIB // small_bytes)]
+    held = random.sample(held, len(held) // 3)
+    held += [take(4 * MIB) for _ in range(5)]
+    assert all((piece == 7).all() for piece in held)
+
+
+def test_a_forked_child_keeps_nothing_of_a_viewed_arena():
+    arena = Arena()
+    (piece := arena.take(64)).fill(7)
+    data, inode = ArenaView(arena.fd).data, os.fstat(arena.fd).st_ino
+    if not (child := os.fork()):
+        code = 1
+        try:
+            mapped = [int(line.split()[4]) for line in Path("/proc/self/maps").read_text().splitlines()]
+            opened = [fd.stat().st_ino for fd in Path("/proc/self/fd").iterdir() if fd.exists()]
+            code = int(inode in mapped + opened or data[0] != 0)
+        finally:
+            os._exit(code)
+    assert os.waitpid(child, 0)[1] == 0 and data[arena.locate(piece)] == 7

@@ -64,6 +64,11 @@ class Budget(NamedTuple):
     backlog_updates: int  # the most that are held for one trainer that is paused or joining
     error: str  # why these models do not fit
 
+    @property
+    def transit_bytes(self) -> float:
+        """For blocks on their way in or through: the half of the overhead that is not for batches."""
+        return BATCH_SHARE * SAMPLE_OVERHEAD * (self.unseen_bytes + self.reservoir_bytes)
+
 
 def divide_trainer_node(config: Config, node_bytes: float, models: Models) -> Budget:
     """`node_bytes` is all that the node has.
@@ -76,6 +81,14 @@ def divide_trainer_node(config: Config, node_bytes: float, models: Models) -> Bu
 def batch_room_bytes(config: Config, node_bytes: float, models: Models) -> float:
     """The most that `Models.batch_bytes` may be."""
     return _divide(config, node_bytes, models)[1] if config.staging.memory_mb else math.inf
+
+
+def shared_bytes(config: Config, node_bytes: float, models: Models) -> float:
+    """Beyond this, the stager's shared memory keeps no page that it is not using."""
+    aim = config.staging.memory_mb * MB or TRAINER_NODE_SHARE * node_bytes
+    trainers = (TRAINER_STATES * models.trainers + models.stepping_ahead) * models.state_bytes
+    most = aim - PROCESS_BYTES - trainers - models.batch_bytes / 2
+    return most if config.staging.memory_mb else max(most, 2 * models.nbytes)
 
 
 def fits_followers(config: Config, node_bytes: float, models: Models) -> bool:

@@ -235,6 +235,7 @@ class Stager(Receiver):
         view.host.after(TICK_S, self._tick)
         has_shrunk = view.budget.unseen_bytes < buffer.capacity
         buffer.resize(view.budget.unseen_bytes, view.budget.reservoir_bytes)
+        view.memory.limit(view.shared_bytes)
         self._warm(has_shrunk)
         self._idle_memory.tick()
         holds = max(

@@ -41,9 +41,12 @@ WARMER_BYTES, MOST_WARMERS = 1 << 30, 4  # threads, each with at least so much: 
 SHED_BYTES = 4 << 20  # at a time, which takes about a millisecond
 LEAST_POOLED_BYTES = 64 << 10  # the allocators do well with anything smaller
 LEAST_FILE_BYTES = 32 << 20  # a smaller one is not worth a thread
+SWEEPS = 32  # while the pages may be beyond their limit: in the time in which that many bytes are taken
+MAP_FIXED, MAP_NORESERVE = 0x10, 0x4000
 SPREAD = 17 / 16  # the gaps between pieces explain this much
 
-_madvise = ctypes.CDLL(None).madvise
+_libc = ctypes.CDLL(None)
+_madvise = _libc.madvise
 
 
 class IdleGrains:
@@ -158,6 +161,10 @@ class Arena:
         self._slot_bytes: dict[int, int] = {}  # by offset
         self._floor = RAM_BYTES  # below it, what was warmed stays
         self._remover: threading.Thread | None = None
+        self._limit: float = RAM_BYTES
+        self._reach = self._unswept = (
+            0  # the end of the pages that may be there; and bytes taken since a sweep
+        )
 
     @property
     def in_use(self) -> int:
@@ -171,11 +178,31 @@ class Arena:
             raise MemoryError(f"shared memory has no room for {nbytes} more bytes")
         self._idle_grains.note(offset, nbytes)
         self._peak = max(self._peak, self._extents.in_use)
+        self._reach, self._unswept = max(self._reach, self._extents.top), self._unswept + nbytes
+        if self._reach > self._limit and self._unswept * SWEEPS > self._limit and not self._keeping:
+            self._sweep()
         # Built on the mapping, not sliced from a larger array: only then do its views keep it alive.
         array: Bytes = np.ndarray(nbytes, np.uint8, self._map, offset)
         self._loans[offset] = loan = _Loan(array, self._returned.append)
         loan.offset, loan.nbytes = offset, nbytes
         return array
+
+    def limit(self, nbytes: float) -> None:
+        self._limit = max(nbytes, LEAST_FILE_BYTES)
+
+    def _sweep(self) -> None:
+        """Gives back enough free pages to be within the limit. The smallest holes are of least use."""
+        top, page = self._extents.top, mmap.PAGESIZE
+        kept, excess = max(top, int(self._limit)), self._reach - self._limit
+        for free in (
+            range(kept, self._reach),
+            *(each for each in self._extents.free(page) if each.start < top),
+        ):
+            start, stop = free.start + -free.start % page, free.stop & -page
+            if excess > 0 and start < stop:
+                _advise(self._start + start, self._start + stop, mmap.MADV_REMOVE)
+                excess -= stop - start
+        self._reach, self._unswept = kept, 0
 
     def _take_slot(self, nbytes: int) -> Bytes:
         room = self.take(nbytes)
@@ -279,10 +306,41 @@ class Arena:
 
 
 class ArenaView:
-    """Another process's arena. The descriptor stays the caller's, and may be closed at once."""
+    """Another process's arena. The descriptor stays the caller's, and may be closed at once.
+
+    A forked child, such as a `DataLoader`'s worker, finds zeros in its place. It would otherwise keep all of
+    a dead stager's memory for as long as it lives.
+    """
 
     def __init__(self, fd: int) -> None:
-        self.data: Bytes = np.frombuffer(_map(fd), np.uint8)
+        self.data: Bytes = np.frombuffer(mapping := _map(fd), np.uint8)
+        _viewed[mapping] = os.fstat(fd)
+
+
+_viewed: weakref.WeakKeyDictionary[mmap.mmap, os.stat_result] = weakref.WeakKeyDictionary()
+
+
+def _let_go_in_child() -> None:
+    """Mappings and descriptors are replaced, not closed, since their owners will still close them."""
+    for mapping, file in list(_viewed.items()):
+        start, flags = _address(np.frombuffer(mapping, np.uint8)), mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
+        _libc.mmap(
+            ctypes.c_void_p(start),
+            ctypes.c_size_t(len(mapping)),
+            mmap.PROT_READ | mmap.PROT_WRITE,
+            flags | MAP_FIXED | MAP_NORESERVE,
+            -1,
+            ctypes.c_long(0),
+        )
+        with open(os.devnull, "rb") as nothing:
+            for fd in map(int, os.listdir("/proc/self/fd")):
+                with suppress(OSError):  # the listing's own is closed by now
+                    if os.path.samestat(os.fstat(fd), file):
+                        os.dup2(nothing.fileno(), fd, inheritable=False)
+    _viewed.clear()
+
+
+os.register_at_fork(after_in_child=_let_go_in_child)
 
 
 def private_view(fd: int, offset: int, nbytes: int) -> Bytes:

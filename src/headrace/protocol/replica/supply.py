@@ -5,6 +5,7 @@ from random import Random
 from headrace.core.messages import (
     Abandon,
     BatchRef,
+    Recall,
     WantBatch,
 )
 from headrace.core.records import Reason
@@ -23,6 +24,7 @@ class Supply:
         self.like_s = 0.0  # see RoundOrders; as it was when it last asked
         self.batches: dict[int, ServedBatch] = {}
         self._untaken: int | None = None  # the last, until it asks for another, as it does on taking one
+        self._recalled: int | None = None
         self.mark = mark  # see BatchRef
         self.scale, self.filled_share = 1.0, 0.0  # see BatchServed
 
@@ -60,6 +62,13 @@ class Supply:
             return [*effects, ev.NoteDeath(batch.draws)] if abandon.why == "crashed" else effects
         # Retrying could go on for ever, if the samples themselves are the trouble.
         return [] if batch.revoked else [ev.DiscardSamples(batch.draws, Reason(abandon.why))]
+
+    def recall(self, number: int) -> Recall | None:
+        """None if it has taken that batch, or has been told."""
+        if number != self._untaken or number == self._recalled:
+            return None
+        self._recalled = number
+        return Recall(number)
 
     def revoke(self) -> Effects:
         """Take back the samples of its batches. It may go on reading them, but to no effect."""

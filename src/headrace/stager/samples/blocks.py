@@ -11,7 +11,9 @@ from headrace.core.messages import Part
 from headrace.core.messages.samples import Death
 from headrace.core.samples import Span
 
-BLOCK_OVERHEAD_BYTES = 1024  # our own objects, so that tiny blocks are bounded too
+BLOCK_OVERHEAD_BYTES = (
+    3072  # our own objects, which were measured at 2.7 kB, so that tiny blocks are bounded too
+)
 
 
 @dataclass(slots=True, eq=False)

@@ -9,6 +9,9 @@ Shutting the gate does not stop what has been sent already. So all senders toget
 as many bytes as this stager takes in a moment, and the rest of a burst waits in the ranks' rings, where it
 delays nothing. Without that, the network's queues hold a whole burst, and slices and heartbeats stand behind
 it. journal/full-size.md has the traces.
+
+Each link may send one block whatever its credit, and a block may be one large sample. So a link that
+announces such a block *waits*, unread, until the memory for blocks in transit has room for it.
 """
 
 import math
@@ -28,6 +31,9 @@ AGE_SHARE, AGE_BOUNDS_S = 0.75, (0.5, 2.0)
 QUEUE_S = 0.025  # the credit is what arrives in this time, at the best recent rate
 LEAST_CREDIT_BYTES = 2 * MB
 RATE_OVER_S, RATE_HALF_LIFE_S = 0.1, 30.0
+LARGE_BYTES = 2 * MB
+# A large block that arrives more slowly holds up no other: its sender may be paused, or its link poor.
+LEAST_BYTES_PER_S, LEAST_TURN_S = 50 * MB, 0.2
 
 
 class Gate:
@@ -36,6 +42,8 @@ class Gate:
         self.shut = False
         self.oldest_s = 0.0  # of the blocks that have arrived since the metrics sampler was read
         self._links: dict[Link, None] = {}
+        self.waiting: dict[Link, int] = {}  # with the bytes of its large block
+        self._arriving: dict[Link, tuple[int, float]] = {}  # the same, and until when they count
         self._shuttings = 0
         self._backed_up_until = 0.0
         self._counted_from, self._counted_bytes, self._best_bytes_per_s = 0.0, 0, 0.0
@@ -51,6 +59,29 @@ class Gate:
 
     def forget(self, link: Link) -> None:
         self._links.pop(link, None)
+        self.end_turn(link)
+
+    def expect(self, link: Link, nbytes: int) -> None:
+        """A block is about to arrive on it. Call `admit` afterwards."""
+        if nbytes > LARGE_BYTES:
+            self.waiting[link] = nbytes
+            link.hold(True)
+
+    def admit(self, room_bytes: Callable[[Link], float]) -> None:
+        """Where there is any room, there is enough for one block."""
+        now = self._view.clock()
+        for link, nbytes in list(self.waiting.items()) if not self.shut else ():
+            taken = sum(size for size, until in self._arriving.values() if now < until)
+            if (taken + nbytes if taken else 0) <= room_bytes(link):
+                self._arriving[link] = nbytes, now + max(LEAST_TURN_S, nbytes / LEAST_BYTES_PER_S)
+                del self.waiting[link]
+                link.hold(False)
+
+    def end_turn(self, link: Link) -> None:
+        """Its block has come, or never will."""
+        self._arriving.pop(link, None)
+        if self.waiting.pop(link, None):
+            link.hold(self.shut)
 
     def note_arrival(self, age_s: float, nbytes: int) -> None:
         now = self._view.clock()
@@ -94,4 +125,4 @@ class Gate:
     def _set(self, shut: bool) -> None:
         self.shut = shut
         for link in self._links:
-            link.hold(shut)
+            link.hold(shut or link in self.waiting)

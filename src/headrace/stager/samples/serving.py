@@ -23,6 +23,9 @@ STOCKED, STOCKED_AFTER_S = 0.7, 1.5  # of what the others hold; and time for a h
 # Without replays, the last versions of a drain would come from one or two trainers, and be noisier than the
 # rest. With no end to them, rounds of replays would outrun a slow trainer that holds the last fresh samples.
 DRAIN_VERSIONS = 24
+# A batch is not too old for so long after it was served, or that share of `max_age_s`. Under overload nearly
+# every one has a sample that is about to be.
+SERVED_GRACE_S, SERVED_GRACE_SHARE = 1.0, 0.25
 
 
 class BatchServer:
@@ -91,6 +94,17 @@ class BatchServer:
         for session in waiting:
             self._allowance.note_shortage(session)
         return [session for session in waiting if not self._allowance.can_fill(session)]
+
+    def too_old(self, session: TrainerSession) -> dict[int, ServedBatch]:
+        """Its batches with fresh samples that have passed `max_age_s` since they were served."""
+        view, max_age_s = self._view, self._view.config.drops.max_age_s
+        served_before = view.clock() - min(SERVED_GRACE_S, SERVED_GRACE_SHARE * max_age_s)
+        return {
+            number: batch
+            for number, batch in session.supply.batches.items()
+            if max_age_s and batch.served_at < served_before
+            if any(draw.fresh and draw.block.born < view.host.now() - max_age_s for draw in batch.draws)
+        }
 
     def waiting_bytes(self, sessions: Iterable[TrainerSession]) -> float:
         """For `IntakeMeter`. Trainers that a shortlist keeps busy show their pace, whatever the stock."""

@@ -42,6 +42,7 @@ TRUSTED_BYTES = 16 * MB
 MOST_OWED_BLOCKS = 8  # how much a member that could not be sent to is owed afterwards
 RANK_BALANCES = 64  # further ranks share them. So many mix well by chance.
 REDIAL_S = 0.2
+STALLED_S = 0.5  # an outlet that has had no answer for so long holds up no feeder
 BETWEEN_TURNS_S = 0.002
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
 REWEIGH_S, REWEIGHED_PER_S = 0.5, 20_000  # blocks
@@ -62,6 +63,7 @@ class Inlet(Receiver):
         self._answer()
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
+        self._shuffler.expect(link, nbytes)
         # Shared memory is finite, so much of it is given only for bytes that have really come.
         return (
             self._view.memory.take(nbytes)
@@ -137,6 +139,10 @@ class Outlet(Receiver):
     @property
     def down(self) -> bool:
         return self._link is None
+
+    @property
+    def backlog(self) -> int:
+        return self._link.backlog if self._link else 0
 
     @property
     def has_room(self) -> bool:
@@ -254,7 +260,21 @@ class Shuffler:
         self._feeder_links.discard(link)
         self.gate.forget(link)
 
+    def expect(self, link: Link, nbytes: int) -> None:
+        self.gate.expect(link, nbytes)
+        self._admit()
+
+    def _admit(self) -> None:
+        """Feeders wait for what we have yet to pass on. Stagers do not, or two could wait for each other."""
+        if not self.gate.waiting:
+            return
+        view, room_bytes = self._view, self._view.budget.transit_bytes
+        moving = (each for each in self._outlets.values() if view.clock() < each.waiting_since + STALLED_S)
+        passing = sum(each.backlog for each in moving) + sum(len(each.columns.data) for each in self._queue)
+        self.gate.admit(lambda link: room_bytes - passing * (link in self._feeder_links))
+
     def receive(self, arrival: Arrival) -> None:
+        self.gate.end_turn(arrival.inlet.link)
         self.gate.note_arrival(arrival.block.age_s, len(arrival.columns.data))
         if arrival.block.hop > 1:
             self._unrecorded.append(arrival)
@@ -263,6 +283,7 @@ class Shuffler:
             arrival.stays = arrival.block.direct and self._wants_more()
             self._queue.append(arrival)
             self._shuffle()
+        self._admit()
 
     def tick(self, idle: bool, pause_s: float = 0.0) -> None:
         """`idle` says that no trainer here is taking samples. `pause_s` is as in `ArrearsPlan.tick`."""
@@ -281,6 +302,9 @@ class Shuffler:
         self._keep_unrecorded()
         self.buffer.expire(view.host.now())
         self._shuffle()
+        self._admit()
+        for link in list(self.gate.waiting):
+            self._inlets[link].reassure()
         if after_s := self._stocking.backlog_after_s:
             self.buffer.queue.postpone(view.host.now(), after_s)
         elif overdue_s := self._stocking.overdue_s:
@@ -347,6 +371,7 @@ class Shuffler:
             view.event_buffer.note_passing(block.span, block.hop)
             self._outlets[peer].send(onward, arrival.columns.data)
             arrival.inlet.take(block)
+        self._admit()
 
     def _wants_more(self) -> bool:
         """Whether to keep a direct block. It is a random choice, so what is kept is as mixed as the rest."""

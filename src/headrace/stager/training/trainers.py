@@ -55,6 +55,7 @@ from headrace.stager.view import View
 RETAIN_S, MOST_RETAINED = 2.0, 16  # of dead trainers' slots
 MOST_LINKS_RECALLED = 256
 COUNT_EVERY_S = 0.1
+AWAY_BATCHES = 4  # a trainer that is silent for the time of so many is not just computing
 MOST_IDS = 1 << 40  # of partial sums, in one stager's life
 
 
@@ -249,7 +250,24 @@ class Trainers(Receiver):
         self.serve_batches()
         for session in self.server.exhausted(self.sessions.values()):
             self.step(session, ev.NoBatchLeft())
+        for link, session in self.sessions.items():
+            self._take_back_old_batches(link, session)
         self._step_all(ev.Ticked())
+
+    def _take_back_old_batches(self, link: Link, session: TrainerSession) -> None:
+        """Those that a loop had fetched ahead before it went away cannot be recalled, so they do not count.
+
+        That is not done again until a gradient has counted, or none of a loop that is often away might.
+        """
+        view, speed = self._view, session.speed
+        away_s = max(view.config.drops.max_age_s, AWAY_BATCHES * speed.turnaround_s)
+        is_away = speed.turnaround_s and not speed.misses and view.clock() - session.heard_at > away_s
+        for number, batch in self.server.too_old(session).items():
+            if not session.dismissed and (recall := session.supply.recall(number)):
+                link.send(recall)
+            if is_away and len(session.supply.batches) > 1 and not batch.revoked:
+                batch.revoked = True
+                self._buffer.give_back(batch.draws)
 
     def serve_batches(self) -> None:
         for session, served in self.server.serve(self.sessions.values()):
