@@ -248,15 +248,14 @@ def test_pieces_that_grow_leave_no_pages_beyond_the_limit_and_spoil_none(small_b
 
 
 def test_a_forked_child_keeps_nothing_of_a_viewed_arena():
-    arena = Arena()
-    (piece := arena.take(64)).fill(7)
-    data, inode = ArenaView(arena.fd).data, os.fstat(arena.fd).st_ino
+    os.write(shared := os.memfd_create("viewed"), bytes([7] * 4096))
+    data = ArenaView(shared).data
+    os.close(shared)
     if not (child := os.fork()):
         code = 1
         try:
-            mapped = [int(line.split()[4]) for line in Path("/proc/self/maps").read_text().splitlines()]
-            opened = [fd.stat().st_ino for fd in Path("/proc/self/fd").iterdir() if fd.exists()]
-            code = int(inode in mapped + opened or data[0] != 0)
+            opened = [str(fd.readlink()) for fd in Path("/proc/self/fd").iterdir() if fd.exists()]
+            code = int("memfd:viewed" in Path("/proc/self/maps").read_text() + str(opened) or data[0] != 0)
         finally:
             os._exit(code)
-    assert os.waitpid(child, 0)[1] == 0 and data[arena.locate(piece)] == 7
+    assert os.waitpid(child, 0)[1] == 0 and data[0] == 7

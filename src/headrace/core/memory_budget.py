@@ -35,6 +35,7 @@ SAMPLE_OVERHEAD = (
 )
 BATCH_SHARE = 0.1  # of the samples' memory: the half of that overhead which is for batches
 LEAST_BUFFER_SHARE, LEAST_BATCH_ROOM_BYTES = 0.25, 8 * MB
+BLOCK_OBJECTS_BYTES = 2048  # a block's Python objects, beyond what its buffer counts
 LEAST_RING_BYTES = MB
 
 
@@ -63,6 +64,12 @@ class Budget(NamedTuple):
     log_updates: int
     backlog_updates: int  # the most that are held for one trainer that is paused or joining
     error: str  # why these models do not fit
+    headroom: float = 1.0  # the node has room for so many times the buffers whose sizes run.toml sets
+
+    def room_for(self, size_bytes: float, is_set: bool, held_bytes: int, blocks: int) -> float:
+        """What a buffer of this size may hold. Tiny blocks take far more in objects than in bytes."""
+        room, objects = size_bytes * (self.headroom if is_set else 1), BLOCK_OBJECTS_BYTES * blocks
+        return min(size_bytes, max(room - objects, room * held_bytes / max(1, held_bytes + objects)))
 
     @property
     def transit_bytes(self) -> float:
@@ -88,7 +95,8 @@ def shared_bytes(config: Config, node_bytes: float, models: Models) -> float:
     aim = config.staging.memory_mb * MB or TRAINER_NODE_SHARE * node_bytes
     trainers = (TRAINER_STATES * models.trainers + models.stepping_ahead) * models.state_bytes
     most = aim - PROCESS_BYTES - trainers - models.batch_bytes / 2
-    return most if config.staging.memory_mb else max(most, 2 * models.nbytes)
+    settled = SAMPLE_OVERHEAD * (config.staging.unseen_mb + config.staging.reservoir_mb) * MB
+    return most if config.staging.memory_mb else max(most, settled + 2 * models.nbytes)
 
 
 def fits_followers(config: Config, node_bytes: float, models: Models) -> bool:
@@ -125,7 +133,8 @@ def _divide(config: Config, node_bytes: float, models: Models) -> tuple[Budget, 
     left = max(min(left, kept), min(beside_followers, beside_batches))
     each = max(LEAST_SAMPLE_BYTES, left / SAMPLE_OVERHEAD) / max(1, open_buffers)
     error = _too_large(config, least, limit, models) if least > limit else ""
-    return Budget(unseen or each, reservoir or each, held_out, log, backlog, error), *rooms
+    headroom = 1 + max(0.0, min(beside_followers, beside_batches)) / max(1.0, settled)
+    return Budget(unseen or each, reservoir or each, held_out, log, backlog, error, headroom), *rooms
 
 
 def batch_copies(outstanding: int) -> int:

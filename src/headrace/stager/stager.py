@@ -234,7 +234,7 @@ class Stager(Receiver):
         view, buffer = self.view, self._shuffler.buffer
         view.host.after(TICK_S, self._tick)
         has_shrunk = view.budget.unseen_bytes < buffer.capacity
-        buffer.resize(view.budget.unseen_bytes, view.budget.reservoir_bytes)
+        self._shuffler.resize()
         view.memory.limit(view.shared_bytes)
         self._warm(has_shrunk)
         self._idle_memory.tick()

@@ -11,9 +11,7 @@ from headrace.core.messages import Part
 from headrace.core.messages.samples import Death
 from headrace.core.samples import Span
 
-BLOCK_OVERHEAD_BYTES = (
-    3072  # our own objects, which were measured at 2.7 kB, so that tiny blocks are bounded too
-)
+BLOCK_OVERHEAD_BYTES = 1024  # so that tiny blocks are bounded too. `Budget.room_for` has the rest.
 
 
 @dataclass(slots=True, eq=False)

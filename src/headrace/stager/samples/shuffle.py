@@ -285,6 +285,18 @@ class Shuffler:
             self._shuffle()
         self._admit()
 
+    def resize(self) -> None:
+        """Gives each buffer its share of the node's memory."""
+        budget, staging, buffer = self._view.budget, self._view.config.staging, self.buffer
+        seen, held_out = buffer.reservoir, self.eval_buffer.reservoir
+        buffer.resize(
+            budget.room_for(budget.unseen_bytes, staging.unseen_mb > 0, buffer.unseen_bytes, buffer.blocks),
+            budget.room_for(budget.reservoir_bytes, staging.reservoir_mb > 0, seen.nbytes, seen.nblocks),
+        )
+        held_out.capacity = budget.room_for(
+            budget.held_out_bytes, staging.held_out_mb > 0, held_out.nbytes, held_out.nblocks
+        )
+
     def tick(self, idle: bool, pause_s: float = 0.0) -> None:
         """`idle` says that no trainer here is taking samples. `pause_s` is as in `ArrearsPlan.tick`."""
         view = self._view

@@ -61,6 +61,10 @@ class UnseenBuffer:
         return self._unseen.capacity
 
     @property
+    def unseen_bytes(self) -> int:
+        return self._unseen.nbytes
+
+    @property
     def fill(self) -> float:
         return self._unseen.nbytes / self._unseen.capacity
 
