@@ -10,6 +10,6 @@
 
 **What failed.** Three other cures were rejected on paper. Filling the batch with copies gives the same number, but overstates `samples`. Picking rare shapes more often is right for many trainers and wrong for one. Having all stagers pick the same shape fails where they hold different ones.
 
-**Cost.** One more field in a record, which is 0 in earlier runs. With several shapes or `max_bytes`, the pooled loss is no longer the plain mean over the samples that were scored.
+**Cost.** One more field in a record, which is 0 in earlier runs. Where a shape cannot fill a batch, the pooled loss is no longer the plain mean over the samples that were scored.
 
 **Test.** `tests/stager/test_fair_evaluations.py`.

@@ -89,3 +89,16 @@ def test_followers_fit_the_setting_and_cost_no_batch_and_no_trainer(memory_mb, u
     if fits_followers(config, 256 * GB, models) and not budget.error:
         taken = total_bytes(budget._replace(held_out_bytes=0), models) + models.batch_bytes
         assert taken + models.followed_bytes <= memory_mb * MB
+
+
+@pytest.mark.parametrize("unseen_mb", [0, 90])
+@pytest.mark.parametrize("data_bytes", [64, 4096, MB])
+def test_a_full_buffers_blocks_fit_in_the_node_with_their_objects(data_bytes, unseen_mb):
+    staging = StagingSettings(memory_mb=200, unseen_mb=unseen_mb)
+    budget = divide_trainer_node(
+        Config(staging=staging, training=TrainingSettings(replay_share=0)), GB, Models()
+    )
+    blocks, charged = 0, data_bytes + 1024
+    while blocks * charged < budget.room_for(budget.unseen_bytes, unseen_mb > 0, blocks * charged, blocks):
+        blocks += 1
+    assert 80 * MB < blocks * (data_bytes + 2700) < 200 * MB - PROCESS_BYTES

@@ -147,6 +147,7 @@ def test_the_held_out_loss_is_that_of_all_that_was_offered(stream, trainers, his
     hard, losses = {block_of(put)[0].put for put in puts if put.is_hard}, []
     for seed in range(20):
         node = history(puts, megabytes, seed)
+        node.buffer.reservoir.consumers = trainers
         for _ in range(40 // trainers):
             score, *others = (node.score(WantBatch(32, 25_000), hard) for _ in range(trainers))
             for other in others:

@@ -113,7 +113,7 @@ class Evaluated(Record):
     is_unchecked: bool = False  # its stager never heard the digest on record, to compare the two
     steps: tuple[Steps, ...] = ()  # the stretches of the run that the samples were drawn from
     scores: Means = ()  # whatever else `evaluate` returned
-    unfilled: Int31 = 0  # places that a rare shape or a limit on bytes left empty. They count as samples do.
+    unfilled: Int31 = 0  # places that a rare shape left empty. They count as samples do.
 
     @property
     def weight(self) -> int:

@@ -86,6 +86,11 @@ class View:
         return self.assignment is not None and self.assignment.phase in (Phase.CLOSING, Phase.CLOSED)
 
     @property
+    def trainers(self) -> int:
+        """For which this node has made room, or 1."""
+        return max(1, self._models.trainers)
+
+    @property
     def uses_threads(self) -> bool:
         return self.routes is not None and needs_threads(self.routes)
 
@@ -126,10 +131,10 @@ class View:
 
     def most_batch_bytes(self, outstanding: int) -> float:
         """For a trainer that will then have so many batches."""
-        return self._batch_room_bytes / (batch_copies(outstanding) * max(1, self._models.trainers))
+        return self._batch_room_bytes / (batch_copies(outstanding) * self.trainers)
 
     def make_room_for_batch(self, nbytes: int, outstanding: int) -> None:
-        needed = nbytes * batch_copies(outstanding) * max(1, self._models.trainers)
+        needed = nbytes * batch_copies(outstanding) * self.trainers
         if needed > self._models.batch_bytes:
             self.make_room_for(Models(batch_bytes=needed))
 

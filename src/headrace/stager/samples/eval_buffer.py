@@ -119,24 +119,39 @@ class EvalBuffer:
         )
         # A trial that follows a slow evaluation comes too late every time, so it goes first once it has.
         overdue = self._next_trial() if draws and draws[0].is_apart else []
-        drawn, places = self.draw(size) if size and not overdue else ([], 0)
-        scored = _unsuspected(drawn)
-        places = math.ceil(places * count_of(scored) / max(1, count_of(drawn)))
-        if not (draws := overdue or self._within_limits(scored, session) or self._next_trial()):
+        scored, places = self._draw_for(session, size) if size and not overdue else (overdue, 0)
+        if not (draws := scored or self._next_trial()):
             return None
         self._lent[session] = version, draws, view.clock()
         self._covered[session] = self.steps_of(draws), places
         return EvalBatch(version, self.lay_out(draws, schemas))
 
-    def _within_limits(self, draws: list[Draw], session: TrainerSession) -> list[Draw]:
-        supply, room_bytes = session.supply, self._view.most_batch_bytes(len(session.supply.batches))
-        draws = _first_bytes(draws, min(supply.max_bytes or math.inf, room_bytes))
-        if draws and supply.shares > 1 and supply.max_bytes:
-            return split(draws, most_for_a_team(draws, supply))[0]
-        return draws
+    def _draw_for(self, session: TrainerSession, size: int) -> tuple[list[Draw], int]:
+        """A batch within its limits, and as how many samples that counts.
+
+        One that ends where a sample does not fit has a fair mean. But that sample is mostly a large one, so
+        the samples of many such batches are not fair, unless all but one *begin* where another would end.
+        """
+        view, supply = self._view, session.supply
+        most_bytes = min(supply.max_bytes or math.inf, view.most_batch_bytes(len(supply.batches)))
+
+        def fitting(draws: list[Draw]) -> int:
+            draws = _first_bytes(split(draws, size)[0], most_bytes)
+            return (
+                most_for_a_team(draws, supply) if supply.shares > 1 and supply.max_bytes else count_of(draws)
+            )
+
+        drawn, places = self.draw(2 * size if supply.max_bytes else size)
+        if not (draws := _unsuspected(drawn)):
+            return [], 0
+        if supply.max_bytes and view.host.random.random() * self.reservoir.consumers * view.trainers > 1:
+            first, rest = split(draws, fitting(draws))
+            draws = rest + first
+        count = fitting(draws)
+        return split(draws, count)[0], round(count * min(size, places) / min(size, count_of(drawn)))
 
     def _score(self, session: TrainerSession, message: EvalLoss, samples: int) -> Evaluated:
-        """A batch that is short for its rare shape or its large samples counts as much as a whole one."""
+        """A batch that is short for its rare shape counts as much as a whole one."""
         steps, places = self._covered[session]
         places = max(places, samples)
         return Evaluated(

@@ -1,0 +1,17 @@
+# Bug 8015: a stager passed `memory_mb`
+
+**How it showed.** Under 512 MB it took 1,151 with 48 MB samples from 16 feeders, and 632 with samples that grew. Under 200 it took 266 with tiny blocks.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** Every link could send one block of any size at once. Nothing bounded the pages in the holes between blocks. And a block was charged 1 kB for objects that take about 2.7.
+
+**Fix.** A link that announces a block of over 2 MB is not read until the memory for transit has room (`Gate.admit`). A block that comes at under 50 MB/s stops counting, so that a paused feeder holds up no other. Once the arena reaches beyond its share of the setting, it gives back the pages of its smallest holes at once (`Arena._sweep`). And `Budget.room_for` charges 2 kB more for each block. The three scripts now give 487, 502 and 122 MB.
+
+Several slow or paused senders can still each have part of a large block here, and a stager beside a CUDA trainer gives back no page.
+
+**What failed.** The first try raised `BLOCK_OVERHEAD_BYTES` to 3 kB. That also shrank buffers whose size is set, on nodes with memory to spare, and four tests of their draws failed: with fewer blocks, a heavy rank had 0.89 of its share of the replays.
+
+**Cost.** Large samples may arrive one at a time, and a stager at its limit touches pages again. Neither was timed. A buffer of tiny blocks holds a third as many, unless run.toml sets its size and the node has room.
+
+**Test.** `tests/stager/test_gate.py`, `tests/transport/test_memory.py` and `tests/core/test_memory_budget.py`.

@@ -1,0 +1,13 @@
+# Bug 8018: samples were trained on long after `max_age_s`
+
+**How it showed.** After a validation of 12 s, 128 fresh samples were up to 14 s old, with `max_age_s = 2`.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** Ages were looked at only as a batch was drawn, and a trainer always has one batch ahead.
+
+**Fix.** The stager sends `Recall` for such a batch, and the trainer gives it back unless its loop has it. It is a message, and not a time on the batch, so that all of a team decide alike. Batches that a loop has already taken, and holds while it is silent for longer than `max_age_s` and four of its usual batches, are revoked: their gradients miss. The script's oldest sample is now 2.1 s old.
+
+**Cost.** One more message. A batch has a grace of a quarter of `max_age_s`, or 1 s if that is less, since under overload nearly every one has a sample that is about to expire.
+
+**Test.** `tests/protocol/test_max_age.py`.
