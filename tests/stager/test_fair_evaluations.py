@@ -208,3 +208,13 @@ def test_a_score_names_no_step_beyond_those_that_were_held_out():
 def test_an_evaluation_has_the_fields_of_a_kind_that_it_did_not_draw():
     node = Node(8, 0).take([Put(0, 0, 1000, False), Put(0, 0, 1, False, kind="rare")])
     assert all(node.evaluation(WantBatch(2)).schemas.keys() == {"a", "rare"} for _ in range(10))
+
+
+def test_an_era_whose_few_samples_have_all_been_let_go_can_be_merged():
+    early = [Put(at, 0, 1, False, nbytes=100 << 2 * at) for at in range(2)]
+    late = [Put(at, 0, 1, False, 0.01, nbytes=5000) for at in range(2, 100)]
+    node = Node(0.02, 0).take(early)
+    node.buffer.reservoir.follow(eras_of(early, []), 1)
+    assert not node.take(late).buffer.reservoir.strata[0].blocks
+    node.buffer.reservoir.follow([*eras_of(early + late), Era(2)], 1000)
+    assert node.evaluation(WantBatch(2)).parts

@@ -10,6 +10,7 @@ A batch has one shape of each kind. So a draw first picks one by its worth, to s
 
 from array import array
 from collections.abc import Sequence
+from math import ceil
 from random import Random
 from typing import Any
 from zlib import crc32
@@ -51,7 +52,7 @@ class HeldOutStratum(Stratum):
         self.schemas.append(hash(block.columns.schema))
 
     def _note_had(self, block: StoredBlock, samples: int) -> None:
-        super()._note_had(block, round(samples * first_worth(block)))
+        super()._note_had(block, ceil(samples * first_worth(block)))
         self.offered += samples * first_worth(block)
         self.arrived += samples * (block.worth or 1.0)
 
@@ -66,7 +67,7 @@ class HeldOutStratum(Stratum):
     def shares(self) -> Floats:
         """For each block: the share of the era that one of its samples stands for."""
         odds = self.worths()
-        if self.is_few and self.has_let_go:
+        if self.blocks and self.is_few and self.has_let_go:
             classes = np.array([size_class(block) for block in self.blocks])
             odds *= np.bincount(classes)[classes] / np.bincount(classes, odds)[classes]
             odds *= self.sizes.odds(self.blocks)
