@@ -130,6 +130,40 @@ def test_a_busy_daemon_that_holds_the_launcher_is_named(tmp_path, monkeypatch, c
     assert outcome(run)[0] is True
 
 
+def test_a_resume_with_no_step_gives_its_trainer_the_model_and_time_for_its_results(
+    tmp_path, monkeypatch, caplog
+):
+    monkeypatch.setattr("headrace.launch.reaper.GRACE_S", 0.1)
+    monkeypatch.setattr("headrace.launch.reaper.IDLE_S", 0.5)
+    with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
+        run.wait(PATIENCE_S)
+    caplog.clear()
+    train = after_loop(training(), f"{awaiting(tmp_path / 'go')}\nprint('tested', trainer.version > 0)")
+    with (
+        ThreadPoolExecutor(1) as pool,
+        headrace.LocalRun(tmp_path, simulation=["true"], training=train) as run,
+    ):
+        waiting = pool.submit(run.wait, PATIENCE_S)
+        until(lambda: "trainer-0 is waited for" in caplog.text or waiting.done())
+        (tmp_path / "go").touch()
+        waiting.result(PATIENCE_S)
+        assert "tested True" in run.log_tail("trainer-0")
+    assert outcome(run)[0] is True
+
+
+def test_a_stop_ends_a_rank_that_never_put_with_the_one_that_did(tmp_path):
+    ranks = shell("[ $HEADRACE_RANK = 0 ] || while :; do :; done", ENDLESS)
+    settings = {"simulation": {"ranks": 0}}
+    with (
+        ThreadPoolExecutor(1) as pool,
+        headrace.LocalRun(tmp_path, simulation=ranks, ranks=2, stagers=0, settings=settings) as run,
+    ):
+        until(lambda: run.status().get("ranks"))
+        headrace.stop(tmp_path, 0)
+        pool.submit(run.wait, PATIENCE_S).result(PATIENCE_S)
+        assert run.exit_codes()["rank-1"] == -signal.SIGKILL
+
+
 MPIRUN = "mpirun --allow-run-as-root --oversubscribe --bind-to none -n 1"
 
 

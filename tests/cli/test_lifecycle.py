@@ -228,6 +228,45 @@ def test_a_job_that_only_trains_gives_a_failed_simulation_time_to_be_submitted_a
     assert story.look(after_s=300) == [ReleaseStream()] and story.life.failures
 
 
+def test_a_stop_that_no_keeper_has_heard_ends_a_job_that_only_trains():
+    story = Story(to_run=None, is_job=True)
+    assert story.look(is_stop_asked=True) == [ReleaseStream()]
+    assert story.look() + story.look(after_s=3) == [Stop(None)]
+
+
+@pytest.mark.parametrize("patience_s", [300, math.inf])
+def test_an_attached_run_waits_for_an_interrupted_simulation_and_not_for_one_that_failed(patience_s):
+    story = Story(to_run=None, successor_s=patience_s)
+    assert story.look(elsewhere=failed()) == story.look(after_s=299) == [] and len(story.said) == 1
+    assert story.look(elsewhere=failed()._replace(is_for_good=True)) == [ReleaseStream()]
+
+
+@pytest.mark.parametrize(
+    "news",
+    [
+        {"status": leader()},
+        {"status": leader(trainers=0, in_flight=1)},
+        {"has_trainers": False},
+        {"is_stop_asked": True},
+        {"after_s": 600},
+    ],
+)
+def test_a_resume_with_nothing_to_train_on_stays_open_for_its_first_trainer(news):
+    story = Story(is_resumed=True)
+    story.look(status=leader(trainers=0))
+    assert story.look(SimulationExit(None)) == story.look(after_s=100) == story.look(after_s=100) == []
+    assert story.look(**news) == [ReleaseStream()]
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_simulation_that_its_launcher_ends_is_cut_short_unless_that_was_asked_for(is_stopped):
+    story = Story()
+    story.look()
+    story.tell(CloseEarly())
+    story.look(phase=Phase.CLOSED, is_stop_asked=is_stopped)
+    assert story.life.is_simulating() and story.life.is_simulating(is_all_ended=True) != is_stopped
+
+
 def test_a_job_that_only_trains_pauses_for_lost_nodes():
     story = Story(to_run=None, is_job=True)
     assert story.look(breakdown="No keepers.") == [NotePause()] and not story.life.gave_up

@@ -8,7 +8,8 @@ import pytest
 
 import headrace
 from headrace.client.close_detector import last_close
-from headrace.client.exits import Exits, ExitsWriter, last_launch, recorded_exits
+from headrace.client.exits import Exits, ExitsWriter, last_launch
+from headrace.client.outcome import outcome_of
 from headrace.core.run import Run
 from tests.cli.programs import simulation, training
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
@@ -34,7 +35,7 @@ def test_one_that_is_paused_across_the_close_and_killed_has_not_succeeded(tmp_pa
     assert (seen["succeeded"], seen["verdict"]["code"]) == (False, "launch_failed")
 
     ExitsWriter(run, Exits(earlier_close=last_close(run)))  # the next dies before it opens the run
-    assert "killed" in recorded_exits(run).gave_up
+    assert "killed" in outcome_of(run).exits.gave_up
 
 
 @pytest.mark.parametrize("had_closed", [False, True])
@@ -53,4 +54,4 @@ def test_a_close_by_hand_after_its_death_is_not_its_own(tmp_path, had_closed):
             until(lambda: last_close(run))
         finally:
             keeper.terminate()
-    assert recorded_exits(run) is None
+    assert outcome_of(run).exits is None

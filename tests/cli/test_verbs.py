@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import safetensors.torch
@@ -158,24 +159,32 @@ def test_a_trainer_may_work_on_after_its_loop(tmp_path):
     assert (tmp_path / "evaluated").exists()
 
 
-def test_after_the_close_a_busy_rank_is_waited_for_until_it_idles(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_after_the_close_an_idle_rank_is_waited_for_unless_it_is_frozen(
+    tmp_path, monkeypatch, caplog, is_frozen
+):
     monkeypatch.setattr("headrace.launch.reaper.GRACE_S", 0.1)
     monkeypatch.setattr("headrace.launch.reaper.IDLE_S", 1.0)
     script = f"""
 import headrace, os, time
 headrace.Producer().close()
-while not os.path.exists("{tmp_path}/closed"): time.sleep(0.01)
-rest_at = time.monotonic() + 2.5
-while time.monotonic() < rest_at: pass
-print("done"), time.sleep(300)
+while not os.path.exists("{tmp_path}/go"): time.sleep(0.2)
+print("done")
 """
     with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", script], stagers=0) as run:
         wait_until(lambda: run.status().get("live") and headrace.Ledger.open(tmp_path).endings())
         headrace.stop(tmp_path, patience_s=0)  # the stream stays open for as long as the rank lives
-        wait_until(lambda: run.closed)
-        (tmp_path / "closed").touch()
-        run.wait()
-        assert (run.log_tail("rank-0")[-4:], run.exit_codes()["rank-0"]) == ("done", -signal.SIGKILL)
+        with ThreadPoolExecutor(1) as pool:
+            waiting = pool.submit(run.wait)
+            try:
+                wait_until(lambda: "rank-0 is waited for" in caplog.text or waiting.done())
+                if is_frozen:
+                    os.kill(run.pid("rank-0"), signal.SIGSTOP)
+            finally:
+                (tmp_path / "go").touch()
+        waiting.result()
+        assert run.exit_codes()["rank-0"] == -signal.SIGKILL * is_frozen
+        assert "which is frozen" in caplog.text if is_frozen else run.log_tail("rank-0").endswith("done")
 
 
 def test_the_demo_survives_its_faults_and_learns(tmp_path):

@@ -9,6 +9,8 @@ import sys
 import pytest
 
 import headrace
+from headrace.client.close_detector import last_close
+from headrace.client.exits import EXITS_FILE, Exits, try_to_write
 from headrace.core.run import Run
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.storage import snapshot
@@ -114,3 +116,18 @@ def test_a_handlers_error_is_not_taken_for_damaged_weights(monkeypatch):
     monkeypatch.setattr(snapshot, "unflatten", lambda *_, **__: alarm(14, sys._getframe()))
     with pytest.raises(RuntimeError, match="the alarm"):
         snapshot.views(data, like=None)
+
+
+def test_a_pause_between_two_jobs_is_not_the_end(tmp_path, address, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path))  # so that no Slurm of this machine is asked
+    directory, _ = unpack("format-5-closed", tmp_path)
+    (former,) = Run.open(directory).config.run.keepers
+    (directory / "run.toml").write_text((directory / "run.toml").read_text().replace(former, address))
+    pause = Exits(close=last_close(Run.open(directory)), paused=True, job="7", cluster="elsewhere")
+    try_to_write(directory / EXITS_FILE, pause)
+    with headrace.follow(directory) as follower:
+        until(follower.poll)
+        assert follower.poll() is None and not follower.ended
+        headrace.stop(directory)
+        until(lambda: follower.poll() or follower.ended)
+        assert follower.ended

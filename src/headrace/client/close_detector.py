@@ -53,9 +53,9 @@ def latest_pointer(run: Run) -> CommitPointer | None:
 
 
 class CloseDetector:
-    def __init__(self, run: Run, waiting_for: str = "") -> None:
+    def __init__(self, run: Run, waiting_for: str = "", has_seen_it_open: bool = False) -> None:
         """`waiting_for` names what is missing, if not the keepers."""
-        self._run, self._earlier_close = run, last_close(run)
+        self._run, self._earlier_close = run, None if has_seen_it_open else last_close(run)
         self._waiting_for = waiting_for or f"a keeper in charge, at {', '.join(run.config.run.keepers)}"
         self._looks = 0
 

@@ -1,5 +1,5 @@
 """The record of a launch: what a launcher knows of its run and the ledger does not. That is how the user's
-processes exited, and whether a close is the end.
+processes exited, and whether a close is the end. Others read it through outcome.py.
 
 The ledger knows only whether a rank closed its Producer. A simulation can crash before it opens one or
 after it has closed one, and a trainer can fail after its loop. So a launcher keeps a small record from its
@@ -29,14 +29,14 @@ from headrace.core.records import FileRef
 from headrace.core.run import Run, is_held
 
 EXITS_FILE, LAUNCHER_LOCK, STOP_FILE = "exits.json", "launcher.lock", "stop-asked"
-NAMES_VARIABLE = "HEADRACE_NAMES_FILE"
+JOINED_VARIABLE = "HEADRACE_JOINED_FILE"
 MOST_JOBS = 256  # that are remembered
 
 
 class Lasting(msgspec.Struct, frozen=True):
     """The part of the record that each launch hands on to the next."""
 
-    goes_on: bool = False  # the latest close, or the one that is under way, is only a pause between two jobs
+    goes_on: bool = False  # a job that is requeued undoes the latest close, or the one that is under way
     jobs: dict[str, bool] = {}  # Slurm's that have run, the oldest first, and whether each was stopped
     submitted_at: float = 0.0  # the latest of them, by the time of day. Slurm forgets it at a requeue.
 
@@ -59,6 +59,11 @@ class Exits(msgspec.Struct, frozen=True):
     )
     taken_over: bool = False  # it died before the close, and the run went on by hand
     lasting: Lasting | None = None  # read it by `handed_on`
+    # The simulation has neither come to its own end, nor been ended at a stop. So in a final record, it was
+    # cut short. None if the launcher has no part in it.
+    is_simulating: bool | None = None
+    have_trainers_finished: bool = False  # each has exited with 0 while the run was open
+    cluster: str = ""  # the job's
 
 
 class ExitsWriter:
@@ -67,8 +72,8 @@ class ExitsWriter:
     def __init__(self, run: Run, exits: Exits) -> None:
         self._directory, self._changing = run.directory, threading.Lock()
         self.unwritten: OSError | None = None  # why the file is behind, if it is
-        self.before = _with_unseen_close(run, last_launch(run))
-        earlier = self.before and _answering_for(exits.earlier_close, self.before)
+        self.before = (before := last_launch(run)) and with_unseen_close(before, last_close(run))
+        earlier = self.before and answering_for(exits.earlier_close, self.before)
         earlier = earlier and replace(earlier, earlier=None, lasting=None)
         self.exits, self.lasting = replace(exits, final=False, earlier=earlier), handed_on(run)
         self._write()
@@ -91,7 +96,7 @@ class ExitsWriter:
 
     def withdraw(self) -> None:
         """This launch has started nothing, so the record of the one before holds."""
-        self.exits = replace(self.before or Exits(), job=self.exits.job)
+        self.exits = replace(before := self.before or Exits(), job=self.exits.job or before.job)
         self._write()
         self.exits, self.unwritten = replace(self.exits, final=True), None
 
@@ -127,46 +132,38 @@ def last_launch(run: Run) -> Exits | None:
 
 def note_unseen_close(run: Run) -> None:
     """For a job that was requeued: if the run closed just as it was killed, its record answers for that."""
-    if (exits := _with_unseen_close(run, recorded := last_launch(run))) and exits != recorded:
+    if (recorded := last_launch(run)) and (exits := with_unseen_close(recorded, last_close(run))) != recorded:
         ExitsWriter(run, exits)
 
 
 def note_keeper_without_launcher(run: Run) -> None:
     """For a keeper that is started by hand: a dead launcher does not answer for any close that is to come."""
-    if not is_held(run.directory / LAUNCHER_LOCK) and (exits := last_launch(run)) and _awaits_close(exits):
-        ExitsWriter(run, replace(_with_unseen_close(run, exits) or exits, taken_over=True))
+    exits = None if is_held(run.directory / LAUNCHER_LOCK) else last_launch(run)
+    if exits and not (exits.close or exits.taken_over):
+        ExitsWriter(run, replace(with_unseen_close(exits, last_close(run)), taken_over=True))
 
 
 def _awaits_close(exits: Exits) -> bool:
     return not (exits.final or exits.close or exits.taken_over)
 
 
-def _with_unseen_close(run: Run, exits: Exits | None) -> Exits | None:
-    if exits and _awaits_close(exits) and (close := last_close(run)) not in (None, exits.earlier_close):
-        return replace(exits, close=close)
-    return exits
+def with_unseen_close(exits: Exits, close: FileRef | None) -> Exits:
+    is_its_own = _awaits_close(exits) and close not in (None, exits.earlier_close)
+    return replace(exits, close=close) if is_its_own else exits
 
 
-def recorded_exits(run: Run) -> Exits | None:
-    """For a closed run. None if no launcher saw this close; not `final` if one has more to do."""
-    is_launched, exits = is_held(run.directory / LAUNCHER_LOCK), last_launch(run)
-    if exits is None or (is_launched and not exits.final):
-        return exits
-    if (exits := _answering_for(last_close(run), _with_unseen_close(run, exits) or exits)) is None:
-        return None
-    if not exits.final:
-        return replace(exits, final=True, gave_up="it was killed before it had seen its programs exit")
-    return replace(exits, final=False) if exits.paused and not is_stop_asked(run.directory) else exits
-
-
-def _answering_for(close: FileRef | None, latest: Exits) -> Exits | None:
+def answering_for(close: FileRef | None, latest: Exits) -> Exits | None:
     return next((each for each in (latest, latest.earlier) if close and each and each.close == close), None)
 
 
 def is_being_reopened(run: Run) -> bool:
     """Whether a launcher is about to undo the close that the disks show."""
     exits = last_launch(run) if is_held(run.directory / LAUNCHER_LOCK) else None
-    return bool(exits and not exits.final and exits.earlier_close and exits.earlier_close == last_close(run))
+    return exits is not None and is_reopening(exits, last_close(run))
+
+
+def is_reopening(exits: Exits, close: FileRef | None) -> bool:
+    return not exits.final and close is not None and exits.earlier_close == close
 
 
 def ask_launchers_to_stop(run: Run) -> None:
@@ -197,15 +194,19 @@ def forget_stop(run: Run) -> None:
         (run.directory / STOP_FILE).unlink()
 
 
-def tell_launcher_of_name(name: str) -> None:
-    """A trainer that chose its own name says so, or its launcher could not find it in the attendance."""
-    if (path := os.environ.get(NAMES_VARIABLE)) and name != os.environ.get("HEADRACE_NAME"):
-        with contextlib.suppress(OSError), open(path, "ab") as file:
-            if name not in chosen_names(Path(path)):
-                file.write(msgspec.json.encode(name) + b"\n")
+def tell_launcher_of_joining() -> None:
+    """For a trainer that has reached its stager. It will hear of the close, so it is left to exit."""
+    if (path := os.environ.get(JOINED_VARIABLE)) and os.getpid() not in joined_processes(Path(path)):
+        with contextlib.suppress(OSError), open(path, "a") as file:
+            file.write(f"{os.getpid()}\n")
 
 
-def chosen_names(path: Path) -> list[str]:
-    with contextlib.suppress(OSError, msgspec.MsgspecError):
-        return msgspec.json.Decoder(str).decode_lines(path.read_bytes())
-    return []
+def has_command_joined() -> bool:
+    """Whether a launcher has started this process's command, and a trainer of it has reached a stager."""
+    return os.path.exists(os.environ.get(JOINED_VARIABLE, ""))
+
+
+def joined_processes(path: Path) -> set[int]:
+    with contextlib.suppress(OSError, ValueError):
+        return set(map(int, path.read_text().split()))
+    return set()

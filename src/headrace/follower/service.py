@@ -13,7 +13,7 @@ from typing import NamedTuple, cast
 import numpy as np
 from msgspec.structs import replace
 
-from headrace.client.exits import is_being_reopened
+from headrace.client.outcome import outcome_of
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import Member
@@ -66,10 +66,13 @@ class FollowerService:
         if (whole := member.whole) and whole.version > self._delivery.version:
             self._hold(whole.version, whole.data)
         self._post(
-            standing=member.standing, has_ended=member.standing.has_closed and not self._lacks, warning=""
+            standing=member.standing, has_ended=not self._lacks and self._was_told_of_end(), warning=""
         )
         if member.standing.has_closed:  # at once, since the keepers are about to exit
             self._look(0)
+
+    def _was_told_of_end(self) -> bool:
+        return self._member.standing.has_closed and not outcome_of(self._run).goes_on
 
     @property
     def _lacks(self) -> bool:
@@ -117,8 +120,10 @@ class FollowerService:
             return KeepersWord(trouble="no keeper is in charge")
         if doubts := source.doubts():
             return KeepersWord(trouble=doubts[0])
-        is_over = pointer.phase is Phase.CLOSED and not is_being_reopened(self._run)
+        is_over = pointer.phase is Phase.CLOSED and not outcome_of(self._run).goes_on
         trouble = NO_STAGER if source.is_leaders else "no keeper is up"
+        if pointer.phase is Phase.CLOSED:
+            trouble = "the run is paused until its next job starts"
         found = KeepersWord(
             is_over=is_over, trouble="" if self._only_checkpoints and source.is_leaders else trouble
         )
@@ -147,7 +152,7 @@ class FollowerService:
             self._hold(*found.checkpoint)
         is_over, warning = found.is_over, ""
         if not is_over and self._unserved_s > WARN_AFTER_S and found.trouble:
-            is_over = member.standing.has_closed
+            is_over = self._was_told_of_end()
             what = (
                 "The run has closed, and its last weights are out of reach" if is_over else "No new weights"
             )

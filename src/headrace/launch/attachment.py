@@ -7,20 +7,20 @@ The two launchers share nothing but the first run's directory.
 import os
 import threading
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from headrace.client.client import REPLY_S, stop
-from headrace.client.close_detector import phase_on_disk
-from headrace.client.exits import handed_on, is_being_reopened, is_stop_asked, last_launch
+from headrace.client.exits import ask_launchers_to_stop, is_being_reopened
+from headrace.client.outcome import Progress, RunOutcome, outcome_of
 from headrace.core import attachments
 from headrace.core.attachments import ATTACHED_DIRECTORY, ENDED_FILE, FIRST_LINK
 from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
-from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.launch.lifecycle_events import SimulationExit
 from headrace.launch.rundir import Settings
@@ -41,7 +41,7 @@ def open_first(directory: str | os.PathLike[str], is_requeued: bool = False) -> 
     links = attachments.links_with_id(owner, first) if owner else []
     if any(attachments.leads_to(link, first.directory) for link in links):
         raise HeadraceError(f"{first.directory} has no simulation of its own: attach to {owner}.")
-    if stream_ending(first) and not is_requeued:
+    if not is_requeued and outcome_of(first).has_stream_ended:
         raise HeadraceError(f"The stream of {first.directory} has ended: launch that run again, then attach.")
     return first
 
@@ -55,22 +55,13 @@ def settings_like(first: Run, settings: Settings) -> Settings:
     return like | {section: {**like.get(section, {}), **values} for section, values in settings.items()}
 
 
-def stream_ending(first: Run) -> SimulationExit | None:
-    """None while its simulation runs, has yet to, or only pauses between two jobs."""
-    if phase_on_disk(first) in (None, Phase.RUNNING) or is_being_reopened(first):
-        return None
-    if handed_on(first).goes_on and not is_stop_asked(first.directory):
-        return None
-    exits = last_launch(first)
-    return SimulationExit(None, (exits and exits.simulation) or "")
-
-
 class Attachment:
     def __init__(self, run: Run, first: Run) -> None:
         """The caller has claimed the run's directory. It must `close` this."""
         attachments.check_alike(first, run)
         self._run, self._first, self._offered = run, first, ""
         self._links = first.directory / ATTACHED_DIRECTORY
+        self._ended: RunOutcome | None = None
         try:
             forget_attachment(run)
             self._links.mkdir(0o700, exist_ok=True)
@@ -104,13 +95,33 @@ class Attachment:
                 _link(self._links / (prefix + os.urandom(4).hex()), run.directory)
                 self._offered = prefix
 
+    @property
+    def has_asked(self) -> bool:
+        return bool(self._offered)
+
+    def outcome(self) -> RunOutcome:
+        """The first run's. Once its stream has ended, a later launch of it is nothing to this one."""
+        now, ended = self._look(), self._ended
+        if now.has_stream_ended and (ended is None or ended.simulation is Progress.RUNNING):
+            self._ended = now
+        elif ended and ended.simulation is Progress.RUNNING:
+            self._ended = replace(ended, simulation=Progress.UNKNOWN)
+        return self._ended or now
+
     def ending(self) -> SimulationExit | None:
+        """None while the simulation runs, has yet to, or only pauses between two jobs."""
+        if (outcome := self.outcome()).has_stream_ended or outcome.why:
+            return SimulationExit(None, outcome.why, is_for_good=outcome.has_stream_ended)
+        return None
+
+    def _look(self) -> RunOutcome:
         with suppress(HeadraceError):  # it may be in the middle of an edit
             first = Run.open(self._first.directory)
             if first.config.run.id != self._first.config.run.id:
-                return SimulationExit(None, f"{first.directory} was deleted, and holds another run now")
+                why = f"{first.directory} was deleted, and holds another run now"
+                return RunOutcome(Progress.FAILED, Progress.FAILED, True, why)
             self._first = first
-        return stream_ending(self._first)
+        return outcome_of(self._first)
 
     def close(self) -> None:
         with suppress(OSError):
@@ -124,7 +135,8 @@ def detach(run: Run) -> int | None:
             f"{run.directory} is attached to no run: `headrace stop` ends a run's own stream."
         )
     try:
-        return stop(run.directory) if ask(run, Ask(), REPLY_S).alive else None
+        ask_launchers_to_stop(run)  # or a job that waits in Slurm's queue would attach it again
+        return stop(run.directory) if is_being_reopened(run) or ask(run, Ask(), REPLY_S).alive else None
     finally:
         attachments.withdraw(first, run)
 

@@ -1,6 +1,5 @@
 """Builds the command, environment and log path of each process that a launcher starts."""
 
-import contextlib
 import os
 import shlex
 import shutil
@@ -10,7 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from headrace.client.close_detector import latest_pointer
-from headrace.client.exits import NAMES_VARIABLE
+from headrace.client.exits import JOINED_VARIABLE
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import SAFE_PATH
@@ -57,9 +56,6 @@ class ChildFactory:
         """`local_rank` numbers the trainers of one machine. As under torchrun, each picks its GPU by it."""
         child = self.process(name, argv, node)
         child.env |= {"HEADRACE_NAME": name, "LOCAL_RANK": str(local_rank), "HEADRACE_JOB": self.job}
-        child.env[NAMES_VARIABLE] = str(names := child.log.with_suffix(".names"))
-        with contextlib.suppress(OSError):
-            names.unlink()
         return child
 
     def process(self, name: str, argv: list[str], node: str, is_role: bool = False) -> Child:
@@ -71,7 +67,7 @@ class ChildFactory:
             "HEADRACE_RANK",
             "HEADRACE_RANKS",
             "HEADRACE_NAME",
-            NAMES_VARIABLE,
+            JOINED_VARIABLE,
             MEMBER_VARIABLE,
         ):
             env.pop(inherited, None)

@@ -7,12 +7,13 @@ import logging
 import math
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
 from headrace.client.exits import is_stop_asked
+from headrace.client.outcome import Progress
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
 from headrace.core.records import Phase
@@ -42,7 +43,7 @@ from headrace.transport.keepers import ask
 
 log = logging.getLogger(__name__)
 
-ANSWER_S = 1.0
+ANSWER_S, LOOK_EVERY_S = 1.0, 0.25
 
 
 def live_status(run: Run) -> dict[str, Any]:
@@ -111,13 +112,16 @@ class Launcher(Shell):
         """Start the roles next, and then call `tick` until the lifecycle is over."""
         self.launch = launch
         launch.record.note(has_trainers=rules.counts["trainer"] > 0)
+        rules = replace(rules, is_resumed=launch.record.exits.after_segment > 0)
         self.queue = queue = MemberQueue(self.run, members) if members else None
         if queue is None:
             self.lifecycle = Lifecycle(rules, [None] if simulates else None, time.monotonic())
         else:
             self.lifecycle = Lifecycle(rules, queue.to_run, time.monotonic(), queue.has_succeeded)
         # A job hears of its simulation's end, and so does an attached run.
-        hold_stream(self.run.directory, simulates or rules.is_job or bool(self.attachment))
+        self._sees_simulation = simulates or rules.is_job or bool(self.attachment)
+        hold_stream(self.run.directory, self._sees_simulation)
+        self.note_simulating()
 
     @property
     def run(self) -> Run:
@@ -135,7 +139,7 @@ class Launcher(Shell):
         seen, launch = self.look(), self.launch  # first, so that no exit is later than the phase
         is_stopped = is_stop_asked(self.run.directory)
         if self.attachment:
-            if launch.phase is Phase.RUNNING and launch.has_had_leader():
+            if launch.phase is Phase.RUNNING and launch.has_had_leader() and not is_stopped:
                 self.attachment.ask_for_samples(self.run)
             seen = replace(seen, elsewhere=self.attachment.ending())
         self.tell(
@@ -144,6 +148,29 @@ class Launcher(Shell):
 
     def note_exits(self) -> None:
         self.launch.note(*self.program_failures(), self.members_that_exited_well())
+        self.note_simulating()  # after its failure, if any
+
+    def note_simulating(self, is_last_word: bool = False) -> None:
+        if self._sees_simulation:
+            is_all_ended = is_last_word and self.launch.phase not in (None, Phase.RUNNING)
+            self.launch.record.note(is_simulating=self.lifecycle.is_simulating(is_all_ended))
+
+    def await_shared_simulation(self, must_leave: Callable[[], bool]) -> None:
+        """For an attached run that has closed: a stream that was stopped ends before its simulation does."""
+        has_said = False
+        while self.attachment and (first := self.attachment.outcome()).has_stream_ended:
+            if first.simulation is not Progress.RUNNING or must_leave():
+                return
+            if not has_said:
+                log.warning("Waiting for the first run's launcher to see its simulation exit")
+            has_said = True
+            time.sleep(LOOK_EVERY_S)
+
+    def shared_failure(self, attachment: Attachment) -> str | None:
+        """The simulation's, for an attached run. None leaves it to this run's own ledger."""
+        if not (first := attachment.outcome()).has_stream_ended:
+            return "" if self.lifecycle.seen.is_stop_asked else self.lifecycle.failures.get(None, "")
+        return None if first.simulation is Progress.UNKNOWN else first.why
 
     def members_that_exited_well(self) -> Collection[int]:
         return () if self.queue is None else self.queue.exited_well

@@ -21,6 +21,7 @@ wait, so they start only beside a training, and those whose samples a training's
 The launcher only reports what it saw. Whether that is a success is decided in watch/diagnosis.py.
 """
 
+import math
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Mapping
 from enum import IntEnum, auto
@@ -54,6 +55,7 @@ HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launc
 STOP_PATIENCE_S = 30.0  # how long draining may go without a new version before the rest is dropped
 HOPELESS = 8  # members that fail with none finished, after which it must be the program that is wrong
 REGROUP_S = 10.0  # between two tries
+TRAINERS_START_S = 600.0  # for which a run with nothing to train on stays open for its first trainer
 
 FINISHED = "The simulation has finished"
 LEFT_TO_FINISH = "The simulation is left to finish; `headrace stop`, or ending this launch, ends it sooner."
@@ -112,10 +114,18 @@ class Lifecycle:
         self._stuck_since: float | None = None  # in a drain that will not end by itself
         self._regroup_at = now
         self._failed_at = now  # a simulation elsewhere, if it is among the `failures`
+        self._has_cut_stream = False
+        self._release_by: float | None = None  # while the stream is held open only for a first trainer
 
     @property
     def has_simulated(self) -> bool:
         return bool(self._starts)
+
+    def is_simulating(self, is_all_ended: bool = False) -> bool:
+        """As in `Exits`. `is_all_ended`: the stream is over, and so is whatever a stop had left running."""
+        if self._has_cut_stream and not self.seen.is_stop_asked:
+            return True
+        return not is_all_ended and (not self._has_stream_ended if self.is_open else bool(self.running))
 
     def step(self, event: LaunchEvent, now: float) -> list[LaunchEffect]:
         match event:
@@ -155,6 +165,8 @@ class Lifecycle:
         is_late = now >= self._began_at + self._rules.roles_start_s
         if self.stage is LaunchStage.STARTING and (seen.is_ready or is_late or self.is_called_off):
             self.stage = LaunchStage.SIMULATING
+            if self._rules.is_job and not self._owns_stream and not seen.status.get("ranks"):
+                yield TellUser(INFO, "Waiting for the simulation's job; `headrace stop` ends that")
         if self.stage is LaunchStage.DRAINING:
             yield from self._see_to_the_drain(now)
         elif self.stage is LaunchStage.SIMULATING and self._owns_stream:
@@ -276,24 +288,37 @@ class Lifecycle:
 
     def _follow_simulation(self, now: float) -> Iterator[LaunchEffect]:
         ended, patience_s = self.seen.elsewhere, self._rules.successor_s
-        if ended and ended.failure and not self.failures and not self._rules.is_attached:
+        if ended and ended.failure and not ended.is_for_good and not self.failures:
             self._failed_at = now
-            advice = f"submit another within {patience_s:.0f} s, or the run is closed"
-            yield TellUser(ERROR, f"The simulation's job has failed ({ended.failure}): {advice}.")
+            limit = "" if patience_s == math.inf else f" within {patience_s:.0f} s, or this run is closed"
+            yield TellUser(ERROR, f"The simulation has ended early ({ended.failure}): submit another{limit}.")
         self.failures = {None: ended.failure} if ended and ended.failure else {}
         if ended and not ended.failure:
-            yield from self._end_stream(FINISHED)
-        elif ended and self._rules.is_attached:  # the first run's launcher has had the last word on it
+            yield from self._end_stream("The stream has ended" if ended.is_for_good else FINISHED)
+        elif ended and ended.is_for_good:
             yield from self._end_stream(f"The simulation has failed ({ended.failure})")
         elif ended and now >= self._failed_at + patience_s:
             yield from self._end_stream("No other simulation has come")
+        elif self.seen.is_stop_asked and (self._rules.is_job or patience_s):  # no keeper may have heard it
+            yield from self._end_stream("The run has been stopped")
 
     def _end_stream(self, why: str) -> Iterator[LaunchEffect]:
-        self._has_stream_ended = True
-        self.stage = LaunchStage.DRAINING if self._rules.keeps_run else LaunchStage.OVER
+        self._has_stream_ended, rules = True, self._rules
+        self.stage = LaunchStage.DRAINING if rules.keeps_run else LaunchStage.OVER
         yield TellUser(INFO, why)
-        if self._rules.keeps_run:
+        if rules.is_resumed and self._is_too_soon_for_trainers:
+            self._release_by = self._began_at + TRAINERS_START_S
+        elif rules.keeps_run:
             yield ReleaseStream()
+
+    @property
+    def _is_too_soon_for_trainers(self) -> bool:
+        """With no sample to hold it up, the run would close before a trainer had been given its model."""
+        seen, status = self.seen, self.seen.status
+        is_held_up = status and (status["trainers"] or status["samples"]["in_flight"] > 0)
+        return seen.has_trainers and not (
+            seen.has_trained or is_held_up or seen.is_stop_asked or self.failures
+        )
 
     def _start_next(self) -> Iterator[LaunchEffect]:
         is_in_vain = self.seen.is_stop_asked or self._dead_end or self._lacks_nodes
@@ -303,7 +328,11 @@ class Lifecycle:
     def _see_to_the_drain(self, now: float) -> Iterator[LaunchEffect]:
         """Stop a run whose stream does not end with its ranks, or that no trainer is left to drain."""
         seen = self.seen
-        if not seen.status or (seen.status["phase"] != "running" and seen.has_trainers):
+        if self._release_by is not None:
+            if now >= self._release_by or not self._is_too_soon_for_trainers:
+                self._release_by = None
+                yield ReleaseStream()
+        elif not seen.status or (seen.status["phase"] != "running" and seen.has_trainers):
             self._stuck_since = None
         elif self._stuck_since is None:
             self._stuck_since = now
@@ -320,7 +349,7 @@ class Lifecycle:
 
     def _begin_closing(self, seconds_left: float, now: float) -> Iterator[LaunchEffect]:
         is_ending = self._has_stream_ended or not self.is_open or self.seen.is_stop_asked
-        is_pause = self._rules.is_job and not is_ending
+        is_pause, self._has_cut_stream = self._rules.is_job and not is_ending, not is_ending
         self.closing = Closing(self._rules, now, seconds_left, self._has_state, is_pause)
         if is_pause:
             yield NotePause()

@@ -15,6 +15,7 @@ class SimulationExit(NamedTuple):
     failure: str = ""  # such as "simulation exited with 3"
     complaint: str = ""  # the same with advice, and the end of its log
     lost_a_node: bool = False  # which is not the simulation's fault
+    is_for_good: bool = False  # of one elsewhere: no other start of it is to be waited for
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -30,7 +31,7 @@ class LaunchRules:
     is_job: bool = False
     keeps_run: bool = True  # it has the keepers, and so it drains and closes
     successor_s: float = 0.0  # how long a simulation that has failed elsewhere has to be submitted again
-    is_attached: bool = False  # to another run's simulation
+    is_resumed: bool = False  # so it may have a model for its trainers, and yet no sample
     awaits_training: bool = False  # an ensemble whose training is another job's
 
 

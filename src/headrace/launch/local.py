@@ -308,26 +308,31 @@ class LocalRun:
 
     def _launch_if_open(self, exits: contextlib.ExitStack) -> bool:
         """False, with nothing left running, if the run turns out to be ending: that must come first."""
-        if self._spec.ranks and phase_on_disk(self.opened) in (Phase.DRAINING, Phase.CLOSING):
+        spec, attachment = self._spec, self._attachment
+        if (spec.ranks or attachment) and phase_on_disk(self.opened) in (Phase.DRAINING, Phase.CLOSING):
             self._finish_earlier_close()
         with contextlib.ExitStack() as attempt:
-            launcher = attempt.enter_context(self._launched(self._spec))
+            launcher = attempt.enter_context(self._launched(spec, attachment))
             is_ending = launcher.has_crashed and self._launch.phase is not Phase.RUNNING
-            is_owed = self._spec.ranks and not launcher.lifecycle.has_simulated
+            is_owed = (
+                not attachment.has_asked
+                if attachment
+                else spec.ranks and not launcher.lifecycle.has_simulated
+            )
             if is_ending and is_owed and not is_stop_asked(self.directory):
                 return False
             exits.enter_context(attempt.pop_all())
         return True
 
     @contextlib.contextmanager
-    def _launched(self, spec: LocalSpec) -> Iterator[LocalLauncher]:
+    def _launched(self, spec: LocalSpec, attachment: Attachment | None = None) -> Iterator[LocalLauncher]:
         with contextlib.ExitStack() as exits:
             self._launch = Launch(self.opened)
             exits.callback(self._launch.leave)
             if self._launch.earlier_close and is_stop_asked(self.directory):
                 raise HeadraceError("The run was stopped as it was being resumed: launch it again to go on.")
             exits.callback(hold_stream, self.directory, False)
-            self._launcher = launcher = LocalLauncher(self._launch, spec, self._attachment)
+            self._launcher = launcher = LocalLauncher(self._launch, spec, attachment)
             self._supervisor = launcher.supervisor
             exits.callback(lambda: launcher.finish(self._interrupted))
             joining = exits.enter_context(contextlib.ExitStack())

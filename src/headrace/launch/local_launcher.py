@@ -6,12 +6,13 @@ them in a namespace.
 """
 
 import logging
+import math
 import os
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from headrace.core.memory_budget import ring_bytes
@@ -19,7 +20,7 @@ from headrace.core.messages import Ask
 from headrace.core.records import Phase
 from headrace.launch.attachment import Attachment
 from headrace.launch.children import ChildFactory
-from headrace.launch.launcher import Launcher, live_status, unheard_ranks
+from headrace.launch.launcher import LOOK_EVERY_S, Launcher, live_status, unheard_ranks
 from headrace.launch.lifecycle import LaunchStage
 from headrace.launch.lifecycle_events import CloseEarly, LaunchRules, LaunchSeen, SimulationExit, SimulationId
 from headrace.launch.mistakes import shared_mistake
@@ -35,7 +36,7 @@ from headrace.transport.machine import NODES_VARIABLE, RANKS_VARIABLE, machine_b
 log = logging.getLogger(__name__)
 
 ROLES_START_S = 20.0  # the longest that ranks are held back
-LOOK_EVERY_S, EAGER_S = 0.25, 0.02
+EAGER_S = 0.02
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -63,7 +64,8 @@ class LocalLauncher(Launcher):
         counts = {"keeper": self._keepers, "stager": spec.stagers, "feeder": spec.feeders}
         self._counts = counts | {"trainer": spec.trainers}  # which `add_trainer` raises
         self.attachment = attachment
-        rules = LaunchRules(counts=self._counts, roles_start_s=ROLES_START_S, is_attached=bool(attachment))
+        patience_s = math.inf if attachment else 0.0  # it holds no nodes, and somebody is at its terminal
+        rules = LaunchRules(counts=self._counts, roles_start_s=ROLES_START_S, successor_s=patience_s)
         self.has_crashed = launch.phase is Phase.RUNNING
         self.begin(launch, rules, spec.members, simulates=spec.ranks > 0)
         everybody = spec.ranks * spec.at_once + sum(self._counts.values()) + self._keepers  # each has an etcd
@@ -118,13 +120,15 @@ class LocalLauncher(Launcher):
             if self.has_closed:
                 self.supervisor.stop_restarting()
             if all(child.done for child in self.children("rank", "trainer", "keeper")):
+                self.await_shared_simulation(self._leaving.is_set)
                 return self.finish()  # for those who watch, as `wait` may be called much later
-            self.note_exits()
+            self.tell(replace(lifecycle.seen, exits=self._simulations_exits()))
             self._leaving.wait(LOOK_EVERY_S)
 
     def reap(self) -> None:
         self._trainers.follow_orders()
         reap(self.supervisor, self.run, self.launch.record.exits.after_segment)
+        self.await_shared_simulation(self._leaving.is_set)
         self.finish()
 
     def leave(self) -> None:
@@ -134,6 +138,7 @@ class LocalLauncher(Launcher):
     def finish(self, interrupted: str = "") -> None:
         with self._recording:
             self.note_exits()
+            self.note_simulating(is_last_word=True)
             gaps = _first_failure([keeper for keeper in self.children("keeper") if keeper.finished])
             unheard = unheard_ranks(self.lifecycle.seen.failing) if self._spec.ranks else ""
             self.launch.finish(self.lifecycle.gave_up or gaps or unheard or interrupted)
@@ -180,11 +185,7 @@ class LocalLauncher(Launcher):
 
     def look(self) -> LaunchSeen:
         self._trainers.follow_orders()
-        exits, stage = [], self.lifecycle.stage
-        for slot, (member, ranks) in list(self._slots.items()):
-            if all(rank.done for rank in ranks):
-                exits.append(SimulationExit(member, _first_failure(ranks)))
-                del self._slots[slot]
+        exits, stage = self._simulations_exits(), self.lifecycle.stage
         failing = {child.name: child.complaint() for child in self.supervisor.failing()}
         for name in failing.keys() - self._told_of:
             self._told_of.add(name)
@@ -225,12 +226,18 @@ class LocalLauncher(Launcher):
             for role in ("rank", "trainer")
         )
         if self.attachment:
-            return self.lifecycle.failures.get(None, ""), training
+            return self.shared_failure(self.attachment), training
         return simulation if self._spec.ranks else None, training
 
     def note_exits(self) -> None:
         with self._recording:
             super().note_exits()
+
+    def _simulations_exits(self) -> list[SimulationExit]:
+        ended = [slot for slot, (_, ranks) in self._slots.items() if all(rank.done for rank in ranks)]
+        return [
+            SimulationExit(member, _first_failure(ranks)) for member, ranks in map(self._slots.pop, ended)
+        ]
 
     def _are_roles_ready(self) -> bool:
         """A rank waits for nobody, so one that exits before its feeder listens loses its samples.
@@ -238,9 +245,10 @@ class LocalLauncher(Launcher):
         And until a closed run is open again, `status` and `stop` would take the old close for this one's.
         After a crash, only a leader can say that the run is still open.
         """
-        if self._spec.ranks and self._awaits_reopening():
+        has_stream = self._spec.ranks or self.attachment
+        if has_stream and self._awaits_reopening():
             return False
-        awaits_leader = self._spec.ranks and self.has_crashed and not self.launch.has_had_leader()
+        awaits_leader = has_stream and self.has_crashed and not self.launch.has_had_leader()
         if awaits_leader and not ask(self.run, Ask(), 0.5).error:
             return False
         return self._are_feeders_ready()

@@ -25,6 +25,7 @@ class ProcessStat(NamedTuple):
     started: int  # tells it from a later process with the same id
     cpu_s: float  # with that of the children that it has waited for
     is_joining: bool  # a bridge whose death would crash the simulation: see core/joining.py
+    is_frozen: bool  # as by SIGSTOP
 
 
 def new_mark() -> str:
@@ -107,5 +108,7 @@ def _read(pid: int) -> ProcessStat | None:
         if fields := rest.split():
             is_joining = head.endswith(b"(" + JOINING) and fields[0] != b"Z"
             cpu_s = sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
-            return ProcessStat(pid, int(fields[1]), int(fields[2]), int(fields[19]), cpu_s, is_joining)
+            return ProcessStat(
+                pid, int(fields[1]), int(fields[2]), int(fields[19]), cpu_s, is_joining, fields[0] == b"T"
+            )
     return None

@@ -1,28 +1,30 @@
 """The reaper: once the run has closed, it waits for the user's processes that took part and ends the others.
 
-A trainer may go on to evaluate its model, and a rank to write its own output: those are waited for.
-But a trainer that was still starting would wait for a stager for ever, and a simulation that was
-stopped from outside might never end. The commit pointer of a closed run tells them apart. Every node of a job
-comes to `reap` at once, so none may read the ledger. Only a local launcher, which alone has ranks, does.
+A trainer may go on to evaluate its model, and a rank to write its own output: those are waited for, however
+long they take and however idle they look. But a trainer that was still starting would wait for a stager for
+ever, and a simulation that was stopped from outside might never end. A trainer says when it has reached its
+stager, and the commit pointer of a closed run tells of the ranks. Every node of a job comes to `reap` at
+once, so none may read the ledger. Only a local launcher, which alone has ranks, does.
 """
 
 import logging
 import math
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
-from pathlib import Path
+from functools import cached_property
 
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.client.close_detector import latest_pointer
-from headrace.client.exits import NAMES_VARIABLE, chosen_names
+from headrace.client.exits import joined_processes
 from headrace.core.config import SimulationSettings
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.records import CommitPointer
 from headrace.core.run import Run
+from headrace.launch.process_tree import ProcessStat
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ledger.fold import Summary
 from headrace.ledger.ledger import Ledger
@@ -34,7 +36,7 @@ from headrace.ring.notes import all_notes
 log = logging.getLogger(__name__)
 
 GRACE_S = 3.0
-IDLE_S = 20.0  # a process that missed the close, say while paused, is ended after idling this long
+IDLE_S = 20.0  # after which it says whom it waits for, and ends those that cannot be at work
 BUSY_SHARE = 0.05
 LOOK_EVERY_S = 1.0
 CLOSING_S = 10.0  # from when feeders take no more rings, until the launcher has seen the close
@@ -42,61 +44,76 @@ LEFT_BEHIND = (
     "%s has exited, but has left busy processes behind, which are waited for. If they are daemons that will "
     "never end, run `kill %s`, and start them outside the run next time."
 )
+STILL_THERE = "The run has closed, and %s is waited for. If it will never exit, run `kill %s`."
 
 
 class LateStarts:
     """Watches for a driver that was between two members at the close, and so looked as if it had finished."""
 
-    def __init__(self, run: Run) -> None:
-        self._run, settings = run, run.config.simulation
-        # Only a driver that goes from member to member can be between two ranks that nobody has declared.
-        self._may_drive = settings.ranks_per_member and not settings.ranks
+    def __init__(self, run: Run, after_segment: int) -> None:
+        self._run, self._after_segment = run, after_segment
+        self._may_drive = run.config.simulation.ranks_per_member > 0
         self._earlier = self._noted(written_before=time.time() - CLOSING_S)
 
     def ranks(self) -> set[int]:
-        """A rank that opens a Producer now finds no feeder, and says so in a note."""
-        return {rank for rank, _ in self._noted() - self._earlier}
+        """Those that have not finished. A rank that opens a Producer now finds no feeder, and notes that."""
+        late = {rank for rank, _ in self._noted() - self._earlier if rank < 1 << 31}
+        return late and late - self._ended
 
-    def is_any_unfinished(self) -> bool:
-        attendance = _attendance(latest_pointer(self._run)) if (late := self.ranks()) else None
-        return bool(attendance and attendance.unfinished_ranks(0, late))
+    @cached_property
+    def _ended(self) -> set[int]:
+        """In this launch: the driver may be repeating an earlier one's members."""
+        if summary := _summary(self._run):
+            lives = lives_since(summary, lambda rank: self._after_segment)
+            return {rank for rank, life in lives.items() if life.ending}
+        attendance = _attendance(latest_pointer(self._run))
+        return set(BitMap.deserialize(attendance.ended_ranks)) if attendance else set()
 
     def _noted(self, written_before: float = math.inf) -> set[tuple[int, int]]:
         notes = all_notes(self._run.directory, written_before) if self._may_drive else []
         return {(note.rank, note.incarnation) for note in notes if note.rank is not None}
 
 
-def reap(supervisor: Supervisor, run: Run, after_segment: int = 0) -> None:
+def reap(
+    supervisor: Supervisor, run: Run, after_segment: int = 0, meanwhile: Callable[[], None] = lambda: None
+) -> None:
     """Wait for or end every process, and return when none is left. Its ranks began after that segment."""
     supervisor.stop_restarting()
-    late_starts = LateStarts(run)
+    ranks, settings = list(filter(_is_rank, supervisor.children.values())), run.config.simulation
+    late_starts = LateStarts(run, after_segment) if ranks else None
     if not _left_after(supervisor, GRACE_S):
         return
     attendance = _attendance(Source(run, await_keepers(run)).pointer)
-    simulations = [child for child in supervisor.at_work() if "HEADRACE_RANKS" in child.env]
+    simulations = list(filter(_is_rank, supervisor.at_work()))
     if attendance and simulations and (summary := _summary(run)):
         if after_segment:
             attendance = _without_earlier_launches(attendance, summary, after_segment)
-        for child in _still_setting_up(simulations, summary, after_segment, run.config.simulation):
+        for child in _still_setting_up(simulations, summary, attendance, after_segment, settings):
             supervisor.end(child)
     measured: dict[str, tuple[float, float]] = {}  # by name: when, and its processor time by then
     told_of: set[str] = set()
     while left := _left_after(supervisor, LOOK_EVERY_S if measured else 0.0):
-        late = late_starts.ranks()
+        meanwhile()
+        late = late_starts.ranks() if late_starts else set()
         for child in left:
             now = time.monotonic()
             if child.name not in measured:
-                measured[child.name] = now, supervisor.cpu_s(child)
+                measured[child.name] = now, _cpu_s(supervisor.processes(child))
             since, before_s = measured[child.name]
-            if not _did_its_part(child, attendance, run.config.simulation, late):
+            if not _did_its_part(child, attendance, settings, late):
+                if child.is_trainer and child.process and not child.ended:
+                    log.warning("Ending %s, which had not joined the run by its close.", child.name)
                 supervisor.end(child)
             elif now >= since + IDLE_S:
-                measured[child.name] = now, (cpu_s := supervisor.cpu_s(child))
-                if abs(cpu_s - before_s) < BUSY_SHARE * IDLE_S:
-                    _end_idle(supervisor, child)
-                elif child.name not in told_of and (pids := supervisor.left_behind(child)):
+                measured[child.name] = now, (cpu_s := _cpu_s(processes := supervisor.processes(child)))
+                if abs(cpu_s - before_s) < BUSY_SHARE * IDLE_S and (
+                    why := _why_stuck(child, processes, ranks)
+                ):
+                    _end_idle(supervisor, child, why)
+                elif child.name not in told_of:
                     told_of.add(child.name)
-                    log.warning(LEFT_BEHIND, child.name, " ".join(map(str, pids)))
+                    pids = " ".join(str(each.pid) for each in processes)
+                    log.warning(STILL_THERE if child.process else LEFT_BEHIND, child.name, pids)
 
 
 def have_ranks_finished(run: Run, member: int | None, after_segment: int) -> bool:
@@ -150,18 +167,40 @@ def _without_earlier_launches(
     return replace(attendance, running_ranks=running.serialize())
 
 
-def _still_setting_up(
-    simulations: list[Child], summary: Summary, after_segment: int, settings: SimulationSettings
-) -> list[Child]:
-    """Those that opened Producers only in an earlier launch, or all if none has opened one in this.
+def _is_rank(child: Child) -> bool:
+    return "HEADRACE_RANKS" in child.env
 
-    The attendance may have them as finished, or not at all. Beside ranks that put, one that never has is not
-    setting up: it may be writing the simulation's own output.
+
+def _are_peers(one: Child, other: Child) -> bool:
+    return one.env.get(MEMBER_VARIABLE) == other.env.get(MEMBER_VARIABLE)
+
+
+def _cpu_s(processes: list[ProcessStat]) -> float:
+    return sum(each.cpu_s for each in processes)
+
+
+def _still_setting_up(
+    simulations: list[Child],
+    summary: Summary,
+    attendance: FinalAttendance,
+    after_segment: int,
+    settings: SimulationSettings,
+) -> list[Child]:
+    """Those that have opened no Producer in this launch, though the attendance may have them as finished.
+
+    But beside ranks that have all finished, one that never had a Producer may be writing their output.
     """
     ever, now = summary.latest_lives(), lives_since(summary, lambda rank: after_segment)
     if not now:
         return simulations
-    return [c for c in simulations if _plays_any(c, ever, settings) and not _plays_any(c, now, settings)]
+    running = BitMap.deserialize(attendance.running_ranks)
+    stopped = [child for child in simulations if _plays_any(child, running, settings)]
+    return [
+        child
+        for child in simulations
+        if not _plays_any(child, now, settings)
+        and (_plays_any(child, ever, settings) or any(_are_peers(child, other) for other in stopped))
+    ]
 
 
 def _plays_any(simulation: Child, ranks: Collection[int] | BitMap, settings: SimulationSettings) -> bool:
@@ -177,8 +216,19 @@ def _plays_any(simulation: Child, ranks: Collection[int] | BitMap, settings: Sim
     return bool(ranks)
 
 
-def _end_idle(supervisor: Supervisor, child: Child) -> None:
-    log.warning("Ending %s, which has been idle for %.0f s since the close.", child.name, IDLE_S)
+def _why_stuck(child: Child, processes: list[ProcessStat], ranks: list[Child]) -> str:
+    """Of one that is idle. Empty if it may only be waiting, say for a file system, before it works on."""
+    if any(each.is_frozen for each in processes):
+        return "is frozen"
+    if not child.process and joined_processes(child.joined_file).isdisjoint(each.pid for each in processes):
+        return "has left only a daemon behind"
+    if _is_rank(child) and any(other.ended and _are_peers(child, other) for other in ranks):
+        return "has lost the other ranks to a stop"
+    return ""
+
+
+def _end_idle(supervisor: Supervisor, child: Child, why: str) -> None:
+    log.warning("Ending %s, which %s, and has been idle for %.0f s since the close.", child.name, why, IDLE_S)
     supervisor.end(child)
     if child.ended:  # by doing its part, it has made up for an earlier start's failure
         child.failed_with = 0
@@ -192,8 +242,8 @@ def _did_its_part(
         return False
     if attendance is None:  # with no closed commit pointer in sight, it is given the benefit of the doubt
         return True
-    if "HEADRACE_RANKS" in child.env:
-        return not _plays_any(child, attendance.unfinished_ranks(settings.ranks, late), settings)
+    if _is_rank(child):
+        return not _plays_any(child, attendance.unfinished_ranks(settings.ranks) | BitMap(late), settings)
     started = time.time() - (time.monotonic() - child.started_at)
-    names = [child.env["HEADRACE_NAME"], *chosen_names(Path(child.env[NAMES_VARIABLE]))]
-    return any(attendance.trained_at.get(name, 0.0) > started for name in names)
+    # The file may have been cleared away with the logs, or refused by a full disk.
+    return child.joined_file.exists() or attendance.trained_at.get(child.env["HEADRACE_NAME"], 0.0) > started

@@ -1,17 +1,21 @@
 """Keeps the record of one launch (client/exits.py) up to date, from what the launcher and the disk show."""
 
 import contextlib
+import os
 from collections.abc import Collection
+
+from msgspec.structs import replace
 
 from headrace.client.client import status_of
 from headrace.client.close_detector import last_close, latest_pointer
 from headrace.client.exits import Exits, ExitsWriter, last_launch
+from headrace.client.outcome import CUT_SHORT
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import ATTEMPT_BITS
 from headrace.core.records import FileRef, Phase
 from headrace.core.run import Run
 from headrace.launch.lifecycle import gist
-from headrace.launch.starts import StartsWriter
+from headrace.launch.starts import StartsWriter, ranks_left_out
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import lives_since
 from headrace.ledger.source import Source
@@ -51,7 +55,9 @@ class Launch:
                 members=earlier.members,
             )
         self.starts = StartsWriter(run)
-        self.record = ExitsWriter(run, exits)
+        self.record = ExitsWriter(
+            run, replace(exits, cluster=job and os.environ.get("SLURM_CLUSTER_NAME", ""))
+        )
         if pointer and pointer.phase is Phase.RUNNING:  # a crash leaves no mark in the ledger to count from
             offered = 0
             with contextlib.suppress(HeadraceError, OSError):
@@ -100,6 +106,8 @@ class Launch:
         if exits.close and exits.simulation == "" and not paused:
             self.record.note(simulation=self._failure_in_ledger(exits))
             gave_up = gave_up or self._unheard_rank(exits)
+        if exits.close and exits.is_simulating and not (paused or exits.simulation or exits.training):
+            gave_up = gave_up or CUT_SHORT
         if exits.close and not exits.job:  # a local launch has gone on from any pause, and closes for good
             self.record.hand_on(goes_on=False)
         self.record.note(gave_up=gist(gave_up), paused=paused, final=True)
@@ -146,8 +154,10 @@ class Launch:
             summary = Source.with_records(self.run, at_hand=True).follow(Ledger.of).summary
         except HeadraceError as error:
             return f"a rank ended without closing its Producer, and the ledger cannot say how ({error})"
-        settings = self.run.config.simulation
+        settings, left_out = self.run.config.simulation, ranks_left_out(self.run)
         for rank, life in sorted(lives_since(summary, lambda rank: exits.after_segment).items()):
+            if rank in left_out:
+                continue
             member = settings.member_of(rank) if settings.ranks_per_member else None
             if life.ending == "unknown":
                 return f"nobody knows how the writer of rank {rank}'s stream ended: give the bridge --writer"

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from headrace.client.close_detector import latest_pointer
 from headrace.client.exits import try_to_write
+from headrace.core.attachments import first_of
 from headrace.core.errors import HeadraceError
 from headrace.core.migrations import former_launch_marks
 from headrace.core.run import Run, locked
@@ -31,6 +32,8 @@ class Starts(msgspec.Struct, frozen=True):
     members: int = 0  # of that job's ensemble
     submitted_at: float = 0.0  # that job, by the time of day. Slurm forgets it at a requeue.
     checked_under: tuple[str, ...] = ()  # the keepers whose ledger last bore out the finished members
+    ranks: int = 0  # of the latest start, if a job made that of a whole simulation
+    most_ranks: int = 0  # of any such start
 
 
 def claim_simulation(directory: Path, patience_s: float = 0) -> AbstractContextManager[object]:
@@ -49,13 +52,21 @@ def read_starts(run: Run) -> Starts:
         ) from None
 
 
+def ranks_left_out(run: Run) -> range:
+    """Those that only an earlier start of its simulation had. The latest has taken that one's place."""
+    with suppress(HeadraceError):
+        starts = read_starts(Run.beside(first) if (first := first_of(run.directory)) else run)
+        return range(starts.ranks or starts.most_ranks, starts.most_ranks)
+    return range(0)
+
+
 class StartsWriter:
     """To change anything, its caller must be inside `claim_simulation`."""
 
     def __init__(self, run: Run) -> None:
         self._run, self._path, self._changing = run, run.directory / STARTS_FILE, threading.Lock()
         self.before = read_starts(run)
-        self._starts = replace(self.before, job="", failure=None, members=0)
+        self._starts = replace(self.before, job="", failure=None, members=0, ranks=0)
         self._first = 0
 
     def number(self, restarts: int) -> dict[str, str]:
@@ -77,6 +88,9 @@ class StartsWriter:
             self.note(restarts=counts)
             raise error
         return counts.get(name, 0)
+
+    def note_ranks(self, ranks: int) -> None:
+        self.note(ranks=ranks, most_ranks=max(ranks, self._starts.most_ranks))
 
     def count_anew(self, name: str) -> None:
         self.note(restarts={other: n for other, n in self._starts.restarts.items() if other != name})

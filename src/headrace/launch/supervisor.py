@@ -23,6 +23,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+from headrace.client.exits import JOINED_VARIABLE
 from headrace.core.errors import INCOMPLETE
 from headrace.core.records import Phase
 from headrace.launch import parent_death, process_tree
@@ -101,6 +102,11 @@ class Child:
     @property
     def is_trainer(self) -> bool:
         return self.name.startswith("trainer")
+
+    @property
+    def joined_file(self) -> Path:
+        """Lists the processes of its latest start that have reached a stager."""
+        return self.log.with_suffix(".joined")
 
     def failure(self) -> str:
         """How it last exited by itself, if that was a failure.
@@ -189,14 +195,9 @@ class Supervisor:
             if pid := self.pid(child):
                 os.kill(pid, number)
 
-    def cpu_s(self, child: Child) -> float:
-        """With all that it has started."""
-        return sum(each.cpu_s for each in process_tree.trees_of([self.pid(child)], self._mark, child.mark))
-
-    def left_behind(self, child: Child) -> list[int]:
-        """The ids of the processes that a command has detached, once it has exited itself."""
-        tree = [] if child.process else process_tree.trees_of([], self._mark, child.mark)
-        return [each.pid for each in tree]
+    def processes(self, child: Child) -> list[process_tree.ProcessStat]:
+        """Its own, and all that it has started."""
+        return process_tree.trees_of([self.pid(child)], self._mark, child.mark)
 
     def at_work(self) -> list[Child]:
         """The commands that have a process left, if only one that has detached itself."""
@@ -275,13 +276,16 @@ class Supervisor:
                 child.failed_with = 0
 
     def _start(self, child: Child) -> None:
-        argv = child.argv
+        argv, env = child.argv, child.env | child.env_of_start(child.starts) | {self._mark: child.mark}
+        if "HEADRACE_NAME" in env:  # a trainer, or a candidate for its place
+            child.joined_file.unlink(missing_ok=True)
+            env[JOINED_VARIABLE] = str(child.joined_file)
         child.log.parent.mkdir(exist_ok=True)  # somebody may have cleared the logs away
         with child.log.open("ab") as output:
             child.log_start = output.tell()
             child.process = subprocess.Popen(
                 [*self._guard_command, *argv],
-                env=child.env | child.env_of_start(child.starts) | {self._mark: child.mark},
+                env=env,
                 cwd=child.cwd,
                 stdin=subprocess.DEVNULL,
                 stdout=output,

@@ -13,7 +13,8 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from headrace.client.exits import Exits, recorded_exits
+from headrace.client.exits import Exits
+from headrace.client.outcome import QUEUE_AGE_S, outcome_of
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.metrics import Coverage, MetricsHistory
@@ -72,7 +73,7 @@ class Watcher:
         if source.pointer and source.pointer.serial < self._heard and not source.is_leaders:
             return self._aged(replies)  # such as a copy in which the run had closed before
         closed = source.pointer is not None and source.pointer.phase is Phase.CLOSED
-        exits = (exits or recorded_exits(self.run)) if closed else None
+        exits = (exits or self._recorded_exits()) if closed else None
         if self._has_news(source.pointer) or (closed and exits != self._exits):
             try:
                 reading = read_records(self.run, source, self._exact)
@@ -111,10 +112,13 @@ class Watcher:
         status = self._losses.status_from(self.run, replies, self._exact)
         metrics_history = MetricsHistory.unpack(replies.answer.metrics_history)
         status["samples"].setdefault("unaccounted", metrics_history.current.unaccounted)
-        exits = recorded_exits(self.run) if status["phase"] == "closed" else None
+        exits = self._recorded_exits() if status["phase"] == "closed" else None
         self._last = compose(self.run, status, metrics_history, time.time(), exits, replies.answer.pointer)
         self._heard = replies.answer.pointer.serial
         return self._last
+
+    def _recorded_exits(self) -> Exits | None:
+        return outcome_of(self.run, QUEUE_AGE_S if self._last else 0.0).exits
 
     def _ask(self) -> Replies:
         """Ask the keepers. If there is no earlier overview to show meanwhile, wait for an election to end."""

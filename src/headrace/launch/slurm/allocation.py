@@ -7,6 +7,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from headrace.client.slurm_queue import is_any_queued
 from headrace.core.errors import HeadraceError
 
 ANSWER_S = 120.0
@@ -75,10 +76,7 @@ class Allocation:
 
     def has_left_queue(self, job: str) -> bool:
         """Whether another job of this user's is neither running nor waiting. False if Slurm is silent."""
-        with suppress(HeadraceError):
-            argv = "squeue", "--all", "--me", "--noheader", "--format=%A"
-            return job not in self._ask(*argv, timeout_s=HURRIED_ANSWER_S).split()
-        return False
+        return is_any_queued([job], os.getuid()) is False
 
     def script(self) -> Path | None:
         """The file that was submitted, if there was one and it is still there."""

@@ -16,9 +16,11 @@ lifecycle.py says what the job does when processes fail.
 """
 
 import logging
+import math
 import time
 from collections.abc import Callable, Collection
 from contextlib import ExitStack, closing
+from dataclasses import replace
 from pathlib import Path
 
 from headrace.client.close_detector import committed_on_disk, phase_on_disk
@@ -46,11 +48,12 @@ from headrace.launch.lifecycle_events import (
     LaunchEvent,
     LaunchSeen,
     Regroup,
+    SimulationExit,
     SimulationId,
 )
 from headrace.launch.members import MemberQueue
 from headrace.launch.move import former_keepers, has_begun, move_keepers, note_begun
-from headrace.launch.reaper import LateStarts
+from headrace.launch.reaper import IDLE_S, LateStarts
 from headrace.launch.record import Launch
 from headrace.launch.rundir import claim_directory, create_run, free_keepers
 from headrace.launch.slurm.allocation import Allocation
@@ -184,7 +187,6 @@ class SlurmJob(JobShell, Launcher):
             drain_s=options.drain_s,
             trains_on=bool(training.train_on_s or training.train_on_versions),
             successor_s=options.wait_s,
-            is_attached=bool(attachment),
         )
         self.begin(launch, rules, options.members, simulates=not options.only)
         self.lifecycle.find_ending(launch.phase)
@@ -194,7 +196,7 @@ class SlurmJob(JobShell, Launcher):
         self._lost_members = len(MemberQueue(self.run, members).left) if members else 0
         self._nodes = self._start_nodes()
         self._training_failure = ""
-        self._has_opened = False
+        self._has_opened = self._has_heeded_cut = self._may_make_up = False
 
     @property
     def is_over(self) -> bool:
@@ -218,9 +220,11 @@ class SlurmJob(JobShell, Launcher):
         version = committed_on_disk(self.run)
         saved = "no checkpoint" if version < 0 else f"version {version} committed"
         log.info("The run %s, with %s", "has closed" if self._has_closed else "could not be closed", saved)
-        self._make_up_for_cut()
+        if self._may_make_up and not (self._has_closed and MemberQueue(self.run, self._options.members).left):
+            self.launch.record.hand_on(goes_on=False)
         if self.is_over or not lifecycle.closing:
             self._await_programs()
+            self.await_shared_simulation(lambda: bool(self._warnings))
         if lifecycle.closing and not self.is_over:
             self.end_simulations(only_warn=False)
             for step in (*self._simulations, *[self._nodes] * self._has_closed):
@@ -229,7 +233,8 @@ class SlurmJob(JobShell, Launcher):
     def finish(self, gave_up: str = "") -> None:
         """Record what this job saw, for the verdict."""
         self._training_failure = self._nodes.failure("trainer")
-        self.note_exits()
+        self.tell(replace(self.lifecycle.seen, exits=(), is_stop_asked=is_stop_asked(self.run.directory)))
+        self.note_simulating(is_last_word=True)
         paused = not gave_up and not self.is_over
         if not gave_up and not paused:
             feeders = {f"feeder-{node}" for node in self._placement.simulation(self._allocation.nodes)}
@@ -281,8 +286,23 @@ class SlurmJob(JobShell, Launcher):
         return super().carry_out(effect)
 
     def program_failures(self) -> tuple[str | None, str]:
+        if self.attachment:
+            return self.shared_failure(self.attachment), self._training_failure
         failure = next(iter(self.lifecycle.failures.values()), "")
         return failure if self.lifecycle.has_simulated or self._options.only else None, self._training_failure
+
+    def note_exits(self) -> None:
+        """If running members again may be a remedy for a cut, the close is a pause: followers must know."""
+        super().note_exits()
+        lifecycle, record = self.lifecycle, self.launch.record
+        if lifecycle.cut_short is not None and self._options.members and not self._has_heeded_cut:
+            # A pause would forget a member that was given up.
+            self._has_heeded_cut, self._may_make_up = (
+                True,
+                not (record.lasting.goes_on or record.exits.simulation),
+            )
+            if self._may_make_up:
+                record.hand_on(goes_on=True)
 
     def members_that_exited_well(self) -> Collection[int]:
         if self._options.only and self.lifecycle.stage >= LaunchStage.DRAINING:
@@ -320,31 +340,26 @@ class SlurmJob(JobShell, Launcher):
                 f"No keeper has taken charge: see {self.run.directory}/logs/keeper-0.log. {waiting}".rstrip()
             )
 
-    def _make_up_for_cut(self) -> None:
-        """Turn the close into a pause, if running members again is a remedy."""
-        if self.lifecycle.cut_short is None or not self._options.members or not self.is_over:
-            return
-        # A pause would forget a member that was given up.
-        if is_stop_asked(self.run.directory) or self.launch.record.exits.simulation:
-            return
-        if MemberQueue(self.run, self._options.members).left:
-            self.launch.record.hand_on(goes_on=True)
-
     def _await_programs(self) -> None:
         """Trainers may go on to evaluate, and ranks that did their part to write their own output.
 
         After the last close they have all the job's time. If Slurm ends it first, its record is left
         unfinished, which is a failure.
         """
-        late_starts = LateStarts(self.run)
+        late_starts = LateStarts(self.run, self.launch.record.exits.after_segment)
         self._end_unwanted(lambda each: not each.did_its_part())
         for simulation in self._simulations:
             log.info("Waiting for %s, whose ranks have closed their Producers", simulation.child.name)
+        tell_at = time.monotonic() + 2 * IDLE_S
         while (self._simulations or self._nodes.code is None) and (self.is_over or not self._warnings):
             time.sleep(TICK_S)
+            self._nodes.look()
+            if self._nodes.code is None and time.monotonic() > tell_at:
+                tell_at = math.inf
+                log.warning("Waiting for trainers to exit: %s names them", self._nodes.child.log)
             exits = self.conclude([each for each in self._simulations if each.code is not None])
             self.tell(LaunchSeen(exits, Phase.CLOSED))
-            self._end_unwanted(lambda each: each.member is None and late_starts.is_any_unfinished())
+            self._end_unwanted(lambda each: each.member is None and bool(late_starts.ranks()))
         if not self.is_over:
             self.heed_warning()
 
@@ -353,6 +368,7 @@ class SlurmJob(JobShell, Launcher):
         unwanted = [each for each in self._simulations if each.code is None and is_unwanted(each)]
         end_steps(unwanted)
         self._simulations = [each for each in self._simulations if each not in unwanted]
+        self.tell(LaunchSeen([SimulationExit(each.member) for each in unwanted], Phase.CLOSED))
 
     def _check_can_start(self, run: Run) -> None:
         self.check_simulation(run)

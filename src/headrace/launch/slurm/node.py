@@ -185,7 +185,7 @@ def run_node(directory: Path) -> None:
                         supervisor.signal(feeder, number)
             time.sleep(TICK_S)
         trainers.follow_orders()
-        reap(supervisor, run)
+        reap(supervisor, run, meanwhile=watchdog.look)
         for child in supervisor.children.values():
             notes.conclude(child)
 

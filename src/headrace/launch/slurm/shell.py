@@ -143,6 +143,8 @@ class JobShell(Shell):
                 log.error("The simulation's next start is waiting: make room under %s.", run.directory)
             self._lacks_room = True
             return False
+        if member is None:
+            self._starts.note_ranks(ranks)
         self._simulations.append(simulation)
         self._lacks_room = False
         return True

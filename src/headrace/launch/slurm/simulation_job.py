@@ -61,7 +61,7 @@ def run_simulation_job(directory: Path, options: Options) -> None:
         if not is_pause:
             failure = failure or next(iter(job.lifecycle.failures.values()), unheard_ranks(job.nodes.failed))
             starts.note(failure=gist(failure), members=0 if is_stopped else options.members)
-        job.hand_over()
+        is_handed_over = job.hand_over()
         if is_pause:
             return requeue(allocation, options.requeues)
         if failure:
@@ -73,8 +73,8 @@ def run_simulation_job(directory: Path, options: Options) -> None:
                 "The simulation has finished with no trainer running, so its samples were lost: "
                 "submit the script with --only training too, and raise --wait-s if that job may be late."
             )
-        if not job.nodes.spec.placement.feeders:
-            log.warning("No training job had the run open at the end, so the last steps were not trained on")
+        if not is_handed_over:
+            log.warning("No training job took the last steps, so they were not trained on")
 
 
 class SimulationJob(JobShell):
@@ -98,7 +98,7 @@ class SimulationJob(JobShell):
         self._run, self.has_seen_trainers = run, False
         has_run = starts.before.job == allocation.id
         self.submitted_at = starts.before.submitted_at if has_run else allocation.submitted_at()
-        is_open = live_status(run).get("phase") == "running"
+        self._was_open = is_open = live_status(run).get("phase") == "running"
         self.nodes, self._renew_at = self._start_nodes(is_open), 0.0
 
     def simulate(self) -> None:
@@ -107,6 +107,7 @@ class SimulationJob(JobShell):
             self.heed_warning()
             self._starts.show_life()
             status = self._look()
+            self._was_open = status["phase"] == "running" if status else self._was_open
             if not self.lifecycle.closing:
                 self._follow_keepers(is_open=status.get("phase") == "running")
             is_fed = status.get("feeders", 0) >= len(self._placement.simulation(self._allocation.nodes))
@@ -117,8 +118,9 @@ class SimulationJob(JobShell):
             is_stopped = self._options.members > 0 and is_stop_asked(self._run.directory, self.submitted_at)
             self.tell(LaunchSeen(exits, is_ready=is_ready, is_stop_asked=is_stopped))
 
-    def hand_over(self) -> None:
-        """Wait for the feeders to send what the ranks have left behind, and to sign off."""
+    def hand_over(self) -> bool:
+        """Wait for the feeders to send what the ranks have left, and to sign off. False if they could not."""
+        is_taken = self._was_open and bool(self.nodes.spec.placement.feeders)
         sign_off_s = SIGN_OFF_S + look_every_s(len(self._allocation.nodes))
         drop_at = (heard_at := time.monotonic()) + self._options.wait_s
         if ending := self.lifecycle.closing:
@@ -128,11 +130,15 @@ class SimulationJob(JobShell):
             heard_at = now if status else heard_at
             if self._warnings:
                 drop_at = min(drop_at, now + self._options.drain_s)
-            if status.get("open_feeders") == 0 or now > min(heard_at + UNLED_S, drop_at + sign_off_s):
+            if status.get("open_feeders") == 0:
+                break
+            is_taken &= now <= min(heard_at + UNLED_S, drop_at)
+            if now > min(heard_at + UNLED_S, drop_at + sign_off_s):
                 break
             self.nodes.hand_over(at_once=now >= drop_at)
             time.sleep(TICK_S)
         end_steps([self.nodes, *self._simulations])
+        return is_taken
 
     def start_simulation(self, member: SimulationId, restarts: int) -> bool:
         return self.launch_simulation(self._run, member, restarts)
@@ -202,11 +208,14 @@ class OtherJob:
         if starts.failure is not None:
             self._members = starts.members
             return SimulationExit(None, starts.failure)
-        if starts.job == self._gone:
-            return SimulationExit(None, f"job {starts.job} ended before its simulation did")
+        # A job that has left the queue can be put back, under the same id.
         if is_held(self._run.directory / SIMULATION_LOCK):
-            self._ask_at = self._seen_at = now
+            self._ask_at, self._seen_at, self._gone = now, now, ""
         elif now >= self._ask_at:
-            self._ask_at = now + min(now - self._seen_at, RAREST_ASKING_S)
             self._gone = starts.job if self._allocation.has_left_queue(starts.job) else ""
+            self._ask_at = now + min(
+                now - self._seen_at, ASK_SLURM_EVERY_S if self._gone else RAREST_ASKING_S
+            )
+        if starts.job == self._gone and read_starts(self._run) == starts:  # it may have finished meanwhile
+            return SimulationExit(None, f"job {starts.job} ended before its simulation did")
         return None

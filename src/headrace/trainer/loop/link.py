@@ -14,6 +14,7 @@ from functools import partial
 from typing import Any
 
 from headrace.client.close_detector import LOOK_EVERY_S, CloseDetector
+from headrace.client.exits import has_command_joined, tell_launcher_of_joining
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
@@ -46,7 +47,9 @@ class StagerLink:
     def __init__(self, parts: Parts) -> None:
         self._parts, self._access, self._driver = parts, parts.access, parts.driver
         self._device, self._driver.give_back = parts.replica.device, give_back
-        self._close_detector = CloseDetector(parts.run, f"`headrace stager` on node {parts.node}")
+        self._close_detector = CloseDetector(
+            parts.run, f"`headrace stager` on node {parts.node}", has_command_joined()
+        )
         self._driver.means.copies = parts.team.is_captain
         self._connection: Line | None = None
         self.seat = Seat(parts.run, parts.node, self._close_in_child)
@@ -143,6 +146,7 @@ class StagerLink:
         else:
             return False
         self._close_detector.heard()
+        tell_launcher_of_joining()
         if self._parts.team.is_captain:
             self.seat.take()
         assert connection.shared_fd is not None

@@ -13,7 +13,6 @@ from typing import Any, NoReturn
 import torch
 from torch import nn
 
-from headrace.client.exits import tell_launcher_of_name
 from headrace.core.errors import HeadraceError
 from headrace.core.host import new_id
 from headrace.core.measures import Means, Measures
@@ -143,7 +142,6 @@ class Trainer:
         scaling = None if scaler is None else Scaling(scaler, optimizer, team.any)
         placement = replica.device.placement if fetch_to_device else Placement
         name = str(name or os.environ.get("HEADRACE_NAME") or f"{node}/{os.getpid()}")[:LONGEST_NAME]
-        tell_launcher_of_name(name)
         offer_logging("trainer", f"{name}@{node}")
         tracer = Tracer(lambda: self.version)
         replica.trace_hooks(tracer.recorder)

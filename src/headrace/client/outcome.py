@@ -1,0 +1,147 @@
+"""The one answer to how a run and its simulation stand: running, paused, finished, failed or unknown.
+
+A close does not tell: a run is closed in the same way at its end, between two Slurm jobs, and by a launcher
+that gives up. The launcher's record (exits.py) does, together with whether that launcher is still there, or
+its job is still to come. `conclude` puts those together, and is pure. Attached runs, followers, `status` and
+the launchers' exit statuses all go by it. watch/diagnosis.py adds what only the ledger knows, such as that
+nothing was trained on.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import StrEnum, auto
+
+from msgspec.structs import replace
+
+from headrace.client.close_detector import latest_pointer
+from headrace.client.exits import (
+    LAUNCHER_LOCK,
+    Exits,
+    answering_for,
+    handed_on,
+    is_reopening,
+    is_stop_asked,
+    last_launch,
+    with_unseen_close,
+)
+from headrace.client.slurm_queue import was_any_queued
+from headrace.core.records import FileRef, Phase
+from headrace.core.run import Run, is_held
+
+QUEUE_AGE_S = 10.0  # of Slurm's word, for those who look again and again
+
+KILLED = "it was killed before it had seen its programs exit"
+CUT_SHORT = "its launcher closed the run before the simulation had finished"
+
+
+class Progress(StrEnum):
+    RUNNING = auto()  # a launcher is at work on it
+    PAUSED = auto()  # a job will go on with it
+    FINISHED = auto()  # by itself, or at `headrace stop`
+    FAILED = auto()
+    UNKNOWN = auto()  # it is run by hand, or was interrupted, and only the user can say whether it goes on
+
+
+@dataclass(frozen=True, kw_only=True)
+class LaunchEvidence:
+    phase: Phase | None  # on disk
+    close: FileRef | None  # the final segment, if that phase is CLOSED
+    record: Exits | None  # of the latest launch
+    goes_on: bool  # as in `Lasting`
+    is_launched: bool  # a launcher holds the directory's lock
+    is_stop_asked: bool
+    is_queued: Callable[[], bool | None]  # a job of the run's runs or waits. It costs a call to Slurm.
+
+
+@dataclass(frozen=True)
+class RunOutcome:
+    run: Progress
+    simulation: Progress
+    has_stream_ended: bool = False  # for good, though the simulation's exit may be yet to come
+    why: str = ""  # the simulation has failed, or was interrupted
+    exits: Exits | None = None  # that answer for the close. They are `final` once the run is decided.
+
+    @property
+    def goes_on(self) -> bool:
+        """Whether more samples are to come, whatever close there has been."""
+        return self.run in (Progress.RUNNING, Progress.PAUSED) and not self.has_stream_ended
+
+
+def outcome_of(run: Run, queue_age_s: float = QUEUE_AGE_S) -> RunOutcome:
+    # A launcher writes its record before it moves the run on, and before it lets go of the lock.
+    pointer, was_launched = latest_pointer(run), is_held(lock := run.directory / LAUNCHER_LOCK)
+    record = last_launch(run)
+    lasting = (record and record.lasting) or handed_on(run)
+    if (later := latest_pointer(run)) and pointer and later.phase is not pointer.phase:
+        return outcome_of(run, queue_age_s)
+
+    def is_queued() -> bool | None:
+        assert record is not None
+        jobs = {record.job, *(job for job, is_stopped in lasting.jobs.items() if not is_stopped)}
+        return was_any_queued(run.directory, sorted(jobs), record.cluster, queue_age_s)
+
+    seen = LaunchEvidence(
+        phase=pointer.phase if pointer else None,
+        close=pointer.segment if pointer and pointer.phase is Phase.CLOSED else None,
+        record=record,
+        goes_on=lasting.goes_on,
+        is_launched=was_launched or is_held(lock),
+        is_stop_asked=is_stop_asked(run.directory) or bool(record and lasting.jobs.get(record.job)),
+        is_queued=is_queued,
+    )
+    return conclude(seen)
+
+
+def conclude(seen: LaunchEvidence) -> RunOutcome:
+    is_ending = seen.phase not in (None, Phase.RUNNING)
+    if seen.record and seen.is_launched and not seen.record.final:
+        return _under_launcher(seen, seen.record, is_ending)
+    if not (exits := _record_that_holds(seen)):
+        return RunOutcome(Progress.UNKNOWN, Progress.UNKNOWN, is_ending)
+    # Slurm may requeue a job that was killed, which goes on unless the run has closed for good.
+    awaits_job = exits.paused or (exits.job and not exits.final and (seen.goes_on or not is_ending))
+    if awaits_job and not seen.is_stop_asked:
+        if seen.is_queued() is not False:
+            return RunOutcome(
+                Progress.PAUSED, Progress.PAUSED, exits=replace(exits, paused=True, final=False)
+            )
+        why = f"job {exits.job} has left Slurm's queue before the simulation had finished"
+        run = Progress.FAILED if seen.close else Progress.UNKNOWN
+        exits = replace(exits, paused=False, final=True, gave_up=why)
+        return RunOutcome(run, Progress.UNKNOWN, why=why, exits=exits)
+    if not (is_ending or awaits_job or exits.is_simulating is False):
+        return RunOutcome(Progress.UNKNOWN, Progress.UNKNOWN, why="its launcher has gone, and left it open")
+    if exits.is_simulating and seen.is_stop_asked and (exits.paused or not exits.final):
+        exits = replace(exits, is_simulating=False)
+    simulation, why = _ended_simulation(exits)
+    if not exits.final:
+        exits = replace(exits, final=True, gave_up=KILLED)
+    run = Progress.FAILED if why or exits.training or exits.gave_up else Progress.FINISHED
+    return RunOutcome(run if seen.close else Progress.UNKNOWN, simulation, True, why, exits)
+
+
+def _under_launcher(seen: LaunchEvidence, exits: Exits, is_ending: bool) -> RunOutcome:
+    if not is_ending or is_reopening(exits, seen.close):
+        return RunOutcome(Progress.RUNNING, Progress.RUNNING, exits=exits)
+    if exits.job and seen.goes_on and not seen.is_stop_asked:  # it has yet to say whether it can requeue
+        return RunOutcome(Progress.RUNNING, Progress.PAUSED, exits=exits)
+    if exits.is_simulating and not exits.simulation:
+        return RunOutcome(Progress.RUNNING, Progress.RUNNING, True, exits=exits)
+    simulation, why = _ended_simulation(exits)
+    return RunOutcome(Progress.RUNNING, simulation, True, why, exits)
+
+
+def _record_that_holds(seen: LaunchEvidence) -> Exits | None:
+    """None if the run has gone on by hand since."""
+    if not (record := seen.record):
+        return None
+    if seen.close:
+        return answering_for(seen.close, with_unseen_close(record, seen.close))
+    return None if record.close or record.taken_over else record
+
+
+def _ended_simulation(exits: Exits) -> tuple[Progress, str]:
+    if why := exits.simulation or (CUT_SHORT if exits.is_simulating else ""):
+        return Progress.FAILED, why
+    has_word = exits.simulation is not None or exits.is_simulating is not None
+    return Progress.FINISHED if has_word else Progress.UNKNOWN, ""

@@ -1,0 +1,155 @@
+"""How a run and its simulation stand, for every record that a launcher can leave."""
+
+import itertools
+import os
+from dataclasses import replace
+from types import SimpleNamespace
+
+import pytest
+
+from headrace.client.exits import Exits, is_stop_asked
+from headrace.client.outcome import LaunchEvidence, Progress, conclude
+from headrace.client.slurm_queue import was_any_queued
+from headrace.core.records import FileRef, Phase
+from headrace.core.run import Run
+from headrace.launch.attachment import Attachment, detach
+from headrace.launch.rundir import create_run
+from headrace.launch.slurm.simulation_job import OtherJob
+from headrace.launch.starts import StartsWriter, claim_simulation, ranks_left_out
+
+CLOSE, EARLIER = FileRef("segment", 9, 1, 9), FileRef("segment", 5, 1, 5)
+RUNNING, PAUSED, FINISHED, FAILED, UNKNOWN = Progress
+
+
+def evidence(phase=Phase.CLOSED, goes_on=False, launched=False, stopped=False, queued=None, **record):
+    close = CLOSE if phase is Phase.CLOSED else None
+    return LaunchEvidence(
+        phase=phase,
+        close=close,
+        record=Exits(**{"close": close, "simulation": "", "is_simulating": False} | record),
+        goes_on=goes_on,
+        is_launched=launched,
+        is_stop_asked=stopped,
+        is_queued=lambda: queued,
+    )
+
+
+AT_WORK = {"launched": True, "final": False, "is_simulating": True}
+PAUSE = {"job": "7", "goes_on": True, "paused": True, "is_simulating": True}
+KILLED_JOB = {"phase": Phase.RUNNING, "job": "7", "final": False, "is_simulating": True}
+STORIES = {  # the run, the simulation, and whether the stream has ended
+    "it runs": (AT_WORK | {"phase": Phase.RUNNING}, RUNNING, RUNNING, False),
+    "one member has failed": (AT_WORK | {"phase": Phase.RUNNING, "simulation": "3"}, RUNNING, RUNNING, False),
+    "it is being resumed": (AT_WORK | {"close": None, "earlier_close": CLOSE}, RUNNING, RUNNING, False),
+    "a stopped rank has yet to exit": (AT_WORK | {"stopped": True}, RUNNING, RUNNING, True),
+    "and then fails": (AT_WORK | {"stopped": True, "simulation": "3"}, RUNNING, FAILED, True),
+    "a trainer works on": (AT_WORK | {"is_simulating": False}, RUNNING, FINISHED, True),
+    "all is well": ({}, FINISHED, FINISHED, True),
+    "a trainer fails after its loop": ({"training": "1"}, FAILED, FINISHED, True),
+    "its mistake ends the simulation": ({"training": "1", "is_simulating": True}, FAILED, FAILED, True),
+    "the launcher is killed at the end": ({"final": False}, FAILED, FINISHED, True),
+    "it is interrupted": ({"phase": Phase.RUNNING, "is_simulating": True}, UNKNOWN, UNKNOWN, False),
+    "a time limit is near": (AT_WORK | {"job": "7", "goes_on": True}, RUNNING, PAUSED, False),
+    "the job is requeued": (PAUSE | {"queued": True}, PAUSED, PAUSED, False),
+    "Slurm is out of reach": (PAUSE, PAUSED, PAUSED, False),
+    "it is cancelled in the queue": (PAUSE | {"queued": False}, FAILED, UNKNOWN, False),
+    "it is stopped in the queue": (PAUSE | {"stopped": True, "queued": False}, FINISHED, FINISHED, True),
+    "no requeue is left": (PAUSE | {"paused": False, "gave_up": "none left"}, FAILED, FAILED, True),
+    "the job is preempted": (KILLED_JOB | {"queued": True}, PAUSED, PAUSED, False),
+    "the job is cancelled": (KILLED_JOB | {"queued": False}, UNKNOWN, UNKNOWN, False),
+    "it was closed by hand": ({"close": EARLIER, "simulation": "3"}, UNKNOWN, UNKNOWN, True),
+    "an earlier release finished it": ({"is_simulating": None}, FINISHED, FINISHED, True),
+}
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_each_story_has_its_answer(story):
+    seen, *answer = STORIES[story]
+    outcome = conclude(evidence(**seen))
+    assert [outcome.run, outcome.simulation, outcome.has_stream_ended] == answer
+
+
+def test_whatever_is_seen_a_success_is_one_and_every_wait_is_for_somebody():
+    both, three = (False, True), (None, False, True)
+    table = {
+        "phase": (None, *Phase),
+        "close": (None, CLOSE, EARLIER),
+        "earlier_close": (None, CLOSE),
+        "simulation": (None, "", "3"),
+        **dict.fromkeys(("goes_on", "launched", "stopped", "final", "paused", "taken_over"), both),
+        **dict.fromkeys(("queued", "is_simulating"), three),
+        **dict.fromkeys(("job", "training", "gave_up"), ("", "7")),
+    }
+    answers = set()
+    for values in itertools.product(*table.values()):
+        seen = evidence(**dict(zip(table, values, strict=True)))
+        record, outcome = seen.record, conclude(seen)
+        answers.add(outcome.run)
+        assert (outcome.run is RUNNING) == (seen.is_launched and not record.final), seen
+        if outcome.run is PAUSED:
+            assert seen.is_queued() is not False and not seen.is_stop_asked, seen
+            assert record.paused or (record.job and not record.final), seen
+        if outcome.run is FINISHED:
+            assert record.final and record.close == seen.close == CLOSE, seen
+            assert not (record.simulation or record.training or record.gave_up), seen
+        if FINISHED in (outcome.run, outcome.simulation):
+            assert outcome.has_stream_ended and not record.simulation, seen
+            assert seen.is_stop_asked or not record.is_simulating, seen
+        if outcome.simulation is FAILED:
+            assert outcome.why and outcome.has_stream_ended, seen
+            assert record.simulation or record.is_simulating, seen
+        if seen.close and outcome.exits:
+            assert outcome.exits.final == (outcome.run in (FINISHED, FAILED)), seen
+    assert answers == set(Progress)
+    assert conclude(replace(evidence(), record=None)).run is UNKNOWN
+
+
+def new_run(directory):
+    directory.mkdir(0o700, exist_ok=True)
+    create_run(directory, {"run": {"keepers": ["127.0.0.1:1"]}})
+    return Run.open(directory)
+
+
+def test_readers_share_slurms_answer_and_believe_no_other_clusters(tmp_path, monkeypatch):
+    (tmp_path / "logs").mkdir()
+    for name, says in (
+        ("squeue", f"echo 7; echo >> {tmp_path}/calls"),
+        ("scontrol", "echo 'ClusterName  = a'"),
+    ):
+        (tmp_path / name).write_text(f"#!/bin/sh\n{says}\n")
+        (tmp_path / name).chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    assert all(was_any_queued(tmp_path, ["6", "7"], "a", 3600) for _ in range(5))
+    assert (tmp_path / "calls").read_text() == "\n"
+    assert [was_any_queued(tmp_path, ["8"], cluster, 0) for cluster in "ab"] == [False, None]
+
+
+def test_a_simulations_job_that_had_left_the_queue_may_come_back(tmp_path, monkeypatch):
+    run, queue, clock = new_run(tmp_path), set(), itertools.count(step=100)
+    monkeypatch.setattr(
+        "headrace.launch.slurm.simulation_job.time", SimpleNamespace(monotonic=clock.__next__)
+    )
+    other = OtherJob(run, SimpleNamespace(has_left_queue=lambda job: job not in queue), 0.0)
+    StartsWriter(run).note(job="7")
+    assert "job 7 ended" in other.ending().failure
+    with claim_simulation(tmp_path):
+        assert other.ending() is None
+    assert other.ending()
+    queue.add("7")
+    assert other.ending() is None
+
+
+def test_only_ranks_that_the_latest_start_did_without_are_left_out(tmp_path):
+    starts = StartsWriter(run := new_run(tmp_path))
+    starts.note_ranks(4)
+    assert not ranks_left_out(run)
+    starts.note_ranks(2)
+    assert list(ranks_left_out(run)) == [2, 3]
+    StartsWriter(run).number(0)  # as `headrace run` does
+    assert not ranks_left_out(run)
+
+
+def test_a_run_that_is_detached_while_it_is_down_is_stopped_too(tmp_path):
+    run = new_run(tmp_path / "second")
+    Attachment(run, new_run(tmp_path / "first")).close()
+    assert detach(run) is None and is_stop_asked(run.directory)
