@@ -19,7 +19,7 @@ from headrace.core.run import Run
 from headrace.launch.members import MemberQueue
 from headrace.launch.rundir import create_run
 from headrace.ring.endings import bytes_left_behind
-from tests.cli.programs import SAMPLES, training
+from tests.cli.programs import SAMPLES, simulation, training
 from tests.system.notes import Notes
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 
@@ -104,6 +104,33 @@ def test_the_guides_scan_learns_what_it_was_never_trained_on(tmp_path):
     ]
     losses = [score.loss for score in ledger.held_out_losses()]
     assert median(losses[-10:]) < median(losses[:5]) / 3
+
+
+@pytest.mark.parametrize(("carry_over_mb", "to_run"), [(256, [2, 3]), (0, [2, 0, 3])])
+def test_a_finished_held_out_member_keeps_no_other_waiting(tmp_path, carry_over_mb, to_run):
+    settings = {"training": {"held_out_members": [0]}, "staging": {"carry_over_mb": carry_over_mb}}
+    programs = {"simulation": simulation(), "training": training()}
+    with headrace.LocalRun(tmp_path, **programs, members=2, settings=settings) as run:
+        run.wait(PATIENCE_S)
+    assert MemberQueue(run.opened, 4).to_run == to_run
+
+
+@pytest.mark.parametrize(("stagers", "to_run"), [(1, []), (0, [0])])
+def test_beside_the_same_training_only_a_member_whose_samples_were_not_sent_is_run_again(
+    tmp_path, stagers, to_run
+):
+    put = "import headrace, numpy\nwith headrace.Producer() as out: out.put(0, x=numpy.zeros((8, 2)))"
+    member = simulation() if stagers else [sys.executable, "-c", put]
+    settings = {"simulation": {"ranks": 0, "ranks_per_member": 1}}
+    with headrace.LocalRun(tmp_path, stagers=stagers, settings=settings) as run:
+        until(lambda: run.status().get("open_feeders"))
+        env = ENV | {"HEADRACE_RUN": str(tmp_path), "HEADRACE_NODE": "feeder-0", "HEADRACE_MEMBER": "0"}
+        subprocess.run(member, env=env, check=True, timeout=PATIENCE_S)
+        os.kill(run.pid("feeder-0"), signal.SIGUSR2)  # as the simulation's job does before its requeue
+        until(lambda: run.status().get("open_feeders") == 0)
+        until(lambda: headrace.Ledger.open(tmp_path).summary.signed_off)
+        (tmp_path / "finished-members").write_text("0 0\n")
+        assert MemberQueue(run.opened, 1, is_same_training=True).to_run == to_run
 
 
 def test_held_out_members_go_first(tmp_path):

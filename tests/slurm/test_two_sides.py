@@ -23,6 +23,12 @@ def test_the_simulation_outlives_every_training_node_and_another_job_takes_the_t
     until(lambda: "with --join" in user.output(job))
     extra = user.submit(1, *user.own_programs(), "--join")
     user.see_training(f"trainer-node4.{extra}-0")
+    user.edit("run.toml", "[training]", "[trainig]")
+    pulse = user.directory / "jobs" / f"{extra}.0" / "brief.json"  # which that job touches at each look
+    for _ in range(2):
+        touched = pulse.stat().st_mtime_ns
+        until(lambda touched=touched: pulse.stat().st_mtime_ns != touched, "for the job to outlive a slip")
+    user.edit("run.toml", "[trainig]", "[training]")
     user.notes.flag("finish")
     state, said = user.await_end(job)
     assert state == user.await_end(extra)[0] == "COMPLETED", said

@@ -10,6 +10,9 @@ import pytest
 import headrace
 from headrace.core.run import Run
 from headrace.ledger.source import pointers_on_disk
+from headrace.protocol.replica.session import NO_VERDICT
+from tests.cli.programs import SAMPLES, simulation, training
+from tests.cli.test_failures import after_loop, awaiting
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 
 QUICK = {"run": {"lost_after_s": 3}}
@@ -35,7 +38,26 @@ def test_those_frozen_while_the_run_closes_end_by_themselves(rig):
         until(lambda: {*frozen, "trainer-1"} <= run.exit_codes().keys())
         assert [run.exit_codes()[name] for name in frozen] == [0, 0]
         assert "closed while this process was out of touch" in run.log_tail("feeder-1")
-        assert ["closed without this trainer" in note.error for note in rig.notes.read("refusal")] == [True]
+        # It can read the final version, but not what became of a gradient that its stager had taken.
+        refusals = [note.error for note in rig.notes.read("refusal")]
+        assert refusals == [NO_VERDICT] or (refusals, run.exit_codes()["trainer-1"]) == ([], 0)
+
+
+def test_a_stager_that_reads_of_the_close_dismisses_its_trainers(tmp_path):
+    rank = simulation(then=awaiting(tmp_path / "go"))
+    train = after_loop(training(), "print('holds', trainer.version)")
+    settings = QUICK | {"training": {"replay_share": 0.0, "checkpoint_every_s": 0.2}}
+    with headrace.LocalRun(tmp_path / "run", simulation=rank, training=train, settings=settings) as run:
+        until(lambda: (seen := run.status()).get("live") and seen["samples"]["used"] == SAMPLES)
+        final = until(
+            lambda: (seen := run.status()).get("live") and seen["committed"] == seen["version"] and seen
+        )
+        os.kill(stager := run.pid("stager-0"), signal.SIGSTOP)
+        (tmp_path / "go").touch()
+        until(lambda: run.closed)
+        os.kill(stager, signal.SIGCONT)
+        until(lambda: "trainer-0" in run.exit_codes())
+        assert run.log_tail("trainer-0").endswith(f"holds {final['committed']}")
 
 
 def test_a_feeder_with_no_disk_in_common_that_is_frozen_while_the_run_closes_ends_by_itself(tmp_path):

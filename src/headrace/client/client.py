@@ -21,6 +21,7 @@ from headrace.ledger.source import Source
 from headrace.transport.keepers import Replies, ask
 
 REPLY_S = 1.0
+STATUS_TRIES_S = REPLY_S, 4.0  # a silent leader may be only slow, or have been replaced by the next try
 POLL_S = 0.1
 GIVE_UP_S = 15.0  # with no keeper in charge; enough for one to be restarted
 REOPEN_S = 120.0  # for a launcher that has begun to get its keepers going
@@ -57,7 +58,10 @@ def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False
 
 
 def status_of(run: Run, exact: bool = False) -> dict[str, Any]:
-    replies = ask(run, Ask(), REPLY_S)
+    for timeout_s in STATUS_TRIES_S:
+        replies = ask(run, Ask(), timeout_s)
+        if not replies.silent or replies.error or replies.waiting:
+            break
     if replies.answer:
         return _losses_of(run.fingerprint).status_from(run, replies, exact)
     held_up = {"error": replies.error or None} | ({"waiting": replies.waiting} if replies.waiting else {})
@@ -108,12 +112,16 @@ def stop(
     ask_launchers_to_stop(run)
     heard: CommitPointer | None = None
     told_in_term: int | None = None
+    is_on_record = False
     heard_at = began_at = time.monotonic()
     while True:
         if is_being_reopened(run):  # so the close on disk is not this launch's
             run, heard_at = _await_reopening(run), time.monotonic()
-        # A keeper that has taken over does not know the patience, and may not know of the stop.
-        tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
+        # A keeper that has taken over knows only a stop that was on record. To repeat that one would
+        # overrule any that has come since.
+        tell = (
+            heard is None or heard.phase is Phase.RUNNING or not (is_on_record or heard.term == told_in_term)
+        )
         left_s = max(0.0, began_at + patience_s - time.monotonic())
         request = Stop(float(patience_s), deadline_s=left_s, train_on=train_on, keeps_training=keeps_training)
         unheard_s = time.monotonic() - heard_at
@@ -126,7 +134,10 @@ def stop(
                 return heard.closes
             if answer.status.get("error"):
                 raise HeadraceError(answer.status["error"])
-            if not wait and heard.phase is not Phase.RUNNING and not answer.status.get("stop_pending"):
+            if heard.term == told_in_term:
+                is_filed = not answer.status.get("stop_pending") or (is_on_record and not tell)
+                is_on_record = is_filed and heard.phase is not Phase.RUNNING
+            if not wait and is_on_record:
                 return None
         elif error:
             raise HeadraceError(error)

@@ -319,6 +319,7 @@ class Feeder:
             ),
             resumes=self._resumes,
             foreign_ranks=self.foreign_ranks,
+            has_filed_all=self.has_filed_all,
         )
 
 

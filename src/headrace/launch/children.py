@@ -82,7 +82,10 @@ class ChildFactory:
 
 
 def command_of(command: Sequence[str] | None) -> list[str]:
-    argv = shlex.split(command) if isinstance(command, str) else [*map(str, command or ())]
+    try:
+        argv = shlex.split(command) if isinstance(command, str) else [*map(str, command or ())]
+    except ValueError as error:
+        raise HeadraceError(f"Cannot read the command {command!r} ({error}): mend its quotes.") from None
     if argv and not shutil.which(argv[0]):
         raise HeadraceError(f"Cannot run {argv[0]!r}: give a program's name or path, as in `python sim.py`.")
     return argv

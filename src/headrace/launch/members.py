@@ -12,9 +12,11 @@ import logging
 from headrace.client.close_detector import latest_pointer
 from headrace.core.ensemble import MEMBER_VARIABLE, MEMBERS_VARIABLE, RANKS_FILE
 from headrace.core.errors import HeadraceError
+from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import complete_members
+from headrace.ledger.reading import read_past, read_saves
 from headrace.ledger.source import Source
 
 log = logging.getLogger(__name__)
@@ -53,11 +55,31 @@ def _read_as_crashed(source: Source) -> Ledger:
     return Ledger.of(source)
 
 
+def _has_held_out_samples(run: Run) -> bool:
+    """Whether those of earlier launches have been carried over."""
+    with contextlib.suppress(HeadraceError):
+        source = Source.with_records(run, at_hand=True)
+        has_closed = source.pointer is not None and source.pointer.phase is Phase.CLOSED
+        if run.config.staging.carry_over_mb and (has_closed or source.is_leaders) and read_saves(source):
+            past = read_past(source)
+            return not (past["carry_over_errors"] or "evaluated" in past["forgotten"])
+    return False
+
+
+def in_order(left: set[int], again: set[int], held_out: set[int]) -> list[int]:
+    """Held-out members go first, so that there is something to evaluate on from the start.
+
+    But one that is `left` goes before those that are run `again`, which might otherwise fill every job.
+    """
+    first = sorted(left, key=lambda member: (member not in held_out, member))[:1]
+    return first and first + sorted((left | again) - {*first}, key=lambda m: (m not in held_out, m))
+
+
 class MemberQueue:
     def __init__(self, run: Run, members: int, is_same_training: bool = False) -> None:
         """Make it before the launch's first update. It reads the ledger, if an earlier launch left notes.
 
-        `is_same_training`: the stagers have run since the notes were checked, and still have those samples.
+        `is_same_training`: the stagers have run since the notes were checked, and have what reached them.
         """
         self._path, self._members = run.directory / FINISHED_FILE, members
         pointer = latest_pointer(run)
@@ -66,14 +88,13 @@ class MemberQueue:
         self.has_succeeded = bool(noted)
         self.exited_well: set[int] = set()  # in this launch
         self.are_notes_true = True  # unless they cannot be checked, or corrected
-        finished = set(noted) if is_same_training else self._confirm(run, noted)
+        finished = self._confirm(run, noted, is_same_training)
         self.left = left = set(range(members)) - finished
-        # Held-out samples are only in the stagers' memory, so a launch that trains needs those members again.
-        # They go first, so that there is something to evaluate on from the start.
         held_out = {member for member in run.config.training.held_out_members if member < members}
-        if is_same_training:
-            held_out -= finished
-        self.to_run = sorted(left | held_out, key=lambda m: (m not in held_out, m)) if left else []
+        again = held_out & finished
+        if again and (is_same_training or _has_held_out_samples(run)):
+            again = set()
+        self.to_run = in_order(left, again, held_out)
         if skipped := members - len(self.to_run):
             log.warning("%d member(s) finished earlier. To run them again, delete %s.", skipped, self._path)
 
@@ -91,13 +112,13 @@ class MemberQueue:
         notes = [line.partition(" ")[::2] for line in lines]
         return {int(m): int(at or 0) for m, at in notes if m.isdecimal() and (at or "0").isdecimal()}
 
-    def _confirm(self, run: Run, noted: dict[int, int]) -> set[int]:
+    def _confirm(self, run: Run, noted: dict[int, int], is_live: bool) -> set[int]:
         """Those of the noted members that the ledger bears out. The notes of the others are taken back."""
         if not noted:
             return set()
         try:
-            ledger = Source.with_records(run, at_hand=True).follow(_read_as_crashed)
-            finished = complete_members(run.config, ledger.summary, ledger.judged(), noted)
+            ledger = Source.with_records(run, at_hand=True).follow(Ledger.of if is_live else _read_as_crashed)
+            finished = complete_members(run.config, ledger.summary, ledger.judged(), noted, is_live)
         except HeadraceError as error:
             log.warning("Every member is run again, as the ledger cannot say which have finished. %s", error)
             self.are_notes_true = False

@@ -91,7 +91,7 @@ def reap(
         for child in _still_setting_up(simulations, summary, attendance, after_segment, settings):
             supervisor.end(child)
     measured: dict[str, tuple[float, float]] = {}  # by name: when, and its processor time by then
-    told_of: set[str] = set()
+    told: dict[str, str] = {}  # by name
     while left := _left_after(supervisor, LOOK_EVERY_S if measured else 0.0):
         meanwhile()
         late = late_starts.ranks() if late_starts else set()
@@ -110,10 +110,9 @@ def reap(
                     why := _why_stuck(child, processes, ranks)
                 ):
                     _end_idle(supervisor, child, why)
-                elif child.name not in told_of:
-                    told_of.add(child.name)
-                    pids = " ".join(str(each.pid) for each in processes)
-                    log.warning(STILL_THERE if child.process else LEFT_BEHIND, child.name, pids)
+                elif told.get(child.name) != (text := STILL_THERE if child.process else LEFT_BEHIND):
+                    told[child.name] = text
+                    log.warning(text, child.name, " ".join(str(each.pid) for each in processes))
 
 
 def have_ranks_finished(run: Run, member: int | None, after_segment: int) -> bool:

@@ -66,7 +66,11 @@ def lives_since(summary: Summary, after_segment: Callable[[int], float]) -> dict
 
 
 def complete_members(
-    config: Config, summary: Summary, batches: Iterable[JudgedSpans], after_segment: Mapping[int, int]
+    config: Config,
+    summary: Summary,
+    batches: Iterable[JudgedSpans],
+    after_segment: Mapping[int, int],
+    is_live: bool = False,
 ) -> set[int]:
     """Those that there is no reason to run again, judged by what each put after its segment.
 
@@ -74,6 +78,7 @@ def complete_members(
     were none, some were trained on or held out. A rank that was not heard of need not have had a Producer,
     so it counts against its member only if a start of it was noted, or a feeder was lost since. A start
     that put nothing, as from a restart file at its last step, does not make up for earlier mishaps.
+    If the training `is_live`, samples that are still on their way will be trained on.
     """
     member_of = config.simulation.member_of
 
@@ -93,7 +98,7 @@ def complete_members(
     offering = {member_of(rank) for rank, life in lives.items() if life.unrecorded}
     of_use, missed_before = set[int](), set[int]()
     for judged in batches:
-        missed = judged.samples_by_put(_was_missed)
+        missed = judged.samples_by_put((lambda fate: fate.reason in MISHAPS) if is_live else _was_missed)
         taken = judged.samples_by_put(lambda fate: fate.state in ("used", "held_out"))
         for put, put_missed, put_taken in zip(judged.claims.puts, missed, taken, strict=True):
             life = summary.incarnations.get((put.rank, put.incarnation))
@@ -103,7 +108,7 @@ def complete_members(
                         members.add(member_of(put.rank))
             elif put_missed:
                 missed_before.add(member_of(put.rank))
-    return heard_of - wanting - (offering - of_use) - (missed_before - offering)
+    return heard_of - wanting - (set() if is_live else offering - of_use) - (missed_before - offering)
 
 
 def _was_missed(fate: Fate) -> bool:

@@ -64,7 +64,7 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
         before, last_assignment = last_assignment, stager.view.assignment
         return last_assignment is not before
 
-    CloseDetector(run).watch(world, in_touch, lambda: end(False))
+    CloseDetector(run).watch(world, in_touch, stager.end_at_close)
     world.run()
     return endings[0]
 

@@ -386,6 +386,9 @@ class Stager(Receiver):
         self._uplink.send_status(status)
         self._updates.fetch(status.catch_up.lacks)
 
+    def end_at_close(self) -> None:
+        self._end(expelled=False)
+
     def _end(self, expelled: bool) -> None:
         if self._carry_over.is_tidying:
             self.view.host.after(TICK_S, lambda: self._end(expelled))

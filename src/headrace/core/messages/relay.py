@@ -63,6 +63,7 @@ class FeederReport(Struct, array_like=True):
     latest_demand: Amount = 0.0  # as `demand`, if each rank's latest step were the rule
     resumes: Natural | None = 0  # as in the first assignment that it heard, if it has heard one
     foreign_ranks: Int31 = 0  # on its node, that wait for another run's feeder. 0 once it has had a rank.
+    has_filed_all: bool = False  # its signing off is in the ledger, and it only relays
 
 
 class FeederReports(Message):

@@ -225,9 +225,10 @@ class Admission:
             if report.resumes != commit_log.log_state.resumes:
                 continue
             account = commit_log.log_state.accounts.get(report.feeder)
-            if account is None or account.lost:
-                self._writer.step(Append(Joined(report.feeder, "feeder", report.name)))
-            self._writer.step(BatchesArrived(report.feeder, report.durable, report.event_batches))
+            if not report.has_filed_all:  # or its account may be forgotten, and a new one would never end
+                if account is None or account.lost:
+                    self._writer.step(Append(Joined(report.feeder, "feeder", report.name)))
+                self._writer.step(BatchesArrived(report.feeder, report.durable, report.event_batches))
             report.event_batches = []
             self._first_heard_at.setdefault(report.feeder, now)
             self.reports[report.feeder], self._heard_at[report.feeder] = report, now

@@ -258,6 +258,8 @@ class SlurmJob(JobShell, Launcher):
         exits = self.look_at_simulations(is_amiss=not status.get("trainers") or status["feeders"] < feeders)
         lacks_nodes = set(placement.trainers).isdisjoint(self._allocation.nodes)
         is_in_doubt = self.lifecycle.stage is LaunchStage.DRAINING or nodes.failed
+        if status.get("phase") == "running" and not (status["trainers"] or nodes.failed or lacks_nodes):
+            self.launch.record.note(have_trainers_finished=not nodes.has_trainers())
         return LaunchSeen(
             exits,
             status=status,

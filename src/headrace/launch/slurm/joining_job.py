@@ -4,7 +4,7 @@ import logging
 import signal
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from headrace.core.errors import HeadraceError
@@ -26,13 +26,14 @@ def join_job(directory: Path, training: list[str], trainers_per_node: int) -> No
     """A second job, whose nodes all train. It only follows the run, and may come and go at any time."""
     allocation, heard_at = Allocation(), time.monotonic()
     signal.signal(signal.SIGUSR1, lambda number, frame: sys.exit())  # the other job does the committing
-    allocation.check_all_can_read(Run.open(directory).directory / "run.toml")
+    allocation.check_all_can_read((run := Run.open(directory)).directory / "run.toml")
     nodes: Nodes | None = None
     joined_at = heard_at
     with closing(Supervisor()) as supervisor:
         while not nodes or nodes.code is None:
             time.sleep(TICK_S)
-            run = Run.open(directory)
+            with suppress(HeadraceError):  # it may be in the middle of an edit
+                run = Run.open(directory)
             if live_status(run).get("phase") in ("running", "draining"):  # training on is part of the drain
                 heard_at = time.monotonic()
                 if not nodes or nodes.spec.keepers != run.config.run.keepers:
@@ -52,7 +53,7 @@ def join_job(directory: Path, training: list[str], trainers_per_node: int) -> No
                 # Trouble that comes later than a crash loop can last is no mistake in the job, and may pass.
                 if why and (time.monotonic() < joined_at + STRIKES * SETTLED_S or not nodes.has_trainers()):
                     raise HeadraceError(why)
-        if not nodes.spec.has_closed(Run.open(directory)):
+        if not nodes.spec.has_closed(run):
             raise HeadraceError(f"Headrace's step has ended early.\n{nodes.child.tail()}")
         if failure := nodes.failure("trainer"):
             raise HeadraceError(f"The run has closed, but {failure}: see its log.")

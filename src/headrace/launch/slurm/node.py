@@ -31,6 +31,7 @@ from headrace.launch.trainers import LaunchedTrainers
 
 SILENCE_S = 3.0
 TURN_S = 2.0
+EDIT_S = 60.0  # for a slip in run.toml to be mended
 
 SPEC_FILE, FAILED, GONE, EXITED = "brief.json", ".failed", ".gone", ".exited"
 LEAVE, LEAVE_NOW = "leave", "leave-now"
@@ -148,9 +149,7 @@ def run_node(directory: Path) -> None:
     Returns once the run has closed and the trainers have exited, or Slurm has given the node up.
     """
     spec = msgspec.json.decode((directory / SPEC_FILE).read_bytes(), type=NodeSpec)
-    # A network file system may show the run.toml of before the keepers moved, for a while.
-    while (run := Run.open(spec.run)).config.run.keepers != spec.keepers:
-        time.sleep(1)
+    run = _await_settings(spec)
     if spec.has_closed(run):
         return
     node, keepers, nodes = this_node(), spec.placement.keepers, int(os.environ["SLURM_NTASKS"])
@@ -188,6 +187,19 @@ def run_node(directory: Path) -> None:
         reap(supervisor, run, meanwhile=watchdog.look)
         for child in supervisor.children.values():
             notes.conclude(child)
+
+
+def _await_settings(spec: NodeSpec) -> Run:
+    """A network file system may show the run.toml of before the keepers moved, or it is being edited."""
+    give_up_at = time.monotonic() + EDIT_S
+    while True:
+        try:
+            if (run := Run.open(spec.run)).config.run.keepers == spec.keepers:
+                return run
+        except HeadraceError:
+            if time.monotonic() > give_up_at:
+                raise
+        time.sleep(1)
 
 
 def look_every_s(nodes: int) -> float:

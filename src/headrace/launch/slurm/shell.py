@@ -8,6 +8,7 @@ import signal
 import time
 from collections import Counter
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -19,15 +20,17 @@ from headrace.launch.lifecycle_events import CloseEarly, LaunchRules, Simulation
 from headrace.launch.members import check_ensemble, check_ranks
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.placement import NodeRoles
+from headrace.launch.slurm.roll_call import RollCall
 from headrace.launch.slurm.steps import Simulation, end_steps
 from headrace.launch.starts import StartsWriter
-from headrace.launch.supervisor import Supervisor
+from headrace.launch.supervisor import Supervisor, was_killed
 from headrace.transport.machine import RANKS_VARIABLE
 
 log = logging.getLogger(__name__)
 
 ASK_SLURM_EVERY_S = 5.0  # and only while something is amiss
 LOCKS_S = 300.0  # a file server frees a dead node's locks only after a while
+UNANSWERED_S = 900.0  # for Slurm to give up on a node that runs no task, before the job looks for others
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -54,6 +57,7 @@ class Options:
     attach: Path | None = None  # the run whose simulation this one shares
 
 
+@cache
 def time_limit_warnings() -> list[int]:
     """A list that grows when the time limit is near."""
     warnings = list[int]()
@@ -84,8 +88,10 @@ class JobShell(Shell):
         self._warnings, self._placement, self._starts = warnings, placement, starts
         self.may_requeue = allocation.requeues < options.requeues
         self._simulations: list[Simulation] = []  # one, unless the run is an ensemble
+        self._roll_calls: dict[Simulation, RollCall] = {}  # of the nodes of those that have failed
         self._ask_slurm_at = 0.0
         self._lacks_room = False
+        self._nodes_per_member = 0
 
     def rules(self, **more: Any) -> LaunchRules:
         options = self._options
@@ -106,6 +112,7 @@ class JobShell(Shell):
         if not members:
             return check_ranks(run, ranks)
         check_ensemble(run, members, size or per_node)
+        self._nodes_per_member = size // per_node
         if size > ranks or (size > per_node and size % per_node):
             raise HeadraceError(
                 f"A member's {size} ranks must fit on one node, or fill several of this job's: "
@@ -123,6 +130,8 @@ class JobShell(Shell):
         busy: Counter[str] = Counter()
         for simulation in self._simulations:
             busy.update(dict.fromkeys(simulation.nodes, simulation.ranks_per_node))
+        for call in self._roll_calls.values():
+            busy.update(dict.fromkeys(call.nodes, per_node))
         nodes = self._placement.room_for(ranks, per_node, self._allocation.nodes, busy)
         if not nodes or self._warnings:
             return False
@@ -161,24 +170,50 @@ class JobShell(Shell):
             self._leave("The time limit is near.")
 
     def look_at_simulations(self, is_amiss: bool) -> list[SimulationExit]:
-        """Those that have ended since the last look. `is_amiss`: there are signs that a node has failed."""
-        ended = [simulation for simulation in self._simulations if simulation.code is not None]
-        is_due = ended or (is_amiss and time.monotonic() > self._ask_slurm_at)
-        if is_due and not self.lifecycle.closing:  # which has no time to ask Slurm
+        """Those that have ended, once it is known why. `is_amiss`: there are signs that a node has failed."""
+        calls, ended = self._roll_calls, [each for each in self._simulations if each.code is not None]
+        if self.lifecycle.closing:  # which has no time to ask Slurm
+            while calls:
+                calls.popitem()[1].close()
+            return self.conclude(ended)
+        new = [each for each in ended if each not in calls]
+        if new or ((is_amiss or calls) and time.monotonic() > self._ask_slurm_at):
             self._check_nodes()
-        return self.conclude(ended)
+        for each in new:
+            if not each.has_finished() and set(each.nodes) <= set(self._allocation.nodes):
+                calls[each] = RollCall(self._allocation, each.nodes, was_killed(each.code or 0))
+        for call in calls.values():
+            call.look()
+            if (
+                time.monotonic() > call.began_at + UNANSWERED_S
+                and not self._simulations
+                and self._needs_nodes
+            ):
+                self._leave("A simulation node runs no task, and Slurm has not given up on it.")
+        known = [each for each in ended if each not in calls or calls[each].is_over or calls[each].has_missed]
+        exits = self.conclude(known)
+        self._roll_calls = {each: call for each, call in calls.items() if not call.is_over}
+        return exits
 
     def conclude(self, ended: list[Simulation]) -> list[SimulationExit]:
         self._simulations = [simulation for simulation in self._simulations if simulation not in ended]
         if (closing := self.lifecycle.closing) and closing.is_pause:  # they go on from their restart files
             return [SimulationExit(simulation.member) for simulation in ended]
-        return [simulation.conclude(self._allocation.nodes) for simulation in ended]
+        missed = [each for each in ended if each in self._roll_calls and self._roll_calls[each].has_missed]
+        for each in missed:
+            log.warning(
+                "A node of %s does not answer: waiting for it, or for Slurm to give it up", each.child.name
+            )
+        return [each.conclude(() if each in missed else self._allocation.nodes) for each in ended]
+
+    @property
+    def _needs_nodes(self) -> bool:
+        return self.lifecycle.stage < LaunchStage.DRAINING and self.lifecycle.is_open
 
     @property
     def _fewest_nodes(self) -> int:
-        return min(
-            self._options.min_simulation_nodes or self._placement.simulating, self._placement.simulating
-        )
+        asked = self._options.min_simulation_nodes or self._placement.simulating
+        return min(max(asked, self._nodes_per_member), self._placement.simulating)
 
     def _leave(self, why: str) -> None:
         """This allocation can take the run no further, but another could."""
@@ -192,6 +227,5 @@ class JobShell(Shell):
         if failed := [node for node in before if node not in living]:
             log.warning("Slurm has given up on %s", ", ".join(failed))
         end_steps([simulation for simulation in self._simulations if not living.issuperset(simulation.nodes)])
-        is_simulating = self.lifecycle.stage < LaunchStage.DRAINING and self.lifecycle.is_open
-        if is_simulating and len(self._placement.simulation(living)) < self._fewest_nodes:
+        if self._needs_nodes and len(self._placement.simulation(living)) < self._fewest_nodes:
             self._leave("A simulation node has failed, and no spare is left.")

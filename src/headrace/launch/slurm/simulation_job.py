@@ -15,7 +15,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
-from headrace.client.exits import is_stop_asked
+from headrace.client.exits import is_stop_asked, last_launch
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run, check_settled, is_held
 from headrace.launch.closing import UNLED_S
@@ -77,6 +77,21 @@ def run_simulation_job(directory: Path, options: Options) -> None:
             log.warning("No training job took the last steps, so they were not trained on")
 
 
+def note_refusal(directory: Path, error: HeadraceError) -> None:
+    """For a simulation's job that fails before its simulation ends. The training's would wait for it."""
+    run, allocation = Run.open(directory), Allocation()
+    with claim_simulation(run.directory):
+        before = (starts := StartsWriter(run)).before
+        if before.job == allocation.id and before.failure is not None:
+            return
+        if (
+            before.job in ("", allocation.id)
+            or before.failure is not None
+            or allocation.has_left_queue(before.job)
+        ):
+            starts.note(job=allocation.id, failure=gist(str(error)))
+
+
 class SimulationJob(JobShell):
     def __init__(
         self,
@@ -95,7 +110,7 @@ class SimulationJob(JobShell):
         rules = self.rules(roles_start_s=options.wait_s, keeps_run=False, awaits_training=options.members > 0)
         self.lifecycle = Lifecycle(rules, [] if options.members else [None], time.monotonic())
         self._queued_under: Sequence[str] = ()  # the keepers, which are new with each start of a training
-        self._run, self.has_seen_trainers = run, False
+        self._run, self._has_trainers, self.has_seen_trainers = run, False, False
         has_run = starts.before.job == allocation.id
         self.submitted_at = starts.before.submitted_at if has_run else allocation.submitted_at()
         self._was_open = is_open = live_status(run).get("phase") == "running"
@@ -112,7 +127,7 @@ class SimulationJob(JobShell):
                 self._follow_keepers(is_open=status.get("phase") == "running")
             is_fed = status.get("feeders", 0) >= len(self._placement.simulation(self._allocation.nodes))
             exits = self.look_at_simulations(is_amiss=status.get("feeders", 0) < len(self._allocation.nodes))
-            is_ready = is_fed and bool(status.get("trainers"))
+            is_ready = is_fed and self._has_trainers
             if self._options.members and (is_ready := is_ready and status["phase"] == "running"):
                 self._queue_members()
             is_stopped = self._options.members > 0 and is_stop_asked(self._run.directory, self.submitted_at)
@@ -155,7 +170,10 @@ class SimulationJob(JobShell):
             self._run = Run.open(self._run.directory)
         self.nodes.look()
         status = live_status(self._run)
-        self.has_seen_trainers |= bool(status.get("trainers"))
+        # Trainers that have stopped early are not waited for, as they are not in a job that has both sides.
+        training = last_launch(self._run) if status and not status["trainers"] else None
+        self._has_trainers = bool(status.get("trainers") or (training and training.have_trainers_finished))
+        self.has_seen_trainers |= self._has_trainers
         return status
 
     def _follow_keepers(self, is_open: bool) -> None:

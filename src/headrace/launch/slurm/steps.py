@@ -211,8 +211,12 @@ class Simulation(JobStep):
         log.info("Starting %s on %d node(s), with HEADRACE_RESTARTS=%d", what, len(nodes), restarts)
         super().__init__(supervisor, run, name, argv, env)
 
+    def has_finished(self) -> bool:
+        """Only if every task has, and none with an error."""
+        return self.code == 0 and self._ends.are_complete()
+
     def conclude(self, living: Collection[str]) -> SimulationExit:
-        """Call it once srun has exited. It has finished only if every task has, and none with an error."""
+        """Call it once srun has exited."""
         child = self.child
         if not set(self.nodes) <= set(living):
             return SimulationExit(self.member, f"{child.name} lost a node", lost_a_node=True)

@@ -7,6 +7,7 @@ import shlex
 import signal
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import chain, count
 from pathlib import Path
 from typing import Annotated
@@ -135,12 +136,11 @@ def slurm(
     from headrace.launch.slurm.allocation import Allocation
     from headrace.launch.slurm.job import run_job
     from headrace.launch.slurm.joining_job import join_job
-    from headrace.launch.slurm.shell import Options
-    from headrace.launch.slurm.simulation_job import run_simulation_job
+    from headrace.launch.slurm.shell import Options, time_limit_warnings
+    from headrace.launch.slurm.simulation_job import note_refusal, run_simulation_job
     from headrace.launch.team import team_command
 
-    if warn not in ("", "USR1", "USR2"):
-        raise HeadraceError("Give --warn as USR1 or USR2: srun passes on no other signal.")
+    time_limit_warnings()  # or that signal would end a job that is slow to start
     if only not in ("", "simulation", "training") or (only and join):
         raise HeadraceError("Give --only as simulation or training, and not with --join.")
     if attach_as and (only or join):
@@ -149,36 +149,44 @@ def slurm(
         only = "training"
     # The other side's program need not exist on this job's nodes.
     simulates, trains = not join and only != "training", only != "simulation"
-    if (trains and not training.strip()) or (simulates and not simulation.strip()):
-        raise HeadraceError("Give the commands to run, as --simulation and --training.")
     start_logging("job", os.environ.get("SLURM_JOB_ID", ""))
     # Slurm sends it to every step as well, so there is nobody left to commit with.
     signal.signal(signal.SIGTERM, lambda number, frame: sys.exit(128 + number))
-    run_dir = directory_to_train(run_dir, Allocation().script)
-    trainer = team_command(team, command_of(training))
-    if join:
-        return join_job(run_dir, trainer, trainers_per_node)
-    options = Options(
-        simulation=command_of(simulation) if simulates else [],
-        srun=shlex.split(srun),
-        training=trainer if trains else [],
-        ranks_per_node=ranks_per_node,
-        members=members if simulates else 0,
-        trainer_nodes=trainer_nodes,
-        trainers_per_node=trainers_per_node,
-        spare_nodes=spare_nodes,
-        min_simulation_nodes=min_simulation_nodes,
-        address=address,
-        warning=signal.Signals[f"SIG{warn}"] if warn else None,
-        drain_s=drain_s,
-        restarts=restarts,
-        requeues=requeues,
-        no_locks=no_locks,
-        only=only,
-        wait_s=wait_s,
-        attach=run_dir if attach_as else None,
-    )
-    (run_job if trains else run_simulation_job)(attach_as or run_dir, options)
+    try:
+        if warn not in ("", "USR1", "USR2"):
+            raise HeadraceError("Give --warn as USR1 or USR2: srun passes on no other signal.")
+        if (trains and not training.strip()) or (simulates and not simulation.strip()):
+            raise HeadraceError("Give the commands to run, as --simulation and --training.")
+        run_dir = directory_to_train(run_dir, Allocation().script)
+        trainer = team_command(team, command_of(training))
+        if join:
+            return join_job(run_dir, trainer, trainers_per_node)
+        options = Options(
+            simulation=command_of(simulation) if simulates else [],
+            srun=shlex.split(srun),
+            training=trainer if trains else [],
+            ranks_per_node=ranks_per_node,
+            members=members if simulates else 0,
+            trainer_nodes=trainer_nodes,
+            trainers_per_node=trainers_per_node,
+            spare_nodes=spare_nodes,
+            min_simulation_nodes=min_simulation_nodes,
+            address=address,
+            warning=signal.Signals[f"SIG{warn}"] if warn else None,
+            drain_s=drain_s,
+            restarts=restarts,
+            requeues=requeues,
+            no_locks=no_locks,
+            only=only,
+            wait_s=wait_s,
+            attach=run_dir if attach_as else None,
+        )
+        (run_job if trains else run_simulation_job)(attach_as or run_dir, options)
+    except HeadraceError as error:
+        if not trains:
+            with suppress(HeadraceError):
+                note_refusal(directory_to_train(run_dir, Allocation().script), error)
+        raise
     signal.signal(signal.SIGTERM, signal.SIG_DFL)  # a requeue sends it while the interpreter is exiting
 
 
