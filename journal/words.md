@@ -162,3 +162,4 @@ These mechanisms are gone. The entry says what took their place, and why.
 | finding a stream's writer (`bridge/writer_process.py`); `exit_s` | [`--writer`](bridge-ending.md) |
 | Fortran's `headrace_field` and `headrace_scalar` | [arrays as arguments of `put`](ways-in-without-guesses.md) |
 | `BatchServer` and `ReplayAllowance` in `stager/samples/batching.py` | `stager/samples/serving.py` |
+| `recorded_exits`, `stream_ending` | [`client/outcome.py`](one-outcome.md) |

@@ -212,6 +212,23 @@ def test_a_stop_ends_a_driver_that_goes_on_to_a_member_that_nobody_declared(tmp_
         assert run.exit_codes()["rank-0"] == -signal.SIGKILL
 
 
+def test_a_stop_ends_a_driver_that_repeats_an_earlier_launchs_members(tmp_path):
+    member = "import headrace, time; headrace.Producer(member={}).close()\n".format
+    options = {"settings": {"simulation": {"ranks": 2, "ranks_per_member": 1}}, "stagers": 0}
+    with headrace.LocalRun(
+        tmp_path, simulation=[sys.executable, "-c", member(0) + member(1)], **options
+    ) as run:
+        run.wait(PATIENCE_S)
+    again = f"{member(0)}{awaiting(tmp_path / 'stopped')}\n{member(1)}time.sleep(60)"
+    with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", again], **options) as run:
+        until(lambda: len(headrace.Ledger.open(tmp_path).endings()) == 3)
+        headrace.stop(tmp_path, 0)
+        until(lambda: not run.pid("feeder-0"))
+        (tmp_path / "stopped").touch()
+        run.wait(PATIENCE_S)
+        assert run.exit_codes()["rank-0"] == -signal.SIGKILL
+
+
 def test_a_stop_ends_a_driver_that_has_finished_only_its_first_member(tmp_path):
     programs = {"simulation": [sys.executable, "-c", DRIVER], "training": training(batch=8)}
     settings = {"simulation": {"ranks": 3, "ranks_per_member": 1}}

@@ -44,7 +44,7 @@ ENDINGS = {
     "two": {
         "finish": [OK, OK], "fail": [FAILED, FAILED], "early stopping": [OK, OK], "stop": [OK, OK],
         "stop in a pause": [OK, OK], "cancel": [CANCELLED, FAILED], "cancel in a pause": [CANCELLED, FAILED],
-        "refusal": [FAILED, FAILED],
+        "refusal": [FAILED, FAILED], "cancel the training": [OK, CANCELLED],
     },
     "attached": {
         "finish": [OK, OK], "fail": [FAILED, FAILED], "early stopping": [OK, OK], "stop": [OK, OK],
@@ -59,7 +59,8 @@ def draw(seed):
     cases, random = [(layout, last) for layout in ENDINGS for last in ENDINGS[layout]], Random(seed)
     layout, last = cases[seed % len(cases)]
     mishaps = [(each, random.randrange(2)) for each in random.sample(MISHAPS, random.randrange(3))]
-    return layout, [] if last == "refusal" else mishaps, last, random.choice((0, 0, 2))
+    members = 0 if last == "cancel the training" else random.choice((0, 0, 2))  # which would wait for another
+    return layout, [] if last == "refusal" else mishaps, last, members
 
 
 class Play:
@@ -104,8 +105,13 @@ class Play:
             self.end(last)
         until(lambda: all(self.state(job) in ENDED for job in self.jobs), "for every job to end")
         assert [self.state(job) for job in self.jobs] == ENDINGS[layout][last]
-        for run, job in self.runs.items() if (layout, last) != ("one", "refusal") else ():
-            assert self.status(run, "succeeded") == str(self.state(job) == OK), run
+        if last in ("finish", "cancel the training"):
+            assert ("were not trained on" in self.output(self.jobs[0])) == (last != "finish")
+        for run, job in self.runs.items():
+            is_open = (layout, last) == ("one", "refusal") or (
+                self.state(job) == CANCELLED and "pause" not in last
+            )
+            assert self.status(run, "succeeded") == str(None if is_open else self.state(job) == OK), run
 
     def submit(self, nodes, *options):
         rank, trainer = shlex.join([sys.executable, "-c", RANK]), shlex.join(training(8, STEP))
@@ -169,6 +175,9 @@ class Play:
         with self.paused(self.jobs[0] if verb == "cancel" else self.runs[run]) if pause else nullcontext():
             if verb == "cancel":
                 self.site.run("scancel", self.jobs[0])
+            elif verb == "cancel the training":
+                self.site.run("scancel", self.jobs[1])
+                until(lambda: self.state(self.jobs[1]) == CANCELLED)
             elif verb in ("stop", "detach"):
                 self.site.run(*HEADRACE, verb, run)
         if verb == "early stopping":

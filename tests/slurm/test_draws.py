@@ -9,6 +9,7 @@ from tests.slurm.draws import Play
     ("layout", "mishaps", "last", "members"),
     [
         ("two", [], "refusal", 0),
+        ("two", [], "cancel the training", 0),
         ("two", [], "early stopping", 2),
         ("one", [("dead node", 0)], "cancel in a pause", 0),
     ],
