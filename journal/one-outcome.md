@@ -25,6 +25,7 @@ bugs [3005](bugs/bug-3005-followers-end-at-a-requeue.md), [3006](bugs/bug-3006-a
 | No watchdog while a node waits for its trainers | Fixed. It matters more, now that the wait has no limit. |
 | `USR1` before its handler is set | The handler is now set before Slurm is asked anything. Python's own start is still uncovered. |
 | A member that no longer fits, within `--min-simulation-nodes` | The job now requeues. |
+| A refused job has deleted a retrain's order | Real: a job in the queue would have gone back to its first command. The order is put back. |
 | `--join` exits at its time limit with no commit | The first job's trainers hold the same version. If they have all gone, the training since the last commit is undone, as after any crash. Not changed. |
 
 **Cost.** `exits.json` and `starts.json` have more fields, with defaults that read an earlier release's record as before.

@@ -6,7 +6,7 @@
 
 **Cause.** A failure was excused only if Slurm had already taken the node from the job.
 
-**Fix.** After any failure, the simulation's nodes run a trivial task (`launch/slurm/roll_call.py`). If one does not, the failure is not counted, and nothing starts on those nodes until the living ones answer. After 15 minutes of that with nothing running, the job requeues.
+**Fix.** After any failure, the simulation's nodes run a trivial task (`launch/slurm/node_probe.py`). If one does not, the failure is not counted, and nothing starts on those nodes until the living ones answer. After 15 minutes of that with nothing running, the job requeues.
 
 **Not chosen.** A first draft ran the call as a step with a log, which a full disk would have made look like a dead node. Its output is now kept in memory.
 

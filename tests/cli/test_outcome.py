@@ -4,21 +4,25 @@ import itertools
 import os
 from dataclasses import replace
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
-from headrace.client.exits import Exits, is_stop_asked
-from headrace.client.outcome import LaunchEvidence, Progress, conclude
+from headrace.client.exits import Exits, ExitsWriter, is_stop_asked
+from headrace.client.outcome import LaunchEvidence, RunState, conclude
 from headrace.client.slurm_queue import was_any_queued
+from headrace.client.training_order import order_training, read_orders
+from headrace.core.errors import HeadraceError
 from headrace.core.records import FileRef, Phase
 from headrace.core.run import Run
 from headrace.launch.attachment import Attachment, detach
 from headrace.launch.rundir import create_run
+from headrace.launch.slurm import job
 from headrace.launch.slurm.simulation_job import OtherJob
 from headrace.launch.starts import StartsWriter, claim_simulation, ranks_left_out
 
 CLOSE, EARLIER = FileRef("segment", 9, 1, 9), FileRef("segment", 5, 1, 5)
-RUNNING, PAUSED, FINISHED, FAILED, UNKNOWN = Progress
+RUNNING, PAUSED, FINISHED, FAILED, UNKNOWN = RunState
 
 
 def evidence(phase=Phase.CLOSED, goes_on=False, launched=False, stopped=False, queued=None, **record):
@@ -100,7 +104,7 @@ def test_whatever_is_seen_a_success_is_one_and_every_wait_is_for_somebody():
             assert record.simulation or record.is_simulating, seen
         if seen.close and outcome.exits:
             assert outcome.exits.final == (outcome.run in (FINISHED, FAILED)), seen
-    assert answers == set(Progress)
+    assert answers == set(RunState)
     assert conclude(replace(evidence(), record=None)).run is UNKNOWN
 
 
@@ -129,7 +133,7 @@ def test_a_simulations_job_that_had_left_the_queue_may_come_back(tmp_path, monke
     monkeypatch.setattr(
         "headrace.launch.slurm.simulation_job.time", SimpleNamespace(monotonic=clock.__next__)
     )
-    other = OtherJob(run, SimpleNamespace(has_left_queue=lambda job: job not in queue), 0.0)
+    other = OtherJob(run, SimpleNamespace(has_left_queue=lambda id: id not in queue), 0.0)
     StartsWriter(run).note(job="7")
     assert "job 7 ended" in other.ending().failure
     with claim_simulation(tmp_path):
@@ -153,3 +157,21 @@ def test_a_run_that_is_detached_while_it_is_down_is_stopped_too(tmp_path):
     run = new_run(tmp_path / "second")
     Attachment(run, new_run(tmp_path / "first")).close()
     assert detach(run) is None and is_stop_asked(run.directory)
+
+
+def test_a_simulation_that_still_feeds_an_attached_run_has_not_gone_with_the_first_runs_launcher(tmp_path):
+    attachment = Attachment(new_run(tmp_path / "second"), first := new_run(tmp_path / "first"))
+    ExitsWriter(first, Exits(is_simulating=True))
+    assert attachment.ending(is_fed=True) is None
+    assert attachment.ending().failure and not attachment.ending().is_for_good
+
+
+def test_a_job_that_is_refused_leaves_a_retrains_order(tmp_path, monkeypatch):
+    with order_training(run := new_run(tmp_path), 1, ["new.py"], {}):
+        pass
+    monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="8", requeues=0, submitted_at=float))
+    monkeypatch.setattr(job, "SlurmJob", Mock(side_effect=HeadraceError("refused")))
+    monkeypatch.setattr(job, "time_limit_warnings", list)
+    with pytest.raises(HeadraceError, match="refused"):
+        job.run_job(tmp_path, SimpleNamespace(only="", attach=None, training=["old.py"]))
+    assert [order.argv for order in read_orders(run)] == [("new.py",)]

@@ -34,7 +34,7 @@ KILLED = "it was killed before it had seen its programs exit"
 CUT_SHORT = "its launcher closed the run before the simulation had finished"
 
 
-class Progress(StrEnum):
+class RunState(StrEnum):
     RUNNING = auto()  # a launcher is at work on it
     PAUSED = auto()  # a job will go on with it
     FINISHED = auto()  # by itself, or at `headrace stop`
@@ -55,8 +55,8 @@ class LaunchEvidence:
 
 @dataclass(frozen=True)
 class RunOutcome:
-    run: Progress
-    simulation: Progress
+    run: RunState
+    simulation: RunState
     has_stream_ended: bool = False  # for good, though the simulation's exit may be yet to come
     why: str = ""  # the simulation has failed, or was interrupted
     exits: Exits | None = None  # that answer for the close. They are `final` once the run is decided.
@@ -64,7 +64,7 @@ class RunOutcome:
     @property
     def goes_on(self) -> bool:
         """Whether more samples are to come, whatever close there has been."""
-        return self.run in (Progress.RUNNING, Progress.PAUSED) and not self.has_stream_ended
+        return self.run in (RunState.RUNNING, RunState.PAUSED) and not self.has_stream_ended
 
 
 def outcome_of(run: Run, queue_age_s: float = QUEUE_AGE_S) -> RunOutcome:
@@ -97,38 +97,38 @@ def conclude(seen: LaunchEvidence) -> RunOutcome:
     if seen.record and seen.is_launched and not seen.record.final:
         return _under_launcher(seen, seen.record, is_ending)
     if not (exits := _record_that_holds(seen)):
-        return RunOutcome(Progress.UNKNOWN, Progress.UNKNOWN, is_ending)
+        return RunOutcome(RunState.UNKNOWN, RunState.UNKNOWN, is_ending)
     # Slurm may requeue a job that was killed, which goes on unless the run has closed for good.
     awaits_job = exits.paused or (exits.job and not exits.final and (seen.goes_on or not is_ending))
     if awaits_job and not seen.is_stop_asked:
         if seen.is_queued() is not False:
             return RunOutcome(
-                Progress.PAUSED, Progress.PAUSED, exits=replace(exits, paused=True, final=False)
+                RunState.PAUSED, RunState.PAUSED, exits=replace(exits, paused=True, final=False)
             )
         why = f"job {exits.job} has left Slurm's queue before the simulation had finished"
-        run = Progress.FAILED if seen.close else Progress.UNKNOWN
+        run = RunState.FAILED if seen.close else RunState.UNKNOWN
         exits = replace(exits, paused=False, final=True, gave_up=why)
-        return RunOutcome(run, Progress.UNKNOWN, why=why, exits=exits)
+        return RunOutcome(run, RunState.UNKNOWN, why=why, exits=exits)
     if not (is_ending or awaits_job or exits.is_simulating is False):
-        return RunOutcome(Progress.UNKNOWN, Progress.UNKNOWN, why="its launcher has gone, and left it open")
+        return RunOutcome(RunState.UNKNOWN, RunState.UNKNOWN, why="its launcher has gone, and left it open")
     if exits.is_simulating and seen.is_stop_asked and (exits.paused or not exits.final):
         exits = replace(exits, is_simulating=False)
     simulation, why = _ended_simulation(exits)
     if not exits.final:
         exits = replace(exits, final=True, gave_up=KILLED)
-    run = Progress.FAILED if why or exits.training or exits.gave_up else Progress.FINISHED
-    return RunOutcome(run if seen.close else Progress.UNKNOWN, simulation, True, why, exits)
+    run = RunState.FAILED if why or exits.training or exits.gave_up else RunState.FINISHED
+    return RunOutcome(run if seen.close else RunState.UNKNOWN, simulation, True, why, exits)
 
 
 def _under_launcher(seen: LaunchEvidence, exits: Exits, is_ending: bool) -> RunOutcome:
     if not is_ending or is_reopening(exits, seen.close):
-        return RunOutcome(Progress.RUNNING, Progress.RUNNING, exits=exits)
+        return RunOutcome(RunState.RUNNING, RunState.RUNNING, exits=exits)
     if exits.job and seen.goes_on and not seen.is_stop_asked:  # it has yet to say whether it can requeue
-        return RunOutcome(Progress.RUNNING, Progress.PAUSED, exits=exits)
+        return RunOutcome(RunState.RUNNING, RunState.PAUSED, exits=exits)
     if exits.is_simulating and not exits.simulation:
-        return RunOutcome(Progress.RUNNING, Progress.RUNNING, True, exits=exits)
+        return RunOutcome(RunState.RUNNING, RunState.RUNNING, True, exits=exits)
     simulation, why = _ended_simulation(exits)
-    return RunOutcome(Progress.RUNNING, simulation, True, why, exits)
+    return RunOutcome(RunState.RUNNING, simulation, True, why, exits)
 
 
 def _record_that_holds(seen: LaunchEvidence) -> Exits | None:
@@ -140,8 +140,8 @@ def _record_that_holds(seen: LaunchEvidence) -> Exits | None:
     return None if record.close or record.taken_over else record
 
 
-def _ended_simulation(exits: Exits) -> tuple[Progress, str]:
+def _ended_simulation(exits: Exits) -> tuple[RunState, str]:
     if why := exits.simulation or (CUT_SHORT if exits.is_simulating else ""):
-        return Progress.FAILED, why
+        return RunState.FAILED, why
     has_word = exits.simulation is not None or exits.is_simulating is not None
-    return Progress.FINISHED if has_word else Progress.UNKNOWN, ""
+    return RunState.FINISHED if has_word else RunState.UNKNOWN, ""

@@ -15,7 +15,7 @@ import msgspec
 
 from headrace.client.client import REPLY_S, stop
 from headrace.client.exits import ask_launchers_to_stop, is_being_reopened
-from headrace.client.outcome import Progress, RunOutcome, outcome_of
+from headrace.client.outcome import RunOutcome, RunState, outcome_of
 from headrace.core import attachments
 from headrace.core.attachments import ATTACHED_DIRECTORY, ENDED_FILE, FIRST_LINK
 from headrace.core.config import Config
@@ -102,15 +102,18 @@ class Attachment:
     def outcome(self) -> RunOutcome:
         """The first run's. Once its stream has ended, a later launch of it is nothing to this one."""
         now, ended = self._look(), self._ended
-        if now.has_stream_ended and (ended is None or ended.simulation is Progress.RUNNING):
+        if now.has_stream_ended and (ended is None or ended.simulation is RunState.RUNNING):
             self._ended = now
-        elif ended and ended.simulation is Progress.RUNNING:
-            self._ended = replace(ended, simulation=Progress.UNKNOWN)
+        elif ended and ended.simulation is RunState.RUNNING:
+            self._ended = replace(ended, simulation=RunState.UNKNOWN)
         return self._ended or now
 
-    def ending(self) -> SimulationExit | None:
-        """None while the simulation runs, has yet to, or only pauses between two jobs."""
-        if (outcome := self.outcome()).has_stream_ended or outcome.why:
+    def ending(self, is_fed: bool = False) -> SimulationExit | None:
+        """None while the simulation runs, has yet to, or only pauses between two jobs.
+
+        `is_fed`: this run hears of ranks. In a job of their own, they outlive the first run's launcher.
+        """
+        if (outcome := self.outcome()).has_stream_ended or (outcome.why and not is_fed):
             return SimulationExit(None, outcome.why, is_for_good=outcome.has_stream_ended)
         return None
 
@@ -119,7 +122,7 @@ class Attachment:
             first = Run.open(self._first.directory)
             if first.config.run.id != self._first.config.run.id:
                 why = f"{first.directory} was deleted, and holds another run now"
-                return RunOutcome(Progress.FAILED, Progress.FAILED, True, why)
+                return RunOutcome(RunState.FAILED, RunState.FAILED, True, why)
             self._first = first
         return outcome_of(self._first)
 

@@ -13,7 +13,7 @@ from dataclasses import replace
 from typing import Any
 
 from headrace.client.exits import is_stop_asked
-from headrace.client.outcome import Progress
+from headrace.client.outcome import RunState
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
 from headrace.core.records import Phase
@@ -141,7 +141,7 @@ class Launcher(Shell):
         if self.attachment:
             if launch.phase is Phase.RUNNING and launch.has_had_leader() and not is_stopped:
                 self.attachment.ask_for_samples(self.run)
-            seen = replace(seen, elsewhere=self.attachment.ending())
+            seen = replace(seen, elsewhere=self.attachment.ending(is_fed=bool(seen.status.get("ranks"))))
         self.tell(
             replace(seen, phase=launch.phase, has_trained=launch.has_trained(), is_stop_asked=is_stopped)
         )
@@ -159,7 +159,7 @@ class Launcher(Shell):
         """For an attached run that has closed: a stream that was stopped ends before its simulation does."""
         has_said = False
         while self.attachment and (first := self.attachment.outcome()).has_stream_ended:
-            if first.simulation is not Progress.RUNNING or must_leave():
+            if first.simulation is not RunState.RUNNING or must_leave():
                 return
             if not has_said:
                 log.warning("Waiting for the first run's launcher to see its simulation exit")
@@ -170,7 +170,7 @@ class Launcher(Shell):
         """The simulation's, for an attached run. None leaves it to this run's own ledger."""
         if not (first := attachment.outcome()).has_stream_ended:
             return "" if self.lifecycle.seen.is_stop_asked else self.lifecycle.failures.get(None, "")
-        return None if first.simulation is Progress.UNKNOWN else first.why
+        return None if first.simulation is RunState.UNKNOWN else first.why
 
     def members_that_exited_well(self) -> Collection[int]:
         return () if self.queue is None else self.queue.exited_well

@@ -35,6 +35,7 @@ from headrace.client.exits import (
     last_launch,
     note_unseen_close,
 )
+from headrace.client.training_order import orders_kept_if_refused
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
@@ -90,6 +91,8 @@ def run_job(directory: Path, options: Options) -> None:
             forget_attachment(run)
         attachment = exits.enter_context(closing(Attachment(run, first))) if first else None
         supervisor = exits.enter_context(closing(Supervisor()))
+        refusable = exits.enter_context(ExitStack())
+        refusable.enter_context(orders_kept_if_refused(run))
         launch = _first_launch(run, allocation, options)
         while True:
             exits.callback(launch.leave)
@@ -99,6 +102,7 @@ def run_job(directory: Path, options: Options) -> None:
                 exits.close()  # while the lock is held, a killed job's record looks like a live one's
                 return _check_succeeded(run)
             job = SlurmJob(launch, options, allocation, supervisor, warnings, attachment)
+            refusable.close()
             job.run_to_close()
             if failure := job.lifecycle.gave_up:
                 job.finish(failure)
@@ -355,7 +359,7 @@ class SlurmJob(JobShell, Launcher):
         tell_at = time.monotonic() + 2 * IDLE_S
         while (self._simulations or self._nodes.code is None) and (self.is_over or not self._warnings):
             time.sleep(TICK_S)
-            self._nodes.look()
+            self._nodes.show_life()
             if self._nodes.code is None and time.monotonic() > tell_at:
                 tell_at = math.inf
                 log.warning("Waiting for trainers to exit: %s names them", self._nodes.child.log)

@@ -19,8 +19,8 @@ from headrace.launch.lifecycle import LaunchStage
 from headrace.launch.lifecycle_events import CloseEarly, LaunchRules, SimulationExit, SimulationId
 from headrace.launch.members import check_ensemble, check_ranks
 from headrace.launch.slurm.allocation import Allocation
+from headrace.launch.slurm.node_probe import NodeProbe
 from headrace.launch.slurm.placement import NodeRoles
-from headrace.launch.slurm.roll_call import RollCall
 from headrace.launch.slurm.steps import Simulation, end_steps
 from headrace.launch.starts import StartsWriter
 from headrace.launch.supervisor import Supervisor, was_killed
@@ -88,7 +88,7 @@ class JobShell(Shell):
         self._warnings, self._placement, self._starts = warnings, placement, starts
         self.may_requeue = allocation.requeues < options.requeues
         self._simulations: list[Simulation] = []  # one, unless the run is an ensemble
-        self._roll_calls: dict[Simulation, RollCall] = {}  # of the nodes of those that have failed
+        self._probes: dict[Simulation, NodeProbe] = {}  # of the nodes of those that have failed
         self._ask_slurm_at = 0.0
         self._lacks_room = False
         self._nodes_per_member = 0
@@ -130,8 +130,8 @@ class JobShell(Shell):
         busy: Counter[str] = Counter()
         for simulation in self._simulations:
             busy.update(dict.fromkeys(simulation.nodes, simulation.ranks_per_node))
-        for call in self._roll_calls.values():
-            busy.update(dict.fromkeys(call.nodes, per_node))
+        for probe in self._probes.values():
+            busy.update(dict.fromkeys(probe.nodes, per_node))
         nodes = self._placement.room_for(ranks, per_node, self._allocation.nodes, busy)
         if not nodes or self._warnings:
             return False
@@ -171,35 +171,37 @@ class JobShell(Shell):
 
     def look_at_simulations(self, is_amiss: bool) -> list[SimulationExit]:
         """Those that have ended, once it is known why. `is_amiss`: there are signs that a node has failed."""
-        calls, ended = self._roll_calls, [each for each in self._simulations if each.code is not None]
+        probes, ended = self._probes, [each for each in self._simulations if each.code is not None]
         if self.lifecycle.closing:  # which has no time to ask Slurm
-            while calls:
-                calls.popitem()[1].close()
+            while probes:
+                probes.popitem()[1].close()
             return self.conclude(ended)
-        new = [each for each in ended if each not in calls]
-        if new or ((is_amiss or calls) and time.monotonic() > self._ask_slurm_at):
+        new = [each for each in ended if each not in probes]
+        if new or ((is_amiss or probes) and time.monotonic() > self._ask_slurm_at):
             self._check_nodes()
         for each in new:
             if not each.has_finished() and set(each.nodes) <= set(self._allocation.nodes):
-                calls[each] = RollCall(self._allocation, each.nodes, was_killed(each.code or 0))
-        for call in calls.values():
-            call.look()
+                probes[each] = NodeProbe(self._allocation, each.nodes, was_killed(each.code or 0))
+        for probe in probes.values():
+            probe.look()
             if (
-                time.monotonic() > call.began_at + UNANSWERED_S
+                time.monotonic() > probe.began_at + UNANSWERED_S
                 and not self._simulations
                 and self._needs_nodes
             ):
                 self._leave("A simulation node runs no task, and Slurm has not given up on it.")
-        known = [each for each in ended if each not in calls or calls[each].is_over or calls[each].has_missed]
+        known = [
+            each for each in ended if each not in probes or probes[each].is_over or probes[each].has_missed
+        ]
         exits = self.conclude(known)
-        self._roll_calls = {each: call for each, call in calls.items() if not call.is_over}
+        self._probes = {each: probe for each, probe in probes.items() if not probe.is_over}
         return exits
 
     def conclude(self, ended: list[Simulation]) -> list[SimulationExit]:
         self._simulations = [simulation for simulation in self._simulations if simulation not in ended]
         if (closing := self.lifecycle.closing) and closing.is_pause:  # they go on from their restart files
             return [SimulationExit(simulation.member) for simulation in ended]
-        missed = [each for each in ended if each in self._roll_calls and self._roll_calls[each].has_missed]
+        missed = [each for each in ended if each in self._probes and self._probes[each].has_missed]
         for each in missed:
             log.warning(
                 "A node of %s does not answer: waiting for it, or for Slurm to give it up", each.child.name

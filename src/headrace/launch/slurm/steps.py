@@ -133,10 +133,14 @@ class Nodes(JobStep):
         )
         super().__init__(supervisor, run, f"nodes{spec.suffix}", argv, SAFE_PATH | allocation.env)
 
-    def look(self) -> None:
-        """Read the nodes' notes. Call it often: it also shows them that the batch script is alive."""
+    def show_life(self) -> None:
+        """Call this often, or `look`: the nodes watch that the batch script is alive."""
         with suppress(OSError):
             (self._directory / SPEC_FILE).touch()
+
+    def look(self) -> None:
+        """Read the nodes' notes."""
+        self.show_life()
         with suppress(OSError):
             before, self.failed = self.failed, self._notes(FAILED)
             for name in self.failed.keys() - before.keys():

@@ -20,7 +20,7 @@ AGAIN_S = 5.0
 SHUTDOWN_S = 3  # by which a node that shuts down may end its tasks sooner than its slurmd
 
 
-class RollCall:
+class NodeProbe:
     def __init__(self, allocation: Allocation, nodes: Sequence[str], was_killed: bool) -> None:
         """`was_killed`: a signal from outside has ended the simulation. Call `look` until it `is_over`."""
         self._allocation, self.nodes, self.began_at = allocation, nodes, time.monotonic()
@@ -60,8 +60,8 @@ class RollCall:
     def _call(self, delay_s: int) -> None:
         options = "--mpi=none", "--cpu-bind=none", "--output=all"
         task = "sh", "-c", f"sleep {delay_s}; echo {PRESENT}"
-        argv = self._allocation.srun("roll-call", self.nodes, 1, *options, *task)
-        self._output = os.fdopen(os.memfd_create("roll-call"), "rb")  # a full disk is no dead node
+        argv = self._allocation.srun("probe", self.nodes, 1, *options, *task)
+        self._output = os.fdopen(os.memfd_create("probe"), "rb")  # a full disk is no dead node
         self._srun = subprocess.Popen(
             argv, env=self._allocation.env, stdin=subprocess.DEVNULL, stdout=self._output, stderr=self._output
         )
