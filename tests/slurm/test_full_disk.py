@@ -36,6 +36,7 @@ def test_a_start_that_finds_no_room_for_its_record_is_put_off_and_not_counted(tm
         _placement=place(["node1"], 1, 0),
         _options=SimpleNamespace(ranks_per_node=1, srun=[], simulation=[]),
         _simulations=[],
+        _probes={},
         _warnings=[],
         _lacks_room=False,
         _fewest_nodes=1,
