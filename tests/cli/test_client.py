@@ -39,7 +39,7 @@ def test_status_gives_a_silent_leader_more_time(directory, monkeypatch):
     def slowly(run, question, timeout_s):
         return leader(1, live=True) if timeout_s > 2 else Replies(None, [], silent=True)
 
-    monkeypatch.setattr(client, "ask", slowly)
+    monkeypatch.setattr(client, "ask_own", slowly)
     monkeypatch.setattr(
         client.LiveLosses, "status_from", lambda _, run, replies, exact: replies.answer.status
     )

@@ -234,3 +234,38 @@ def test_moments_that_cannot_be_told_to_their_weights_are_refused(tmp_path):
     _, optimizer, new = changed("reversed")
     with pytest.raises(HeadraceError, match="do not fit"):
         sources.load_file(new, optimizer, tmp_path / "whole.pt")
+
+
+@pytest.mark.parametrize("kind", [torch.optim.Adam, torch.optim.RMSprop, torch.optim.Adafactor])
+@pytest.mark.parametrize("converted", [[0], [1], [2], [0, 1, 2]])
+def test_each_moment_follows_the_dtype_of_its_own_weight(kind, converted):
+    def script(doubled):
+        model = nn.ParameterList(
+            torch.ones(shape, dtype=torch.float64 if number in doubled else torch.float32)
+            for number, shape in enumerate([(2, 2), (2, 2), ()])
+        )
+        for number, weight in enumerate(model):
+            weight.requires_grad_(not doubled or number in doubled)
+        return model, (optimizer := kind(model.parameters())), TorchReplica(model, optimizer)
+
+    (*_, old), (model, optimizer, new) = script([]), script(converted)
+    update(old, 2)
+    sources.load_checkpoint(new, old.save(), 2)
+    for weight in model:
+        assert {each.dtype for key, each in optimizer.state[weight].items() if key != "step"} == {
+            weight.dtype
+        }
+
+
+@pytest.mark.parametrize(("before", "after"), [("ema", "ema frozen"), ("ema frozen", "ema")])
+def test_the_average_outlasts_a_layer_that_is_frozen_or_unfrozen(before, after):
+    def means(replica):
+        average = replica.state.tree()["average"]
+        assert average["updates"] == 3
+        return {name: average["means"][place] for name, place in average["places"].items()}
+
+    (model, _, old), new = changed(before), changed(after)[2]
+    update(old, 3)
+    sources.load_checkpoint(new, old.save(), 3)
+    expected = model.state_dict() | means(old)
+    torch.testing.assert_close(means(new), {name: expected[name] for name in means(new)})

@@ -394,10 +394,13 @@ def export(
     from headrace.ledger.ledger import Part, parts_of
     from headrace.ledger.source import Source
 
-    source, output = Source.with_records(Run.open(run_dir), at_hand, close), output or run_dir / "model.pt"
+    run = Run.open(run_dir)
+    source, output = Source.with_records(run, at_hand, close), output or run_dir / "model.pt"
     commit = source.pointer.commit if source.pointer else None
     if is_chosen := best or version is not None:
-        commit = choose(source.pointer, "best" if version is None else version).commit
+        commit = choose(
+            source.pointer, "best" if version is None else version, run.config.training.best_by
+        ).commit
     elif commit and source.is_untrained(commit):
         raise HeadraceError(
             f"The only checkpoint holds the untrained weights of version {commit.file.number}: wait for the "
@@ -557,6 +560,17 @@ def bridge(
 
     dump_no_memory()
     run_bridge(stream, file, run_dir, rank, ranks, node, writer)
+
+
+@app.command(rich_help_panel=ROLES, context_settings={"allow_interspersed_args": False})
+def guard(
+    command: Annotated[list[str], Argument(help="torchrun, or a simulation that writes an SST stream.")],
+    run_dir: Annotated[Path | None, Option("--run", help="The default is HEADRACE_RUN.")] = None,
+) -> None:
+    """Run a command, with the ports that PyTorch or SST opens in it closed to other users."""
+    from headrace.transport.gate import become_guarded
+
+    become_guarded(Run.open(run_dir), command)
 
 
 def _open_to_serve(run_dir: Path) -> Run:
