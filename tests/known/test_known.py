@@ -24,7 +24,7 @@ HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 SCRIPTS = tomllib.loads((HERE / "bugs.toml").read_text())
 LIMIT_S, CLEARING_UP_S = 420, 30
-SLOWEST = ("7027", "822")  # they take minutes, so they begin first
+SLOWEST = ("822",)  # it takes minutes, so it begins first
 TRIES = 3  # a script that misses its moment can raise, too
 EXCEPTION = r"[\w.]+(Error|Exception|Expired)\b"
 

@@ -27,7 +27,7 @@ MESSAGES = {
     5: "338934fb017a91bc",
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
-    8: "bd21f1758e11ebb7",
+    8: "63c472a69ef50dbd",
 }
 
 RECORDS = {
@@ -35,7 +35,7 @@ RECORDS = {
     4: "fc9552a35a0e217e",
     5: "7d9ae254c93b0a69",
     6: "9d1e23397c767302",
-    7: "83d4434b89bfccf2",
+    7: "f49065f5006fd3c8",
 }
 
 
