@@ -15,11 +15,15 @@ from tests.producer.test_ring import drained
 
 pytestmark = each_client
 TICK_S = 50e-6
-HEAVY = {f"f{n}": np.ones(4, "u1") for n in range(39)} | {"id": np.arange(4)}  # each field takes a tick
+HEAVY = {f"f{n}": np.ones(4, "u1") for n in range(39)}  # each field takes a tick
 LIGHT = {"id": np.arange(4)}
 TILES, BY_ID = {"tile": (4,)}, {"bunch": 4, "target_after": 1, "match": "id"}
-BOXES = {"plain": 32, "other": 12}
+BOXES = {"plain": 32, "other": 8}  # all of the second fit a step
 PAIRS = TILES | {"target_after": 1}
+
+
+def ids(box):
+    return {"id": np.arange(4) + 4 * box}
 
 
 @pytest.fixture(scope="module")
@@ -77,7 +81,7 @@ def test_kinds_keep_like_parts_with_their_targets_and_true_chances(make_rank, se
     out.declare("other", **how)
 
     def puts(_):
-        each = [(kind, box, HEAVY) for kind in BOXES for box in range(BOXES[kind])]
+        each = [(kind, box, HEAVY | ids(box)) for kind in BOXES for box in range(BOXES[kind])]
         return random.sample(each, len(each)) if is_shuffled else each
 
     sent, dropped = play(out, drain, steps.stop + 3, puts)
@@ -133,3 +137,22 @@ def test_a_first_step_holds_time_back_to_count_its_later_boxes(make_rank):
     out.declare("mesh", **TILES)
     play(out, drain, 1, lambda _: [("mesh", box, LIGHT) for box in range(2500)])
     assert 200 < drain.source.reader.longest_block(raw=True)[0] <= 500
+
+
+@pytest.mark.parametrize(
+    ("boxes", "paired"),
+    [
+        ([[0, 1, 2], [2, 0, 1]], [1]),
+        ([[0, 1], [2, 3], [0, 1, 2], [3]], [2, 3]),
+        ([[0, 1, 2], [0, 1, 7], [0, 1, 8]], [2]),
+        ([[0, 1, 2], [3], [3, 4, 5]], [0, 1, 2]),
+        ([[0, -1, -1, -1], [1, -1, -1, -1]], [0, 1]),
+    ],
+    ids=["twice", "in other boxes", "three times", "only a ghost", "only padding"],
+)
+def test_particles_of_a_step_that_is_done_again_are_paired_only_from_its_last_attempt(world, boxes, paired):
+    out, drain = drained(world)
+    out.declare("ions", **BY_ID)
+    by_step = [[("ions", 0, {"id": np.array(box)}) for box in boxes], *2 * [[("ions", 0, LIGHT)]]]
+    sent, _ = play(out, drain, 3, by_step.__getitem__)
+    assert sorted(put.first for put, _ in sent if not put.step) == paired

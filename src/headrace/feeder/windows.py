@@ -19,6 +19,7 @@ from headrace.core.columns import Bytes
 from headrace.core.config import Config
 from headrace.core.records import Reason
 from headrace.core.samples import Holdout, Permutation, PutId
+from headrace.feeder.attempts import thrown_away
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.cutter import Arrays, Cutter
 from headrace.feeder.held_put import HeldPut
@@ -134,6 +135,7 @@ class Windows:
         self._backlog, self._seed, self._holdout = backlog, config.run.seed, holdout
         self._waiting: defaultdict[tuple[str, int], deque[_WaitingWindows]] = defaultdict(deque)  # by box
         self._arriving: dict[tuple[str, int], WholeStep] = {}  # in the present step, likewise
+        self._beginning: dict[tuple[str, int], WholeStep] = {}  # its puts by id, from the first with a window
         self._incarnation = self._step = 0
         self._tallied = range(0)  # the last steps for which the rank had no slot
         self._torn = (
@@ -153,12 +155,26 @@ class Windows:
 
     def end_step(self) -> None:
         """The rank has put all that it will in the present step."""
+        while self._beginning:
+            self._drop_earlier_attempts(*self._beginning.popitem())
         while self._arriving:
             box, target = self._arriving.popitem()
             waiting = self._waiting[box]
             if unfinished := self._extend(waiting.popleft(), target):
                 _queue(waiting, self._step + unfinished[0].first.recipe.cut.target_after, unfinished)
             target._let_go()
+
+    def _drop_earlier_attempts(self, box: tuple[str, int], step: WholeStep) -> None:
+        arrays = {copy: copy.arrays for copy in step.copies.values()}
+        ids = {
+            copy: its.ids for copy, its in arrays.items() if isinstance(its, Arrays) and its.ids is not None
+        }
+        if len(ids) > 1 and (waiting := self._waiting[box]):
+            gone, windows = set(list(ids)[: thrown_away(list(ids.values()))]), waiting[-1].windows
+            for window in [window for window in windows if window.first in gone]:
+                window.held.drop_unsent(Reason.NO_TARGET)
+            windows[:] = [window for window in windows if window.first not in gone]
+        step._let_go()
 
     def skip(self, tally: TallyEntry) -> None:
         # The header's tally is read before the entries, which may have a later one.
@@ -175,6 +191,8 @@ class Windows:
             self.give_up(before=tally.last_step)
 
     def give_up(self, reason: Reason = Reason.NO_TARGET, before: float = inf) -> None:
+        while self._beginning and before == inf:
+            self._beginning.popitem()[1]._let_go()
         for box, waiting in list(self._waiting.items()):
             while waiting and waiting[0].target_step < before:
                 was_tallied = waiting[0].target_step in self._tallied
@@ -194,6 +212,12 @@ class Windows:
                 self._gather(box, copy)
             else:
                 windows = self._extend(waiting.popleft(), copy)
+        if cut.id_field and put.count and (held or box in self._beginning):
+            own = self._beginning.setdefault(box, WholeStep())
+            if not own.copies or (
+                copy.box not in own.copies and copy.recipe.is_like(own.counterpart(copy).recipe)
+            ):
+                own.gather(copy)
         if held and self._holdout.splits(put, cut.target_after, cut.later_steps):
             held.drop_unsent(Reason.HELD_OUT_OVERLAP)
         elif held:

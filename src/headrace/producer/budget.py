@@ -266,7 +266,7 @@ class TimeBudget:
         is_indivisible = len(needs_s) > PLACES or not past.whole.isdisjoint(needs_s)
         if is_indivisible and MARGIN * following._all_owed_s > self._deadline_s:
             spare_s = following._deadline_s - (past.put_s + UNTIMED_S) * len(needs_s)
-            spare_s -= HELD_PUTS * following._small_put_s + self._planning_s
+            spare_s -= HELD_PUTS * self._small_put_s + self._planning_s
             # What it would take even with no turn is held back already.
             more_s = {
                 series: s - past.put_s if s > 2 * past.put_s else s / 2 for series, s in needs_s.items()
@@ -276,10 +276,9 @@ class TimeBudget:
 
     def _guessed_wrong(self) -> bool:
         if self._order and self._timed >= FEW_PUTS and 2 * self._timed_s > self._timed_owed_s:
-            return (
-                False  # those that had a turn bear the plan out, and a step with none favours its first puts
-            )
-        return self._starved > 0 and self.left_s > (self._deadline_s - self._starved_s) / 2
+            return False  # those with a turn bear the plan out, and a step with none favours its first puts
+        unused_s = self.left_s - HELD_PUTS * self._small_put_s
+        return self._starved > 0 and unused_s > (self._deadline_s - self._starved_s) / 2
 
     @property
     def is_short(self) -> bool:
@@ -334,7 +333,7 @@ class TimeBudget:
             self._timed_bytes += nbytes
             if nbytes <= SMALL_BYTES:
                 most_s = self._deadline_s / 2 / HELD_PUTS
-                self._small_put_s += (min(spent_s, most_s) - self._small_put_s) / 2
+                self._small_put_s += (min(need_s, most_s) - self._small_put_s) / 2
         else:
             self._starved += 1
             self._failed += had_turn and self._spare_s() < owed_s
