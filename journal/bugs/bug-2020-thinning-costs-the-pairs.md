@@ -8,10 +8,10 @@
 
 **Fix.** A tally has a bit for each kind that is matched by id. In `producer/order.py` targets get time first, a box keeps its place for three spans, and a kind that is matched by id has one place. An empty put leaves the chain alone.
 
-**What failed.** The first version took the targets' time off the plan, and let windows begin in what was left. That swung: 45 boxes of 300 began, then none, then 45. Now one cutoff holds for all, with an allowance for targets that begin nothing. Next, the plan collapsed about once in 30 steps, because the time to plan a step counted as its first put's need. That is now held back apart.
+**What failed.** The first version took the targets' time off the plan, and let windows begin in what was left. That swung: 45 boxes of 300 began, then none, then 45. Now one cutoff holds for all, with an allowance for targets that begin nothing. Next, the plan collapsed about once in 30 steps, because the time to plan a step counted as its first put's need. That is now held back apart. Last, all the boxes of a kind seldom fitted behind other puts, and kept 0.12 beside 0.25. Such a kind now wins as a lone box would, and is moved forward until it fits.
 
 **Cost.** The ring is `HEADRNG8`. Where time is short, about one copy in four of a paired kind is only a target.
 
-**What is left.** A kind that is matched by id, and alone needs most of the deadline, gets less than a like part: 0.26 beside 0.40 where it needed 87%. When the turn of a crowded mesh moves on, its last pairs still lose their targets.
+**What is left.** When the turn of a crowded mesh moves on, its last pairs still lose their targets.
 
 **Test.** `tests/producer/test_one_draw.py`, for Python and C.

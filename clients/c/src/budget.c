@@ -17,6 +17,7 @@ enum { SPANS_A_PLACE = 3, EVEN_MOVES = 8, MANY_UNEXPECTED = 2048 };
 /* Its own, whether or not it is a target. */
 static int place_of(const Budget *budget, const Series *series, int64_t step) {
     Ticket ticket = series->ticket;
+    if (series->unit->pulled_to) return series->unit->pulled_to;
     if (!ticket.span) return 1 + (int)(XXH3_64bits_withSeed(&series->hash, sizeof series->hash, budget->turns) % PLACES);
     uint64_t steps = SPANS_A_PLACE * (uint64_t)ticket.span, moves = ((uint64_t)step + ticket.box % steps) / steps;
     uint64_t start = XXH3_64bits((uint64_t[]){ticket.box, moves / EVEN_MOVES}, 16);
@@ -58,8 +59,16 @@ static void draw_order(Budget *budget, Series *all, const Chains *chains, int64_
     int units[NO_TIME] = {0};
     double costs_s[NO_TIME] = {0};
     double spare_s = (1 - budget->distrust) * (budget->deadline_s - PUT_S * budget->owed_series);
-    budget->paired_margin = MARGIN * (1 + (1 - MAX(0, spare_s) / MARGIN / budget->all_owed_s) / SPANS_A_PLACE);
-    for (Series *series = all; series; series = series->next) series->unit_s = 0, series->is_awaited = false;
+    budget->share = MAX(0, spare_s) / MARGIN / budget->all_owed_s;
+    budget->paired_margin = MARGIN * (1 + (1 - budget->share) / SPANS_A_PLACE);
+    for (Series *series = all; series; series = series->next) series->unit_s = series->pulled_to = 0;
+    for (Series *series = all; series; series = series->next) series->unit->unit_s += owed_s(budget, series);
+    for (Series *series = all; series; series = series->next) { /* as Order._pull_forward */
+        int place = series->ticket.by_id ? place_of(budget, series, step) : NO_TIME;
+        if (series->unit == series && place <= budget->share * PLACES && series->unit_s < spare_s)
+            series->pulled_to = MAX(1, (int)(place * (1 - MARGIN * series->unit_s / spare_s)));
+        series->unit_s = 0, series->is_awaited = false;
+    }
     for (const Chain *chain = chains->list; chain < chains->list + chains->count; chain++)
         chain->series->unit->is_awaited |= hr_needs_step(chain, step);
     for (Series *series = all; series; series = series->next) {
@@ -132,7 +141,8 @@ double hr_odds_of_time(const Budget *budget, const Series *series, int64_t step)
     double enough_s = series->is_whole * least_s(budget, own_s) - margin_of(budget, series) * own_s;
     int last = place_of(budget, series, step) + 1;
     while (last < NO_TIME && budget->most_by_place_s[last + 1] >= enough_s) last++;
-    return (double)MAX(1, budget->units_before[last]) / budget->units_before[NO_TIME];
+    double odds = (double)MAX(1, budget->units_before[last]) / budget->units_before[NO_TIME];
+    return series->unit->pulled_to ? MAX(odds, budget->share) : odds;
 }
 
 double hr_allowance_s(const Budget *budget, const Series *series) {

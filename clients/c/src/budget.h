@@ -30,6 +30,7 @@ typedef struct {
     double paired_margin;                /* and this, for targets that begin no window */
     int puts, failed;                    /* the second: turns that came to nothing */
     bool fits_targets;
+    double share; /* of the needs, that there is time for */
     double distrust;                     /* the part of its time that it does not plan with */
     int unexpected;                      /* puts so far */
 } Budget;

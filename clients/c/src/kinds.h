@@ -23,6 +23,7 @@ enum { MAX_KINDS = 256 }; /* so that each can have its part of the ring's slots 
 typedef struct {
     uint64_t box; /* a hash of it, its kind and the incarnation */
     int64_t span;
+    bool by_id;
 } Ticket;
 
 /* A kind's first put that is looked at in each step, or its second, and so on. They share time and room. */
@@ -37,6 +38,7 @@ typedef struct Series {
     int64_t placed_in;
     struct Series *unit;  /* stands for those that are kept or dropped with it: itself, or its kind's first */
     double unit_s;        /* a unit's need, */
+    int pulled_to;        /* the place that it has instead of its own, or 0, */
     bool is_awaited;      /* and whether windows wait for it, as the latest order was drawn */
     Claim claim;
 } Series;

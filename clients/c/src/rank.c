@@ -243,7 +243,8 @@ static void find_time(Rank *rank, Put *put, bool is_target) {
     int64_t targets = MAX(1, kind->declared.targets);
     int64_t words[] = {hr_is_matched_by_id(&kind->declared) ? 0 : put->entry.box, rank->writer.incarnation};
     Ticket ticket = {XXH3_64bits_withSeed(words, sizeof words, kind->series[0]->hash),
-                     MIN(kind->declared.target_after, INT64_MAX / 4 / targets) * targets};
+                     MIN(kind->declared.target_after, INT64_MAX / 4 / targets) * targets,
+                     hr_is_matched_by_id(&kind->declared)};
     put->has_time = hr_has_time(&rank->budget, put->series, ticket, rank->step, is_target);
     if (!rank->gathering.is_late) put->stop_at = put->began + hr_allowance_s(&rank->budget, put->series);
 }

@@ -83,10 +83,13 @@ class Order:
         self._owed_s, units = [0.0] * (NO_TIME + 1), [0] * NO_TIME  # by place
         costs_s, share = [0.0] * NO_TIME, max(0.0, min(1.0, spare_s / MARGIN / sum(needs_s.values())))
         self._paired_margin = MARGIN * (1 + (1 - share) / SPANS_A_PLACE)  # for targets that begin no window
+        self._share, self._pulled = share, dict[str, int]()
+        self._pull_forward(tickets)
         self._units_s: defaultdict[str, float] = defaultdict(float)
         for series, need_s in needs_s.items():
             if series in tickets:
                 unit, place = _unit(series, tickets[series]), tickets[series].place(step)
+                place = self._pulled.get(unit, place)
             else:
                 unit, place = series, self.places[series]
             units[place] += unit not in self._units_s
@@ -98,9 +101,20 @@ class Order:
         self._units_before = list(accumulate(units, initial=0))
         self._most_s = [spare_s - earlier_s for earlier_s in accumulate(costs_s, initial=0.0)]
 
+    def _pull_forward(self, tickets: Mapping[Series, Ticket]) -> None:
+        """A kind's boxes would seldom all fit behind others. If a lone box would, they move forward."""
+        kinds_s, places = defaultdict[str, float](float), dict[str, int]()
+        for series, need_s in self._needs_s.items():
+            if series in tickets and (ticket := tickets[series]).by_id:
+                kinds_s[ticket.box] += need_s
+                places[ticket.box] = ticket.place(self._step)
+        for kind, need_s in kinds_s.items():
+            if places[kind] <= self._share * PLACES and need_s < self._spare_s:
+                self._pulled[kind] = max(1, int(places[kind] * (1 - MARGIN * need_s / self._spare_s)))
+
     def seat(self, series: Series, ticket: Ticket, is_target: bool) -> bool:
         """For a paired put, whose box may be unexpected. Returns whether its own place has time."""
-        place = ticket.place(self._step)
+        place = self._pulled.get(ticket.box) or ticket.place(self._step)
         has_turn = self._most_s[place] > self._least_s(self._units_s.get(_unit(series, ticket), 0.0))
         self.leave(series)
         self.places[series] = place = TARGETS if is_target else place if has_turn else NO_TIME
@@ -127,12 +141,14 @@ class Order:
 
     def odds(self, series: Series, ticket: Ticket | None, is_whole: bool) -> float:
         """Of the places among the others that it might have drawn, the part that would have had time."""
-        if (place := ticket.place(self._step) if ticket else self.places.get(series)) is None:
+        pulled_to = self._pulled.get(_unit(series, ticket))
+        if (place := pulled_to or (ticket.place(self._step) if ticket else self.places.get(series))) is None:
             return 1.0
         own_s = self._units_s.get(_unit(series, ticket), 0.0)
         cost_s = own_s * (self._paired_margin if ticket else MARGIN)
         last = bisect_right(self._most_s, cost_s - is_whole * self._least_s(own_s), key=operator.neg) - 1
-        return max(1, self._units_before[max(last, place + 1)]) / self._units_before[-1]
+        odds = max(1, self._units_before[max(last, place + 1)]) / self._units_before[-1]
+        return max(odds, self._share) if pulled_to else odds
 
     def _least_s(self, need_s: float) -> float:
         """That is worth a try. A need may be too high, so the first in the order always has one."""
