@@ -492,7 +492,7 @@ def move(
         bool, Option("--at-hand", help="The keepers have not run anywhere since the last move.")
     ] = False,
 ) -> None:
-    """Give a stopped run's keepers other addresses. All of their directories must be in RUN_DIR."""
+    """Give a stopped run's keepers other addresses. Gather their directories in RUN_DIR first."""
     from headrace.launch.move import check_not_left_behind, has_begun, move_keepers
 
     if not has_begun(run := _open_to_serve(run_dir)):

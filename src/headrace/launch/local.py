@@ -63,7 +63,7 @@ def no_keeper(run: Run) -> str:
 class LocalRun:
     """A whole run on this machine, as a `with` block. It is what `headrace run` uses.
 
-    Entering starts everything, whatever dies is started again, and leaving ends every process. The processes
+    Entering starts everything, a role or trainer that dies is started again, and leaving ends them all. They
     are named `keeper-N`, `feeder-N`, `stager-N`, `rank-N` and `trainer-N`, and each logs to `logs/NAME.log`.
     If the run is still open, leaving first closes any `Trainer` whose loop ran on the same thread.
 

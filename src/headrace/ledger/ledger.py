@@ -270,7 +270,10 @@ class Ledger:
         return never_heard_of | {rank for rank, life in latest.items() if not life.ending}
 
     def endings(self) -> dict[tuple[int, int], str]:
-        """How each `(rank, incarnation)` ended, if it has: `finished`, `aborted`, `died` or `rewound`."""
+        """How each `(rank, incarnation)` ended, if it has: `finished`, `aborted`, `died` or `rewound`.
+
+        A bridge that cannot tell how its writer ended gives `unknown`.
+        """
         return {key: life.ending for key, life in self.summary.incarnations.items() if life.ending}
 
     def member_of(self, rank: int) -> int:
@@ -335,7 +338,7 @@ class Ledger:
         return self.history.hyperparameters()
 
     def held_out_losses(self) -> list[HeldOutLoss]:
-        """`(version, loss, samples, survives)` for each version that was evaluated."""
+        """`(version, loss, samples, survives, steps)` for each version that was evaluated."""
         return self.history.held_out_losses()
 
     def scores(self) -> list[NamedScore]:
