@@ -6,8 +6,12 @@ from pathlib import Path
 
 import pytest
 
+from headrace.transport.owners import can_tell
+
 # Whoever owns the folders above these could change the tests themselves.
 os.environ["HEADRACE_TRUSTED_FOLDERS"] = f"{Path(__file__).parents[1]}:{tempfile.gettempdir()}:/tmp"
+if not can_tell():
+    os.environ["HEADRACE_OPEN_PORTS"] = "1"
 
 
 @pytest.fixture

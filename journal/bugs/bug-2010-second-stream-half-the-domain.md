@@ -12,4 +12,6 @@
 
 **Test.** `tests/bridge/test_streams.py`.
 
-**What is left.** Bridges with a stream and a run directory each, and one writer between them, have no place in common for the note. They finish with their stream as before, and log that.
+**Later.** Bridges with a stream and a run directory each, and one writer between them, have no place in common for the note, and finished with their first stream. They now ask the ledger how the first bridge's rank has ended,
+at most once a second, and fail after `wait_s` with no new stream and no end. Reading that code showed a fault of the first fix: with a stream each and one run directory, a bridge would take the first bridge's streams for ones that it had missed, and fail at the end.
+Only bridges of one stream now compare them. `test_bridges_with_a_stream_each_follow_their_one_writer_and_count_on` has both.

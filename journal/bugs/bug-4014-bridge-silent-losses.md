@@ -12,4 +12,6 @@
 
 **Test.** `test_a_wrong_stream_is_refused_and_nothing_is_half_put` and `test_a_window_in_fortran_order_lists_its_fastest_axis_first`, in `tests/bridge`.
 
-**What is left.** The labels themselves cannot be had through SST, whose reader is given none. The plugin delivers them.
+**What is left.** Under SST's default settings no reader can have the labels: in ADIOS2 2.12.1, `SstWriter::MarshalAttributes` sends the empty single value of a list of strings, so they never leave the writer.
+Two of the writer's settings were tried. With `MarshalMethod = BP` they reach the trainer, and the guide now says so. With `UseOneTimeAttributes` they do too, but a step then has only the attributes that were written in it,
+and the bridge refused an openPMD series after its first iteration. The plugin delivers them.

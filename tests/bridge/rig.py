@@ -39,14 +39,14 @@ class Rig(ExitStack):
         self.callback(process.kill)
         return process
 
-    def writer(self, format="adios", stream="stream", **parameters):
+    def writer(self, format="adios", stream="stream", through=(), **parameters):
         """`format` is "adios", or one of openPMD's encodings."""
         module, name = "tests.bridge.adios_writer", str(self.root / stream)
         options = LOOPBACK | {key: str(value) for key, value in parameters.items()}
         if format != "adios":
             module, name = "tests.bridge.openpmd_writer", f"{name}.sst"
             options = {"iteration_encoding": format, "adios2": {"engine": {"parameters": options}}}
-        argv = [sys.executable, "-m", module, name, json.dumps(options)]
+        argv = [*through, sys.executable, "-m", module, name, json.dumps(options)]
         return Writer(self.start(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
 
     def bridge(self, kinds, stream="stream"):

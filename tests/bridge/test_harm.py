@@ -11,6 +11,7 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -25,6 +26,7 @@ from headrace.core.joining import JOINING
 from headrace.launch import process_tree
 from headrace.launch.supervisor import Child, Supervisor
 from tests.bridge.rig import LOOPBACK
+from tests.bridge.test_changes import PLAIN
 from tests.bridge.test_skips import NEVER_WAIT, freeze
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 
@@ -94,6 +96,46 @@ def test_a_launcher_that_ends_never_takes_a_joining_bridge_from_its_writer(rig, 
     until(lambda: writer.write() or not any(map(is_there, family)))
     writer.write()
     writer.close()
+
+
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_a_writer_behind_the_gate_outlives_a_bridge_that_is_killed_as_it_joins(rig, is_answered):
+    command = alone(rig)
+    guard = [*HEADRACE, "guard", "--run", rig.directory]
+    writer = rig.writer(through=guard, **NEVER_WAIT)
+    writer.write()
+    bridge = rig.start(["env", "SstVerbose=4", *command])
+    until(lambda: has_printed(bridge, b"Waiting for writer response"))
+    freeze(bridge)
+    if is_answered:
+        print(file=writer.process.stdin, flush=True)
+        until(lambda: has_unread_bytes(bridge))
+    bridge.kill()
+    until(lambda: not has_called(writer))
+    writer.write(3)
+    writer.close()
+
+
+def has_printed(bridge, words):
+    for link in Path(f"/proc/{bridge.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if "memfd:headrace-sst" in os.readlink(link) and words in link.read_bytes():
+                return True
+    return False
+
+
+def has_unread_bytes(process):
+    ports = {f"{link.laddr.port:04X}" for link in psutil.Process(process.pid).net_connections() if link.raddr}
+    rows = (row.split() for row in Path("/proc/net/tcp").read_text().splitlines()[1:])
+    return any(row[1][-4:] in ports and int(row[4].partition(":")[2], 16) > 100 for row in rows)
+
+
+def test_a_stream_in_ffs_is_refused_and_its_writer_goes_on(rig):
+    parameters = json.dumps(LOOPBACK | {"MarshalMethod": "FFS"})
+    writer = rig.start([sys.executable, "-c", PLAIN, rig.root / "stream", parameters, "[[0, 1], [1, 1]]"])
+    bridge = rig.start(alone(rig, "[kinds.k]"), stderr=subprocess.PIPE)
+    assert "default MarshalMethod" in bridge.stderr.read()
+    assert (bridge.wait(PATIENCE_S), writer.wait(PATIENCE_S)) == (2, 0)
 
 
 def test_the_guard_knows_a_joining_bridge_by_the_same_name():

@@ -3,6 +3,7 @@
 import json
 import os
 import shlex
+import shutil
 import subprocess
 import sys
 
@@ -53,9 +54,43 @@ def test_two_bridges_read_a_second_stream_and_end_as_its_writer_does(rig, reques
     }
 
 
+STREAM_EACH = """
+import json, sys
+sys.modules["torch"] = None
+import adios2, numpy as np
+library = adios2.Adios()
+for phase, bridge in np.ndindex(2, 2):
+    io = library.declare_io(f"{phase} {bridge}")
+    io.set_engine("SST")
+    io.set_parameters(json.loads(sys.argv[2]))
+    with adios2.Stream(io, f"{sys.argv[1]}{bridge}", "w") as stream:
+        stream.begin_step()
+        stream.write("u", np.array([[phase, bridge]]), [1, 2], [0, 0], [1, 2])
+        stream.end_step()
+"""
+
+
+@pytest.mark.parametrize("shares_directory", [True, False])
+def test_bridges_with_a_stream_each_follow_their_one_writer_and_count_on(rig, shares_directory):
+    def wrap(name, argv):
+        if name != "rank-1" or shares_directory:
+            return argv
+        (apart := rig.root / "apart").mkdir(exist_ok=True)
+        for file in "run.toml", "secret":
+            shutil.copy(rig.directory / file, apart)
+        return [*argv, "--run", str(apart)]
+
+    writer = [sys.executable, "-c", STREAM_EACH, str(rig.root / "stream"), json.dumps(LOOPBACK)]
+    command = [*rig.bridge("[kinds.k]", "stream{rank}"), "--writer", shlex.join(writer)]
+    ledger = rig.finish(rig.launch(command, ranks=2, wrap=wrap))
+    assert [*ledger.endings().values()] == ["finished"] * 2
+    got = sorted((sample.step, *sample.fields["u"]) for sample in rig.samples("k"))
+    assert got == [(phase, phase, rank) for phase in range(2) for rank in range(2)]
+
+
 @pytest.fixture
 def bridges(tmp_path):
-    first, other = (WriterNews([tmp_path / "note"], 600) for _ in range(2))
+    first, other = (WriterNews([tmp_path / "note"], 600, lambda: "", shares_stream=True) for _ in range(2))
     first.tell(has_finished=True)
     assert not other.has_finished()  # for all that it knows, an earlier writer's
     for bridge in first, other:

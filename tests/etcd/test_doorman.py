@@ -7,6 +7,7 @@ import signal
 import socket
 import ssl
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from datetime import datetime
 from pathlib import Path
@@ -20,6 +21,8 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from headrace.storage.etcd import doorman
 from headrace.storage.etcd.process import BARE_PYTHON
 from headrace.storage.etcd.settings import client_addresses, peer_addresses
+from headrace.transport.owners import is_own_call
+from tests.hostile.test_other_user import as_nobody, needs_owners
 
 LONG_RECORD = b"\x16\x03\x01\x3f\xff"  # as TLS begins one
 
@@ -134,6 +137,25 @@ def test_a_member_is_heard_ahead_of_a_crowds_handshakes(lone):
         answered = []
         lone.until(lambda: answered.extend(fd for fd, _ in order.poll(0)) or member.fileno() in answered)
         assert answered.index(member.fileno()) < 10
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a process as another user")
+@needs_owners
+def test_a_strangers_flood_pushes_out_only_its_own_calls(tmp_path, monkeypatch):
+    monkeypatch.setattr(doorman, "PROOF_S", 1e9)
+    with ExitStack() as stack:
+        port, lifeline, etcds_end = map(
+            stack.enter_context, (doorman._bind("127.0.0.1", 0), *socket.socketpair())
+        )
+        port.listen()
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        door = doorman.Doorman({port: str(tmp_path)}, context, lifeline.fileno(), is_own_call)
+        stack.callback(lambda: [visit.outer.close() for visit in door._unproved])
+        stack.enter_context(ThreadPoolExecutor()).submit(door.run)
+        stack.callback(etcds_end.close)
+        slow_member = stack.enter_context(socket.create_connection(port.getsockname()))
+        as_nobody("flood", port.getsockname(), 2 * doorman.MAX_UNPROVED)
+        assert not hung_up(slow_member)
 
 
 def test_a_port_that_is_open_on_every_address_takes_ipv6_too():

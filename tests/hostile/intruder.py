@@ -92,6 +92,14 @@ def call(addresses, patience_s):
     return [*let_in, *calls.values()]
 
 
+def flood(address, count):
+    """Calls from many addresses of loopback. It returns once the first has been pushed out."""
+    calls = [
+        socket.create_connection(address, None, (f"127.0.{n // 200}.{n % 200 + 1}", 0)) for n in range(count)
+    ]
+    calls[0].recv(1)
+
+
 def hold_names(names):
     """Binds them, and stays until it is killed."""
     held = [socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in names]

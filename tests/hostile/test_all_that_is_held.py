@@ -18,7 +18,7 @@ import psutil
 import pytest
 
 import headrace
-from tests.hostile.test_other_user import as_nobody
+from tests.hostile.test_other_user import as_nobody, needs_owners
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a process as another user")
@@ -86,6 +86,7 @@ def is_code(path):
     )
 
 
+@needs_owners
 def test_another_account_is_refused_by_all_that_a_run_holds(open_folder, monkeypatch):
     monkeypatch.chdir(open_folder)
     for name, text in FILES.items():

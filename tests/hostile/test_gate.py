@@ -1,5 +1,7 @@
 """An SST writer's ports let a bridge on another machine in, and nobody who lacks the run's secret."""
 
+import socket
+import struct
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -10,8 +12,12 @@ from headrace.core.errors import HeadraceError
 from headrace.launch.rundir import create_run
 from headrace.launch.team import team_command
 from headrace.transport import gate
-from tests.system.rig import HEADRACE, PATIENCE_S
+from tests.hostile.test_other_user import needs_owners
+from tests.system.rig import HEADRACE, PATIENCE_S, until
 
+pytestmark = needs_owners
+
+TCP_MD5SIG = 14
 SST = """
 import sys
 sys.modules["torch"] = None  # which ADIOS2 would take seconds to load
@@ -45,6 +51,11 @@ def machines(tmp_path):
     """Starts a command on machine 1 or 2, which a wire joins."""
     if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode:
         pytest.skip("no network namespace can be had")
+    with socket.socket() as sock:
+        try:
+            sock.setsockopt(socket.IPPROTO_TCP, TCP_MD5SIG, struct.pack("H128xH84x", socket.AF_INET, 1))
+        except OSError:
+            pytest.skip("this kernel signs no handshakes")
     with ExitStack() as exits:
 
         def start(*argv):
@@ -78,6 +89,16 @@ def test_a_far_reader_gets_in_with_or_without_a_gate_and_a_stranger_only_without
     ]
     assert {bool(knock.wait()) for knock in knocks} == {is_guarded}
     assert machines(2, sys.executable, "-c", SST + READER).wait(PATIENCE_S) == 0
+
+
+def test_a_bridge_fails_once_its_writers_machine_has_vanished(tmp_path, machines):
+    create_run(tmp_path, {})
+    (tmp_path / "bridge.toml").write_text('wait_s = 5\n[kinds.k]\n[sst]\nNetworkInterface = "wire"')
+    assert machines(1, sys.executable, "-c", SST + WRITER).stdout.readline()
+    bridge = machines(2, *HEADRACE, "bridge", "sim", "bridge.toml", "--run", ".")
+    until(lambda: any(tmp_path.glob("*.progress")))
+    assert not machines(1, "ip", "address", "flush", "dev", "wire").wait()
+    assert bridge.wait(PATIENCE_S) == 2
 
 
 @pytest.mark.parametrize(

@@ -14,11 +14,14 @@ import headrace
 from headrace.client.exits import EXITS_FILE
 from headrace.core.config import Config
 from headrace.core.run import Run
+from headrace.transport.owners import can_tell
 from headrace.transport.presence import Seat, count_trainers
 from tests.hostile.target import TRAINERS, live_target
 from tests.system.rig import ENV, PATIENCE_S, until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a process as another user")
+
+needs_owners = pytest.mark.skipif(not can_tell(), reason="this kernel does not say whose a socket is")
 
 
 def as_nobody(task, *arguments):
@@ -83,6 +86,7 @@ def test_another_user_reads_no_secret_no_memory_and_no_record(target):
     assert not as_nobody("read_files", files)
 
 
+@needs_owners
 def test_a_seat_that_another_user_holds_is_no_trainers(tmp_path):
     run, pipes = (
         Run(tmp_path, Config(), os.urandom(32)),

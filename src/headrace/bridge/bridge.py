@@ -78,7 +78,7 @@ class Bridge:
                     stream.release()
                     continue
                 self._scalars.hear(step, count)
-                frames = self._frames(step, remembered)
+                frames = self._frames(step, count, remembered)
                 loads = [(frame.step, self._read(frame)) for frame in frames]
                 stream.release()
             except RuntimeError:  # how ADIOS2 says that a read failed
@@ -101,9 +101,9 @@ class Bridge:
             due + 1 if stream.length is None else max(due, stream.length)
         )  # in doubt, a gap
 
-    def _frames(self, step: Step, remembered: RememberedAttributes) -> list[Frame]:
+    def _frames(self, step: Step, count: int, remembered: RememberedAttributes) -> list[Frame]:
         if not openpmd.is_openpmd(step):
-            return [self._plain.of(step, remembered.complete(step))]
+            return [self._plain.of(step, count, remembered.complete(step))]
         if self._settings.step is not None:
             raise HeadraceError("Remove `step` from the bridge's file: an openPMD iteration has its number.")
         return openpmd.frames(step, self._scalars)

@@ -15,10 +15,11 @@ class PlainFrames:
         self._counter = settings.step and settings.step.strip("/")
         self._variables: set[str] = set()  # with attributes, which stay in sight in a step that lacks them
 
-    def of(self, step: Step, has_all_attributes: bool) -> Frame:
+    def of(self, step: Step, count: int, has_all_attributes: bool) -> Frame:
+        """`count` is its number among the steps of all the streams that the writer has opened."""
         names = {name.strip("/"): name for name in step.variables}
         return Frame(
-            self._number(step, names),
+            self._number(step, count, names),
             self._own_attributes(step),
             partial(self._arrays, step, names),
             partial(self._scalars.read, step, ""),
@@ -35,14 +36,14 @@ class PlainFrames:
         chosen = choose(offered, kind, f"Step {step.number}")
         return {name: step.array(names[name]) for name in chosen if name not in own_scalars}
 
-    def _number(self, step: Step, names: dict[str, str]) -> int:
+    def _number(self, step: Step, count: int, names: dict[str, str]) -> int:
         if self._counter is None:
             if self._holds_steps_out:
                 raise HeadraceError(
                     "Set `step` in the bridge's file to the variable that holds the simulation's step: "
                     "the run holds steps out, and a restart would count other steps as those."
                 )
-            return step.number
+            return count
         number = step.integer(names[self._counter]) if self._counter in names else None
         if number is None or not 0 <= number < 1 << 63:
             raise HeadraceError(

@@ -9,7 +9,7 @@ from pathlib import Path
 from headrace.bridge.settings import BridgeSettings, RowShare
 from headrace.bridge.verbose_log import VerboseLog
 from headrace.bridge.writer import FailureNote, StreamWriter
-from headrace.bridge.writer_news import WriterNews
+from headrace.bridge.writer_news import WriterNews, ending_in_ledger
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
@@ -46,7 +46,7 @@ def run_bridge(
     with Producer(run, rank=rank, node=node) as out:
         start_logging("bridge", str(out.rank))
         opened_run = Run.open(run)
-        guard_sst(opened_run)
+        guard_sst(opened_run, settings.wait_s)
         per_member = opened_run.config.simulation.ranks_per_member
         share = RowShare(0, 1) if RANK_MARK in stream else _share(out.rank, ranks, per_member)
         if share.rank >= share.ranks:
@@ -67,7 +67,12 @@ def run_bridge(
         shared = [Path(f"{name.removesuffix('.sst')}.sst.{run_id}-{number - place}.writer")] * (
             share.ranks > 1
         )
-        news = WriterNews([*shared, notes.with_name(f"bridge-{number - place}.writer")], settings.wait_s)
+        news = WriterNews(
+            [*shared, notes.with_name(f"bridge-{number - place}.writer")],
+            settings.wait_s,
+            lambda: ending_in_ledger(opened_run, number - place),
+            shares_stream=share.ranks > 1,
+        )
         bridge = Bridge(out, settings, share, holds_steps_out=opened_run.config.training.held_out_share > 0)
 
         def relay_one_stream() -> SstStream:

@@ -141,6 +141,10 @@ class SstStream:
 
     def steps(self) -> Iterator[Step]:
         """Yield steps until the writer closes. Call `release` for each."""
+        if self._verbose_log.uses_ffs:  # ADIOS2 can crash in reading it
+            raise HeadraceError(
+                f"ADIOS2 cannot read {self._name} as FFS: write it with the default MarshalMethod."
+            )
         while (status := self._begin_step()) == adios.StepStatus.OK:
             yield Step(self._io, self._engine)
             self._verbose_log.trim()

@@ -16,6 +16,7 @@ from typing import Self, TextIO
 
 FINAL_STEP = re.compile(rb"[Tt]imestep (-?\d+) was the final timestep")
 KEEPS_FIRST_STEP = b"FirstTimestepPrecious=True"
+USES_FFS = b"Writer is doing FFS-based marshalling"
 LEVEL = 3  # a few lines a step
 ROTATE_BYTES = 1 << 16
 
@@ -67,6 +68,11 @@ class VerboseLog:
     def keeps_first_step(self) -> bool:
         """Of the writer's parameters, which are printed as a stream opens. Ask before the first `trim`."""
         return KEEPS_FIRST_STEP in self._scan(self.descriptor)
+
+    @property
+    def uses_ffs(self) -> bool:
+        """Likewise."""
+        return USES_FFS in self._scan(self.descriptor)
 
     def _begin_file(self) -> None:
         self._files.append(os.memfd_create("headrace-sst"))

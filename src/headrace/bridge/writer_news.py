@@ -1,13 +1,13 @@
 """How the bridge that starts a writer tells the other bridges what has become of it.
 
 A closed stream is not the end: the writer may open another, or may be failing. Only its parent learns which.
-So that bridge keeps a note up to date, and the others go on, finish or fail by it.
+So that bridge keeps a note up to date, and the others go on, finish or fail by it. One that has no place
+in common with it goes by how the ledger says that its rank has ended.
 """
 
-import logging
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,8 +16,7 @@ import msgspec
 from headrace.bridge.progress import open_own
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import HeadraceError
-
-log = logging.getLogger(__name__)
+from headrace.core.run import Run
 
 RENEWED_EVERY_S = 1.0
 MOST_STREAMS = 64
@@ -30,9 +29,23 @@ class WriterState(msgspec.Struct):
     told_at: float = 0.0
 
 
+def ending_in_ledger(run: Run, rank: int) -> str:
+    """Of its latest start. Empty if that has none yet, or if no keeper can say."""
+    from headrace.ledger.ledger import Ledger  # which few bridges ever need
+
+    with suppress(HeadraceError, OSError):
+        life = Ledger.open(run.directory).summary.latest_lives().get(rank)
+        return (life and life.ending) or ""
+    return ""
+
+
 class WriterNews:
-    def __init__(self, paths: Sequence[Path], wait_s: float) -> None:
-        """`paths` are the places for the note, the best first."""
+    def __init__(
+        self, paths: Sequence[Path], wait_s: float, firsts_ending: Callable[[], str], *, shares_stream: bool
+    ) -> None:
+        """`paths` are the places for the note, the best first. `shares_stream` is with the first bridge."""
+        self._firsts_ending, self._shares_stream = firsts_ending, shares_stream
+        self._ask_at = 0.0
         self._paths, self._wait_s = paths, max(wait_s, 10 * RENEWED_EVERY_S)
         self._state = WriterState()  # as this bridge has seen it itself
         self._heard: WriterState | None = None
@@ -62,9 +75,7 @@ class WriterNews:
         """For the other bridges. Raises if the writer has failed, or if this bridge has missed a stream."""
         if not (own := self._state.streams):
             return False  # the note may still be that of an earlier writer
-        if (state := self._read()) is None:
-            log.warning("This bridge cannot learn how the writer ends: it does not see %s.", self._paths[0])
-            return True
+        state = self._read() or self._ask()
         if state != self._heard:
             self._heard, self._heard_at = state, time.monotonic()
         if state.failure:
@@ -74,12 +85,20 @@ class WriterNews:
                 f"The bridge that starts the writer has been silent for {self._wait_s:g} s: see its log."
             )
         since = state.streams[state.streams.index(own[0]) if own[0] in state.streams else 0 :]
-        if state.has_finished and set(since) - set(own):
+        if state.has_finished and self._shares_stream and set(since) - set(own):
             raise HeadraceError(
                 "The writer opened and closed a stream that this bridge never joined, so its share is lost: "
                 "set the writer's RendezvousReaderCount to the number of bridges."
             )
         return state.has_finished
+
+    def _ask(self) -> WriterState:
+        if (began := time.monotonic()) < self._ask_at:
+            return WriterState()
+        ending = self._firsts_ending()
+        self._ask_at = began + max(RENEWED_EVERY_S, 5 * (time.monotonic() - began))
+        failure = f"Its rank has {ending}: see its log." if ending in ("aborted", "died") else ""
+        return WriterState(has_finished=ending in ("finished", "unknown"), failure=failure)
 
     def _read(self) -> WriterState | None:
         for path in self._paths:

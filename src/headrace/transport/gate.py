@@ -5,6 +5,7 @@ them and the C library. A process of ours puts it there itself, and any other pr
 """
 
 import ctypes
+import math
 import os
 import signal
 from collections.abc import Sequence
@@ -17,6 +18,7 @@ from headrace.core.run import Run
 
 OPEN_VARIABLE = "HEADRACE_OPEN_PORTS"  # with 1, the user says that nobody else can reach the node
 KEY_VARIABLE = "HEADRACE_GATE_KEY"
+MOST_PATIENCE_S = 60
 UNLESS = f"or, if nobody else can reach this node, set {OPEN_VARIABLE}=1"
 
 
@@ -30,10 +32,14 @@ def guard_pytorch() -> None:
         _check(ctypes.CDLL(str(library)).headrace_guard_pytorch())
 
 
-def guard_sst(run: Run) -> None:
-    """For a reader that has loaded ADIOS2, and has opened nothing yet."""
+def guard_sst(run: Run, patience_s: float = MOST_PATIENCE_S) -> None:
+    """For a reader that has loaded ADIOS2, and has opened nothing yet.
+
+    A writer whose machine answers nothing for `patience_s`, or for a minute, is then taken for dead.
+    """
+    lost_after_s = max(1, math.ceil(min(patience_s, MOST_PATIENCE_S)))
     if library := _library():
-        _check(ctypes.CDLL(str(library)).headrace_guard_sst(_key(run).encode()))
+        _check(ctypes.CDLL(str(library)).headrace_guard_sst(_key(run).encode(), lost_after_s))
 
 
 def guarded_environment(run: Run) -> dict[str, str]:
@@ -61,8 +67,12 @@ def become_guarded(run: Run, command: Sequence[str]) -> NoReturn:
         raise HeadraceError(f"Cannot start {command[0]!r} ({error}): correct the command.") from None
 
 
+def may_be_open() -> bool:
+    return os.environ.get(OPEN_VARIABLE) == "1"
+
+
 def _library() -> Path | None:
-    if os.environ.get(OPEN_VARIABLE) == "1":
+    if may_be_open():
         return None
     if not (spec := find_spec("headrace.core._gate")) or not spec.origin:
         raise HeadraceError(

@@ -31,12 +31,22 @@ def held_by_others(names: set[str]) -> set[str]:
 def is_own_call(connection: socket.socket) -> bool:
     """Whether a process of this user, on this machine, has the other end of a connection over IPv4."""
     with contextlib.suppress(OSError):
-        (their_host, their_port), (host, port) = connection.getpeername(), connection.getsockname()
-        ends = their_port, port, socket.inet_aton(their_host), socket.inet_aton(host)
+        both = connection.getpeername(), connection.getsockname()
+        ends = *(end[1] for end in both), *(socket.inet_aton(end[0].removeprefix("::ffff:")) for end in both)
         for reply in _ask(TCP_REQUEST.pack(socket.AF_INET, socket.IPPROTO_TCP, ANY, *ends, ANY), ONE):
             state, user, inode = TCP_REPLY.unpack_from(reply)  # a closed one passes for root's
             return bool(inode and state != LISTENING and user == os.geteuid())
     return False
+
+
+def can_tell() -> bool:
+    """Some sandboxes' kernels do not answer, and then no call is known to be this user's."""
+    with socket.create_server(("127.0.0.1", 0)) as port, socket.create_connection(port.getsockname()) as call:
+        while True:
+            taken, caller = port.accept()
+            with taken:
+                if caller == call.getsockname():
+                    return is_own_call(taken)
 
 
 def _ask(request: bytes, how_many: int) -> Iterator[bytes]:

@@ -28,7 +28,8 @@ from urllib.parse import parse_qs
 import msgspec
 
 from headrace.core.errors import HeadraceError
-from headrace.transport.owners import is_own_call
+from headrace.transport.gate import UNLESS, may_be_open
+from headrace.transport.owners import can_tell, is_own_call
 from headrace.watch.overview import EVERY_S, Overview, Watcher
 from headrace.watch.prometheus import exposition
 
@@ -55,6 +56,10 @@ class Dashboard(ThreadingHTTPServer):
         self._lasting_token = token
         if token:
             _hide_from_ps(token)
+            if not may_be_open() and not can_tell():
+                raise HeadraceError(
+                    f"This kernel does not say whose a call is: choose no lasting token {UNLESS}."
+                )
         self.page = _assemble_page()
         self._watcher, self._looking = watcher, threading.Lock()
         self._seen: Overview = {}
@@ -75,7 +80,7 @@ class Dashboard(ThreadingHTTPServer):
         tokens = [self.token, *[self.metrics_token] * (path == "/metrics")]
         if lasting := self._lasting_token:
             is_scraper = path == "/metrics" and lasting == os.environ.get(TOKEN_VARIABLE)
-            tokens += [lasting] * (is_scraper or is_own_call(connection))
+            tokens += [lasting] * (is_scraper or may_be_open() or is_own_call(connection))
         return tokens
 
     def write_metrics_token(self) -> Path:

@@ -6,7 +6,7 @@ doorman does the TLS handshake, and carries the bytes of those who have shown th
 
 This file is a program. It forks the doorman and then becomes etcd, and either ends when the other does. It is
 no thread of the keeper, whose pauses must not cut etcd off. For the same reason it stands in for a paused
-keeper in renewing the note of custody. To stay small, it imports nothing else of Headrace.
+keeper in renewing the note of custody. To stay small, it imports little else of Headrace.
 """
 
 import contextlib
@@ -23,11 +23,12 @@ import sys
 import tempfile
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
-# Newcomers are always accepted, and push out the oldest. So a crowd cannot keep anybody waiting, and a true
-# caller has as long for its handshake as this many others take to call.
+# Newcomers are always accepted, and push out the oldest of whoever has the most places: a machine, this user,
+# or this machine's other users. So a crowd cannot keep anybody waiting, and pushes out only itself.
 MAX_UNPROVED = 256
 PROOF_S = 5.0
 MAX_HANDSHAKE_BYTES = 8 << 10  # a true caller's takes 1 to 3 KB
@@ -114,12 +115,19 @@ def _receive(sock: socket.socket, most_bytes: int) -> bytes:
 
 
 class Doorman:
-    def __init__(self, ports: dict[socket.socket, str], context: ssl.SSLContext, lifeline: int) -> None:
+    def __init__(
+        self,
+        ports: dict[socket.socket, str],
+        context: ssl.SSLContext,
+        lifeline: int,
+        is_own_call: Callable[[socket.socket], bool],
+    ) -> None:
         """`ports` are bound, and each has the name of etcd's socket behind it."""
+        self._is_own_call = is_own_call
         self._context, self._lifeline = context, lifeline
         self._shut, self._open = ports, dict[int, tuple[socket.socket, str]]()
         self._visits: dict[int, Visit] = {}  # by either descriptor
-        self._unproved: dict[Visit, None] = {}  # oldest first
+        self._unproved: dict[Visit, str] = {}  # oldest first, each with where it is from
         self._due: dict[int, None] = {}  # ports and unproved callers that await their turn, oldest first
         self._places = min(MAX_UNPROVED, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
         self._complained_at = -COMPLAIN_EVERY_S
@@ -157,14 +165,17 @@ class Doorman:
 
     def _accept(self, port: socket.socket, name: str) -> None:
         if len(self._unproved) >= self._places:
-            self._end(next(iter(self._unproved)), "it was slow while many others called")
+            ((most, _),) = Counter(self._unproved.values()).most_common(1)
+            oldest = next(visit for visit, origin in self._unproved.items() if origin == most)
+            self._end(oldest, "it was slow while many others called")
         try:
-            outer = port.accept()[0]
+            outer, (host, *_) = port.accept()
             _tune(outer)
         except OSError:  # it has hung up, or no descriptor is free
             return
         visit = self._visits[outer.fileno()] = Visit(outer, name, self._context, self._poller)
-        self._unproved[visit] = None
+        is_near = host.removeprefix("::ffff:").startswith("127.")  # of which anybody may use any address
+        self._unproved[visit] = "this user" if self._is_own_call(outer) else "loopback" if is_near else host
         self._poller.register(outer, READABLE)
 
     def _advance(self, visit: Visit) -> None:
@@ -273,9 +284,8 @@ def _clear_stale(directory: Path) -> None:
                     os.close(lock)
 
 
-def _keep_custody(lifeline: int, libraries: list[str], data: str, index: int, start: str) -> None:
+def _keep_custody(lifeline: int, data: str, index: int, start: str) -> None:
     """Until etcd ends. It has a thread of its own, so that a slow disk holds up no caller."""
-    sys.path += libraries
     from headrace.storage.etcd.custody import Custody
 
     custody = Custody(Path(data), index, start)
@@ -305,10 +315,13 @@ def main(
     _signal_on_hang_up(doormans, signal.SIGCONT)  # or a stopped doorman would keep the ports
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.SIG_IGN)
-    threading.Thread(target=_keep_custody, args=(doormans.fileno(), libraries, *custody), daemon=True).start()
+    sys.path += libraries
+    from headrace.transport.owners import is_own_call
+
+    threading.Thread(target=_keep_custody, args=(doormans.fileno(), *custody), daemon=True).start()
     try:
         _clear_stale(Path(private).parent)
-        Doorman(ports, context, doormans.fileno()).run()
+        Doorman(ports, context, doormans.fileno(), is_own_call).run()
     finally:
         for port in ports:
             port.close()
