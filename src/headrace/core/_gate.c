@@ -5,10 +5,10 @@
  * - A caller on this machine is let in if the kernel says that its socket is this user's.
  * - PyTorch's ports let nobody else in, as a team is on one node. Nor do those of an SST reader, whose writer
  *   then answers on the reader's own connections.
- * - An SST writer's ports let others in if they sign TCP's handshake with the run's key (RFC 2385). The kernel
- *   checks that, so the writer never waits for a stranger. Both ends then drop the key, which is slow.
+ * - An SST writer's ports let others in if they sign TCP's handshake with the run's key (RFC 2385). The
+ *   kernel checks that, so the writer never waits for a stranger. Signing is slow, so both ends then stop.
  *
- * This is no Python module, and it is in C because a simulation has no interpreter, and ADIOS2 holds a bridge's.
+ * It is no Python module: a simulation has no interpreter, and ADIOS2 holds a bridge's.
  */
 #include "_gate.h"
 
@@ -34,7 +34,9 @@ static int (*next_connect)(int, const struct sockaddr *, socklen_t);
 static int (*next_listen)(int, int);
 #define NEXT(name, ...) (next_##name ? next_##name(__VA_ARGS__) : (int)syscall(SYS_##name, __VA_ARGS__))
 
-int plain_connect(int fd, const struct sockaddr *to, socklen_t length) { return NEXT(connect, fd, to, length); }
+int plain_connect(int fd, const struct sockaddr *to, socklen_t length) {
+    return NEXT(connect, fd, to, length);
+}
 
 int plain_listen(int fd, int backlog) { return NEXT(listen, fd, backlog); }
 
@@ -56,8 +58,8 @@ static bool is_tcp(int fd) {
 
 static bool is_loopback(struct in_addr host) { return ntohl(host.s_addr) >> 24 == IN_LOOPBACKNET; }
 
-/* SST never listens again once `accept` has failed, and never closes a connection that brought no greeting. So
- * in place of a stranger it gets a caller that greets it and hangs up. */
+/* SST never listens again once `accept` has failed, and never closes a connection that brought no greeting.
+ * So in place of a stranger it gets a caller that greets it and hangs up. */
 static int stand_in(int flags) {
     int ends[2];
     if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | flags, 0, ends)) return -1;
@@ -97,15 +99,17 @@ static int gate_listen(int fd, int backlog) {
     if (has_key && backlog == FD_SETSIZE && is_tcp(fd) && is_from(CALLER, has_sst)) {
         ports[fd] = !is_reader && demand_signatures(fd) ? SIGNED : UNSIGNED;
         if (!is_reader && ports[fd] == UNSIGNED)
-            dprintf(STDERR_FILENO, "headrace: this kernel has no TCP_MD5SIG, so only bridges on this node can read "
-                                   "the stream. If nobody else can reach the node, set HEADRACE_OPEN_PORTS=1.\n");
+            dprintf(STDERR_FILENO,
+                    "headrace: this kernel has no TCP_MD5SIG, so only bridges on this node can read the "
+                    "stream. If nobody else can reach the node, set HEADRACE_OPEN_PORTS=1.\n");
     }
     return plain_listen(fd, backlog);
 }
 
 static int gate_connect(int fd, const struct sockaddr *to, socklen_t length) {
     const struct sockaddr_in *v4 = (const struct sockaddr_in *)to;
-    bool is_far = has_key && to && length >= sizeof *v4 && to->sa_family == AF_INET && !is_loopback(v4->sin_addr);
+    bool is_far =
+        has_key && to && length >= sizeof *v4 && to->sa_family == AF_INET && !is_loopback(v4->sin_addr);
     if (!is_far || !is_tcp(fd) || fcntl(fd, F_GETFL) & O_NONBLOCK || !is_from(CALLER, has_sst))
         return plain_connect(fd, to, length);
     if (call_both_ways(fd, v4)) return -1;
@@ -125,7 +129,8 @@ static int bind_to_loopback(int fd, const struct sockaddr *to, socklen_t length)
 }
 
 /* Under LD_PRELOAD, the program finds these first. */
-#define EXPORT(name) extern __typeof__(gate_##name) exported_##name __asm__(#name) __attribute__((alias("gate_" #name)))
+#define EXPORT(name) \
+    extern __typeof__(gate_##name) exported_##name __asm__(#name) __attribute__((alias("gate_" #name)))
 EXPORT(accept4);
 EXPORT(accept);
 EXPORT(listen);
@@ -140,8 +145,9 @@ int headrace_guard_pytorch(void) {
 }
 
 int headrace_guard_sst(const char *runs_key, int lost_after_s) {
-    const replacement calls[] = {{"accept", gate_accept},   {"accept4", gate_accept4},  {"listen", gate_listen},
-                                 {"connect", gate_connect}, {"bind", bind_to_loopback}, {0}};
+    const replacement calls[] = {{"accept", gate_accept},   {"accept4", gate_accept4},
+                                 {"listen", gate_listen},   {"connect", gate_connect},
+                                 {"bind", bind_to_loopback}, {0}};
     patience_s = lost_after_s;
     take_key(runs_key);
     is_reader = true;

@@ -5,7 +5,7 @@
  * wait. So this holds the connection, and says "I am ready" for a reader that has gone. The writer's next
  * message to it then fails, as to any reader that has died.
  *
- * It stands between SST and EVPath, its library for messages, and so acts only where those are shared libraries.
+ * It stands between SST and EVPath, its library for messages, and so acts only if those are shared.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -37,7 +37,7 @@ static message_handler *ssts_on_request, *ssts_on_ready;
 static close_registrar *watch;
 static void (*hold)(void *connection);
 
-/* The function that the code at `caller` would have found without us. Python loads libraries out of our sight. */
+/* What the code at `caller` would have found without us. Python loads libraries out of our sight. */
 static void *behind(const char *name, void *caller) {
     Dl_info library, own, its;
     void *handle = dladdr(caller, &library) ? dlopen(library.dli_fname, RTLD_LAZY | RTLD_NOLOAD) : NULL;
@@ -100,7 +100,8 @@ void CMregister_handler(void *format, message_handler *handler, void *data) {
         (watch = behind("CMconn_register_close_handler", caller)))
         ssts_on_request = handler;
     if (!ssts_on_ready && is_named(handler, "CP_ReaderActivateHandler")) ssts_on_ready = handler;
-    if (handler) handler = handler == ssts_on_request ? on_request : handler == ssts_on_ready ? on_ready : handler;
+    if (handler)
+        handler = handler == ssts_on_request ? on_request : handler == ssts_on_ready ? on_ready : handler;
     ((message_registrar *)behind("CMregister_handler", caller))(format, handler, data);
 }
 
@@ -110,7 +111,8 @@ void CMconn_register_close_handler(void *connection, close_handler *handler, voi
     if (!is_named(handler, "WriterConnCloseHandler")) return;
     pthread_mutex_lock(&lock);
     join *its = joins;
-    while (its && (its->connection != connection || (its->reader && its->reader != reader))) its = its->next;
+    while (its && (its->connection != connection || (its->reader && its->reader != reader)))
+        its = its->next;
     bool is_set_up = its && its->reader;
     if (its) {
         its->is_set_up = is_set_up;

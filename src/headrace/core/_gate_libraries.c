@@ -20,7 +20,8 @@ bool has_sst(const struct dl_phdr_info *object) {
     if (object->dlpi_phdr == with || object->dlpi_phdr == without) return object->dlpi_phdr == with;
     for (const ElfW(Phdr) *each = object->dlpi_phdr; each < object->dlpi_phdr + object->dlpi_phnum; each++) {
         if (each->p_type != PT_LOAD || (each->p_flags & (PF_R | PF_W)) != PF_R) continue;
-        void *found = memmem((void *)(object->dlpi_addr + each->p_vaddr), each->p_filesz, SST_MARK, strlen(SST_MARK));
+        void *text = (void *)(object->dlpi_addr + each->p_vaddr);
+        void *found = memmem(text, each->p_filesz, SST_MARK, strlen(SST_MARK));
         if (found && found != SST_MARK) return (with = object->dlpi_phdr);
     }
     without = object->dlpi_phdr;

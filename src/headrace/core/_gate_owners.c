@@ -39,7 +39,7 @@ static int look_up(const address *near, const address *far, struct inet_diag_msg
 bool is_own_call(int fd, const address *theirs) {
     address ours;
     struct inet_diag_msg found;
-    /* A closed socket passes for root's, and for one on another machine the kernel may name a listener here. */
+    /* A closed socket passes for root's, and for a far one the kernel may name a listener here. */
     return !getsockname(fd, &ours.any, &(socklen_t){sizeof ours}) && !look_up(theirs, &ours, &found) &&
            found.idiag_inode && found.idiag_state != TCP_LISTEN && found.idiag_uid == geteuid();
 }

@@ -42,4 +42,6 @@ static int patch(struct dl_phdr_info *object, size_t size, void *wanted) {
 }
 
 /* In each library that passes the test. `calls` ends with one that has no name. */
-int step_in(object_test *test, const replacement *calls) { return dl_iterate_phdr(patch, &(plan){test, calls}); }
+int step_in(object_test *test, const replacement *calls) {
+    return dl_iterate_phdr(patch, &(plan){test, calls});
+}

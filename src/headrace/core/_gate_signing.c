@@ -51,8 +51,8 @@ static bool begin_call(int fd, const struct sockaddr_in *to) {
     return !plain_connect(fd, (const struct sockaddr *)to, sizeof *to) || errno == EINPROGRESS;
 }
 
-/* A rank of the writer may have no gate, as `mpirun` need not pass it on. A port answers either signed calls or
- * plain ones, and ignores the others, so this makes both. */
+/* A rank of the writer may have no gate, as `mpirun` need not pass it on. A port answers either signed
+ * calls or plain ones, and ignores the others, so this makes both. */
 int call_both_ways(int fd, const struct sockaddr_in *to) {
     int flags = fcntl(fd, F_GETFL), error = 0;
     int other = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
