@@ -204,7 +204,8 @@ def test_status_says_that_a_writer_is_waited_for_and_a_stop_ends_that_well(rig):
 
 
 def test_a_writer_runs_under_a_private_umask_and_may_open_its_stream_again(rig):
-    rig.launch(with_writer(rig, "\n\n", "\n", then='test "$(umask)" = 0077')).wait(PATIENCE_S)
+    kinds = f"step = 'cycle'\n{KINDS}"
+    rig.launch(with_writer(rig, "\n\n", "\n", then='test "$(umask)" = 0077', kinds=kinds)).wait(PATIENCE_S)
     assert sorted(endings(rig)) == ["finished", "rewound"]
     assert len(headrace.Ledger.open(rig.directory).lots()) == 3
 
