@@ -107,9 +107,8 @@ def test_a_writer_behind_the_gate_outlives_a_bridge_that_is_killed_as_it_joins(r
     bridge = rig.start(["env", "SstVerbose=4", *command])
     until(lambda: has_printed(bridge, b"Waiting for writer response"))
     freeze(bridge)
-    if is_answered:
-        print(file=writer.process.stdin, flush=True)
-        until(lambda: has_unread_bytes(bridge))
+    if is_answered:  # by the first step after the writer has read the request
+        until(lambda: print(file=writer.process.stdin, flush=True) or has_unread_bytes(bridge))
     bridge.kill()
     until(lambda: not has_called(writer))
     writer.write(3)
