@@ -8,6 +8,7 @@ import pytest
 
 from headrace.core.messages import Stop
 from headrace.core.records import Phase
+from headrace.core.retraining import AWAITS_RETRAIN
 from headrace.launch.lifecycle import HOPELESS, STOP_PATIENCE_S, LaunchStage, Lifecycle
 from headrace.launch.lifecycle_events import (
     AskTimeLeft,
@@ -174,6 +175,20 @@ def test_only_a_program_that_never_works_ends_an_ensemble(works_once):
         story.look(SimulationExit(0) if works_once and not member else failed(member))
         member += 1
     assert member == (50 if works_once else HOPELESS)
+
+
+def test_a_run_that_awaits_a_retrain_is_neither_stopped_nor_given_up():
+    story = Story()
+    waiting = {
+        "status": leader(error=f"Damaged.{AWAITS_RETRAIN}"),
+        "failing": NO_TRAINERS,
+        "has_trainers": False,
+    }
+    story.look()
+    story.look(SimulationExit(None), **waiting)
+    assert [story.look(after_s=10, **waiting) for _ in range(3)] == [[]] * 3 and not story.life.gave_up
+    story.look(status=leader(error="Damaged."))
+    assert story.life.gave_up == "Damaged."
 
 
 @pytest.mark.parametrize("trouble", [{"failing": NO_TRAINERS}, {"status": leader(error="etcd fails.")}])

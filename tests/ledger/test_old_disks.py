@@ -10,7 +10,7 @@ import pytest
 
 import headrace
 from headrace.client import client
-from headrace.core.records import Phase
+from headrace.core.records import CommitPointer, Phase
 from headrace.core.run import Run, settle
 from headrace.keeper import service
 from headrace.launch.move import note_begun
@@ -83,6 +83,16 @@ def test_chmod_does_not_make_an_old_copy_new(run):
         book.turn(Phase.RUNNING).update().store(run.keeper_directory(2))
     os.chmod(copy, 0o600)
     assert "made before the run went on" in Source(run, NOBODY).doubts()[0]
+
+
+def test_a_close_that_was_not_counted_does_not_vouch_for_a_lone_directory(run):
+    closed_on(run, 0)
+    head = run.keeper_directory(0) / "head.json"
+    head.write_bytes(msgspec.structs.replace(CommitPointer.from_json(head.read_bytes()), closes=0).to_json())
+    for close in None, 0:
+        with pytest.raises(headrace.HeadraceError, match="--at-hand"):
+            Source.with_records(run, close=close)
+    assert Source.with_records(run, at_hand=True, close=0).doubts()
 
 
 def test_a_reader_of_one_close_is_never_given_a_later_checkpoint(run):

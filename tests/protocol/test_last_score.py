@@ -8,15 +8,15 @@ from headrace.core.records import Phase
 from tests.protocol.script import Run, story
 
 
-@pytest.mark.parametrize("answers", [True, False])
-def test_the_close_waits_a_while_for_a_score(answers):
-    with story(waits={"held_out_share": 0.3, "evaluate_every": 1}) as run:
+@pytest.mark.parametrize(("answers", "takes_s", "save_s"), [(True, 1, 30), (True, 20, 30), (False, 1, 5)])
+def test_the_close_waits_a_while_for_a_score(answers, takes_s, save_s):
+    with story(waits={"held_out_share": 0.3, "evaluate_every": 1}, staging={"carry_over_s": save_s}) as run:
         run.next(EvalLoss, sender="trainer-1")
         score = run.hold(EvalLoss, sender="trainer-1")
         run.until("it has evaluated", lambda: score.caught)
         run.stop(drain=False)
         run.until("the run is closing", lambda: run.pointer.phase is Phase.CLOSING)
-        run.wait(1.0)
+        run.wait(takes_s)
         assert run.pointer.phase is Phase.CLOSING
         if answers:
             score.release()

@@ -10,10 +10,20 @@ from itertools import chain
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.messages import Assignment, Attach, Collect, Dismiss, FileChunk, Save, Saved, Snapshot
+from headrace.core.messages import (
+    Answer,
+    Assignment,
+    Attach,
+    Collect,
+    Dismiss,
+    FileChunk,
+    Save,
+    Saved,
+    Snapshot,
+)
 from headrace.core.metrics import MetricsHistory
 from headrace.core.records import RetrainRequest, TrainOn
-from headrace.core.retraining import CALLED_OFF
+from headrace.core.retraining import AWAITS_RETRAIN_S, CALLED_OFF, awaits_retrain
 from headrace.protocol.replica.first_weights import REPLACED
 from headrace.stager.samples.undone import uses_in
 from tests.protocol.script import KEEPERS, story
@@ -224,6 +234,37 @@ def test_the_user_may_go_back_past_a_latest_checkpoint_that_is_damaged_everywher
         until_training(run, begin(run, earlier.version))
         assert landing(run)[1].state == earlier.commit.state
         run.close_and_audit()
+
+
+@pytest.mark.parametrize("is_retrained", [True, False])
+def test_a_run_with_no_state_stays_open_a_while_for_a_retrain(is_retrained):
+    def error():
+        return run.seen(Answer)[-1].message.status["error"]
+
+    with trained() as run:
+        run.kill(*OLD)
+        run.wait(0.5)
+        for disk in run.site.platters:
+            disk.files[run.pointer.commit.file] = b"rot"
+        run.site.truth.damaged = list(run.site.platters)
+        run.start("trainer-0")
+        run.until("status says so", lambda: run.errors and awaits_retrain(error()), 30)
+        run.errors.clear()
+        run.wait(AWAITS_RETRAIN_S - 5)
+        assert awaits_retrain(error())
+        if is_retrained:
+            until_training(run, begin(run, run.pointer.history[1].version))
+        run.wait(10)
+        assert not awaits_retrain(error()) and bool(error()) != is_retrained
+
+
+def test_what_a_retrain_undoes_does_not_hide_what_is_used_after_it():
+    with trained() as run:
+        run.wait(15)
+        until_training(run, begin(run, "scratch"))
+        run.wait(2)
+        history = MetricsHistory.unpack(run.site.posts[run.leader].program.leader._metrics.pack())
+        assert history.current.lately.counts["used"] > 0
 
 
 def test_a_new_model_in_a_later_job_is_trained_on_the_samples_that_were_carried_over():

@@ -10,6 +10,14 @@ from headrace.core.records import RetrainRequest
 VARIABLE = "HEADRACE_RETRAIN"
 MOST_IDS = 10**9
 CALLED_OFF = "This trainer's retrain has been called off: run `headrace retrain` again."
+# A run whose latest checkpoint is lost can only be retrained, which it must be open for. For as long as its
+# error ends with this, it does not close by itself, and no launcher gives it up.
+AWAITS_RETRAIN_S = 30.0
+AWAITS_RETRAIN = f" Each launch stays open for at least {AWAITS_RETRAIN_S:.0f} s for that command."
+
+
+def awaits_retrain(error: str | None) -> bool:
+    return (error or "").endswith(AWAITS_RETRAIN)
 
 
 def as_variable(request: RetrainRequest, file: Path | None = None) -> dict[str, str]:

@@ -31,6 +31,7 @@ from headrace.core.messages import (
 )
 from headrace.core.messages.assignment import FORGOTTEN
 from headrace.core.records import Phase, Version
+from headrace.core.retraining import awaits_retrain
 from headrace.core.trace import Recorder
 from headrace.keeper.archiver import Archiver
 from headrace.keeper.broadcast import Broadcaster
@@ -412,8 +413,8 @@ class Leader:
             self._step_checkpoints(ConsiderRestore(outlook))
             self._leavers.survey(outlook.statuses, self._checkpoints.commits.is_missing, now.monotonic)
         saved = self._checkpoints.commits.saved and self._has_checked_last_commit()
-        served_s = self._serving_clock()
-        self._step_shutdown(ProgressChecked(admission.open_ranks, admission.drained, saved, served_s))
+        drained = admission.drained and not awaits_retrain(self._checkpoints.restores.ruin)
+        self._step_shutdown(ProgressChecked(admission.open_ranks, drained, saved, self._serving_clock()))
 
     def _has_checked_last_commit(self) -> bool:
         """One more look before the close, while trainers can still save a lost checkpoint again."""

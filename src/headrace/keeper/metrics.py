@@ -252,7 +252,9 @@ class MetricsCollector:
                 )
         counts = log_state.counts | {"versions": self._rounds.version}
         overall.counts = counts
-        totals = Totals(now, counts, spent_s, transit_s, self._blocked)
+        # What a restore or a retrain undoes was not used lately, so it does not take from the pace.
+        ever_used = counts.get("used", 0) + counts.get("undone", 0)
+        totals = Totals(now, counts | {"used": ever_used}, spent_s, transit_s, self._blocked)
         if last and counts.get("offered"):
             history.periods.add(self._period(current, last, totals))
         self._losses, self._raw_block_ms = [], 0.0

@@ -28,6 +28,7 @@ from logging import ERROR, INFO, WARNING
 
 from headrace.core.messages import Stop
 from headrace.core.records import Phase
+from headrace.core.retraining import awaits_retrain
 from headrace.launch.closing import Closing
 from headrace.launch.lifecycle_events import (
     AskTimeLeft,
@@ -254,6 +255,7 @@ class Lifecycle:
         cannot_stop = seen.status.get("error") and seen.is_stop_asked  # the close would never come
         is_the_script = why.startswith(NO_TRAINERS)
         may_recover = is_the_script and seen.has_trained and seen.has_trainers and not self._waiting
+        may_recover |= awaits_retrain(why)
         if why and (cannot_stop or not (self.running or may_recover)):
             yield from self._close_early(CloseEarly(why, has_state=seen.has_trained))
         elif why and gist(why) != self._told_of:
@@ -307,7 +309,7 @@ class Lifecycle:
             self._stuck_since = None
         elif self._stuck_since is None:
             self._stuck_since = now
-        elif now >= self._stuck_since + HANDOVER_S:
+        elif now >= self._stuck_since + HANDOVER_S and not awaits_retrain(seen.status.get("error")):
             self._stuck_since = now
             # Trainers may take as long as they need, to start and over what is staged.
             yield Stop(None if seen.has_trainers else STOP_PATIENCE_S)

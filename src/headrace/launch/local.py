@@ -16,6 +16,7 @@ from headrace.client.exits import Exits, forget_stop, is_stop_asked
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
+from headrace.core.retraining import awaits_retrain
 from headrace.core.run import Run, check_settled
 from headrace.launch.attachment import Attachment, forget_attachment, open_first, settings_like
 from headrace.launch.children import command_of, hold_stream
@@ -262,7 +263,7 @@ class LocalRun:
         A stop ends that wait here, since such a run cannot close.
         """
         is_simulating = not all(rank.done for rank in self._launcher.children("rank"))
-        if error and (is_stop_asked(self.directory) or not is_simulating):
+        if error and (is_stop_asked(self.directory) or not (is_simulating or awaits_retrain(error))):
             raise HeadraceError(error)
         if error and error != self._launcher.error:
             log.error("%s %s", error, LEFT_TO_FINISH)

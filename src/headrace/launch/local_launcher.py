@@ -17,6 +17,7 @@ from pathlib import Path
 from headrace.core.memory_budget import ring_bytes
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
+from headrace.core.retraining import awaits_retrain
 from headrace.launch.attachment import Attachment
 from headrace.launch.children import ChildFactory
 from headrace.launch.launcher import Launcher, live_status, unheard_ranks
@@ -164,7 +165,7 @@ class LocalLauncher(Launcher):
         child = None if is_retrained else shared_mistake([[trainer] for trainer in trainers], has_trained)
         if child is None and not (self.queue is not None and self.queue.has_succeeded):
             child = shared_mistake(self._first_simulations, has_trained)
-        if child is None or child.first_failure is None:
+        if child is None or child.first_failure is None or awaits_retrain(live_status(self.run).get("error")):
             return None
         if self.launch.phase in (Phase.CLOSING, Phase.CLOSED):  # the others may be saving their results
             return None

@@ -155,14 +155,14 @@ class Source:
             )
         if close is not None:
             source._choose(close, source.pointer)
-        elif (doubts := source.doubts()) and not at_hand:
+        if (doubts := source.doubts()) and not at_hand:
             number = source.pointer.closes
             raise HeadraceError(
                 f"{doubts[0]} Start the keepers, or copy their latest directories here, or "
                 + (
                     f"read close {number}, which is the one here, with --close {number} (in Python, "
                     f"close={number}). `headrace stop` prints each close's number."
-                    if source.pointer.phase is Phase.CLOSED
+                    if source.pointer.close
                     else "take what is here with --at-hand (in Python, at_hand=True)."
                 )
             )
@@ -170,7 +170,7 @@ class Source:
 
     def _choose(self, close: int, latest: CommitPointer) -> None:
         """What a close holds never changes, so nothing about it is in doubt."""
-        in_sight = [latest] if latest.close == close else pointers_on_disk(self._run)
+        in_sight = [latest] if close in (latest.close, 0) else pointers_on_disk(self._run)
         if not (found := [pointer for pointer in in_sight if pointer.close == close]):
             state = "is open" if latest.close is None else f"is at close {latest.close}"
             raise HeadraceError(
@@ -178,7 +178,8 @@ class Source:
                 "of a keeper that has not run since that close."
             )
         self.pointer = max(found, key=lambda pointer: pointer.serial)
-        self.is_superseded = self.may_be_behind = self._is_unused = False
+        if close:  # 0 is any close of a release that did not count them, so it vouches for nothing
+            self.is_superseded = self.may_be_behind = self._is_unused = False
         self._chosen_close = close
 
     def doubts(self) -> list[str]:

@@ -484,7 +484,7 @@ class LogState(Struct):
         number = version.decision.version
         if version.decision.restores is not None:
             undone = sum(samples for _, samples in self.uncommitted) + version.decision.undone_samples
-            self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
+            self._add({"used": -undone, "undone": undone, f"dropped/{Reason.ROLLED_BACK}": undone})
             if self.training_on_from:
                 first = max(self.training_on_from[1], self.restore[0]) + 1
                 if first < (end := min(version.decision.restores + 1, number)):

@@ -13,6 +13,7 @@ from enum import Enum, auto
 
 from headrace.core.config import Config
 from headrace.core.messages import Status
+from headrace.core.retraining import AWAITS_RETRAIN, AWAITS_RETRAIN_S
 from headrace.protocol.effects import Instant, Notice
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.recovery.absences import Absences
@@ -58,6 +59,7 @@ class Restores:
         self._commits, self._absences, self._config = commits, absences, config
         self.error = ""  # with which trainers are dismissed
         self.ruin = ""  # outlasts those trainers, for people to see; one that has the state may still come
+        self._ruined_at = now.awake  # when that was first said of a checkpoint
         self.lacks_after: int | None = None  # see LeaderReach
         self.phase = RestorePhase.NONE
         self._restoring = (-1, -1)  # from which version, and to which checkpoint
@@ -109,17 +111,20 @@ class Restores:
         has_copies = any(ballot.may_go_back for status in statuses for ballot in status.node.ballots)
         self._commits.is_state_lost = gone and ruined and not (best or has_copies)
         if commit and self._commits.is_state_lost:
+            self._ruined_at = self._ruined_at if self.ruin else now.awake
             self.ruin = (
                 f"Checkpoint {commit.file.name} is damaged or missing on every keeper and "
                 "no trainer has its state: put a good copy back in a keeper's checkpoint directory, or go "
                 "back to an earlier one with `headrace retrain --from`."
-            )
+            ) + AWAITS_RETRAIN * self._may_be_retrained(now)
             self.error = "" if self._commits.pauses_rounds else self.ruin
             return []
         self._is_dismissing &= any(status.node.active for status in statuses)
         self.error = EVENLY_SPLIT if self._is_dismissing else ""
         is_still_so = self.ruin == EVENLY_SPLIT or ruined
         self.ruin = self.ruin if is_still_so and (self._is_dismissing or not donors) else ""
+        if not self._may_be_retrained(now):
+            self.ruin = self.ruin.removesuffix(AWAITS_RETRAIN)
         if not gone or self._commits.saved:
             return []
         if self._commits.is_under_way:  # a commit may yet come of that attempt
@@ -136,6 +141,11 @@ class Restores:
         if is_coming:
             return []
         return self._begin_restore(now)
+
+    def _may_be_retrained(self, now: Instant) -> bool:
+        earlier = self._commit_log.pointer.history[:-1]
+        is_asked = self._commits.pauses_rounds or any(each.held_for == "retrain" for each in earlier)
+        return is_asked or (bool(earlier) and now.awake < self._ruined_at + AWAITS_RETRAIN_S)
 
     def _spare_latecomers(self, statuses: list[Status], now: Instant) -> bool:
         """A replica that has only just set out for the current version gets the whole wait, but only once."""

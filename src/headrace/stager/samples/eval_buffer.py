@@ -46,6 +46,7 @@ class EvalBuffer:
         self._has_suspects = False
         self._scores: list[Evaluated] = []  # of the latest version, until its digest is on record
         self._digests: dict[int, int] = {}  # on record, by version
+        self._scores_due_at = math.inf
 
     def on_assignment(self) -> None:
         assignment = self._view.assignment
@@ -68,12 +69,12 @@ class EvalBuffer:
                 view.event_buffer.write(replace(score, is_unchecked=digest is None))
 
     def awaits_score(self, session: TrainerSession) -> bool:
-        """Whether it may still be evaluating. One that is silent for long is not waited for."""
-        if session not in self._lent:
-            return False
-        version, _, lent_at = self._lent[session]
-        patience_s = max(self._view.config.run.lost_after_s, 3 * session.speed.compute_s)
-        return session.replica.version == version and self._view.clock() < lent_at + patience_s
+        """Whether it is still evaluating, as the run closes. It has as long for that as a save has."""
+        view = self._view
+        assert view.assignment is not None
+        self._scores_due_at = min(self._scores_due_at, view.clock() + view.assignment.samples.past.save_s)
+        is_evaluating = session in self._lent and session.replica.version == self._lent[session][0]
+        return is_evaluating and view.clock() < self._scores_due_at
 
     def claim(self, span: Span, columns: Columns, chance: float = 1.0) -> bool:
         """Take the block if it is held out, and say whether it was."""
