@@ -11,7 +11,7 @@ from headrace.core.host import Receiver
 from headrace.core.measures import bounded
 from headrace.core.messages import Answer, ReportScores, WantDonor
 from headrace.core.records import CommitPointer, Decision, Evaluated, MeanScore, Version
-from headrace.protocol.log.checkpoint_history import HOLD_S, MOST_KEPT
+from headrace.protocol.log.checkpoint_history import HOLD_S, MOST_KEPT, CheckpointHistory
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import Append
 from headrace.protocol.log.log_state import LogState
@@ -102,6 +102,24 @@ def test_a_checkpoint_that_blew_up_on_one_case_is_never_the_best(best_by, value)
             history.note_named_score("error", MeanScore(version, bounded(error), 1))
     pointer = CommitPointer.from_json(CommitPointer(history=history.kept()).to_json())
     assert [each.version for each in best_first(pointer.history)] == [100]
+
+
+def test_a_held_out_loss_that_blew_up_for_one_trainer_ranks_last_under_the_next_leader_too():
+    history = new_history()
+    for version, losses in (100, [2.0]), (200, [math.inf, 1.0]):
+        history.add(commit_of(version), 0)
+        for loss in losses:
+            history.note_score(Evaluated(version, 8, loss))
+    history = CheckpointHistory(CommitPointer(history=history.kept()), 0, [], TrainingSettings())
+    assert [(each.version, each.score.loss) for each in best_first(history.kept())] == [(100, 2), (200, 1)]
+
+
+def test_a_checkpoint_that_a_follower_skipped_does_not_take_the_next_ones_score():
+    history = new_history()
+    for version in 100, 105:
+        history.add(commit_of(version), 0)
+    history.note_named_score("error", MeanScore(105, 1.0, 1), is_followers=True)
+    assert [bool(each.scores) for each in history.kept()] == [False, True]
 
 
 def test_a_reader_goes_by_its_own_best_by():

@@ -4,7 +4,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from headrace.core.messages import Answer
+from headrace.core.checkpoints import best_first
+from headrace.core.messages import Answer, WantSnapshot
 from tests.protocol.script import KEEPERS, story
 from tests.protocol.test_checkpoint_history import files_of, is_on_every_disk
 
@@ -65,6 +66,37 @@ def test_one_full_disk_costs_no_checkpoint():
         disk.room = disk.taken - 1
         commit(run, 5)
         assert before < files_of(run) and all(map(disk.holds, before))
+
+
+def test_a_checkpoint_that_was_never_committed_does_not_keep_the_next_one_out():
+    with with_history(1, waits={"checkpoint_history_mb": 0}) as run:
+        leader = run.leader
+        run.catch_swap(lambda pointer: pointer.commit != run.pointer.commit)
+        run.kill(leader)
+        for disk in run.site.platters:
+            disk.room = int(2.5 * run.pointer.commit.file.nbytes)
+        saving = run.hold(WantSnapshot)
+        run.train(3, 20)
+        saving.release()
+        commit(run, 3)
+
+
+def test_one_that_is_damaged_everywhere_is_not_the_best_until_a_copy_is_back():
+    with story(homes=(0,), checkpoint_every_s=3, waits={"held_out_share": 0.3, "evaluate_every": 1}) as run:
+        run.until("one is scored", lambda: len(run.pointer.history) > 2, 20)
+        run.kill("trainer-0")  # so that the history stays as it is
+        file = run.pointer.history[1].commit.file
+        good = run.site.platters[0].files[file]
+
+        def is_ranked():
+            return file in [each.commit.file for each in best_first(run.pointer.history)]
+
+        assert is_ranked()
+        for disk in run.site.platters:
+            disk.files[file] = b"rot"
+        run.until("it is found out", lambda: not is_ranked(), 20)
+        run.site.platters[0].files[file] = good
+        run.until("it is back", is_ranked, 90)
 
 
 def test_status_says_which_disks_hold_up_commits():

@@ -63,6 +63,12 @@ def test_the_checkpoint_that_a_retrain_abandoned_is_not_the_one_to_go_back_to():
     assert figures(history, pointer, Path("run"))["good_checkpoint"] == 50
 
 
+@pytest.mark.parametrize(("source", "lasts"), [(60, False), (-1, False), (130, True)])
+def test_a_retrain_from_weights_that_blew_up_does_not_make_them_good(source, lasts):
+    (watch := watching([*LEARNING, *[1e4] * 30])).enter(Decision(131, restores=131, continues=source))
+    assert bool(watching([1e4] * 30, watch, 132).onset) == lasts == (watch.last_good <= 100)
+
+
 def test_a_loss_that_explodes_by_steps_does_not_lift_its_own_ceiling_after_the_fields_have_grown():
     watch = watching(LEARNING)
     for version, width in (101, 1.0), (102, 3.0):

@@ -389,7 +389,7 @@ def export(
             raise HeadraceError("--follow writes the newest weights: give it only --output and --ema.")
         _exit_on_sigterm()
         return keep_current(run_dir, output or run_dir / "model.pt", ema)
-    from headrace.core.checkpoints import choose
+    from headrace.core.checkpoints import choose, is_latest_unscored
     from headrace.ledger.ledger import Part, parts_of
     from headrace.ledger.source import Source
 
@@ -402,8 +402,9 @@ def export(
         ).commit
     elif commit and source.is_untrained(commit):
         raise HeadraceError(
-            f"The only checkpoint holds the untrained weights of version {commit.file.number}: wait for the "
-            "next if the run is training, or else see `headrace status` for why it did not."
+            f"The last checkpoint holds the untrained weights of version {commit.file.number}: wait for the "
+            "next if the run is training, or else see `headrace status` for why it did not. "
+            "`headrace checkpoints` lists any earlier ones."
         )
     if optimizer and output.suffix == ".safetensors":
         raise HeadraceError("safetensors cannot hold an optimizer's settings: export to a .pt file.")
@@ -427,6 +428,8 @@ def export(
         }
     write_weights(contents, output)
     print(f"Wrote version {commit.file.number} to {output}.")
+    if best and is_latest_unscored(source.pointer, run.config.training.best_by):
+        print("The latest checkpoint has no score, and may be better: leave --best out to export it.")
     if outside and not optimizer:
         print(
             f'It lacks {len(outside)} parameter(s) from outside the model: --optimizer has them as "outside".'

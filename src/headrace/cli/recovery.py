@@ -36,7 +36,9 @@ def checkpoints(
     for row in rows:
         values = row["loss"], row["held_out_loss"], *map(row["scores"].get, names)
         losses = ("-" if value is None else f"{value:.4g}" for value in values)
-        notes = [key for key in ("best", "untrained", "undone") if row[key]] + ["latest"] * (row is rows[-1])
+        notes = [key for key in ("best", "untrained", "undone", "damaged") if row[key]] + ["latest"] * (
+            row is rows[-1]
+        )
         saved = time.strftime("%b %d %H:%M:%S", time.localtime(row["time"]))
         table.add_row(str(row["version"]), saved, f"{row['nbytes'] / 1e6:,.1f}", *losses, ", ".join(notes))
     Console(highlight=False, markup=False, emoji=False).print(table)

@@ -21,7 +21,8 @@ def kept_by(pointer: CommitPointer | None) -> tuple[KeptCheckpoint, ...]:
 def best_first(history: Sequence[KeptCheckpoint], best_by: str | None = None) -> list[KeptCheckpoint]:
     """By the leader's `best_by`, unless one is given. The later of two that are equal comes first.
 
-    Any that is unscored, untrained or undone is left out, and so is one whose score blew up.
+    Any that is unscored, untrained, undone or damaged is left out, and so is one whose score blew up. One
+    whose held-out loss blew up only for some trainers comes last, since a bad sample can do that to them all.
     """
     if best_by is None:
         best_by = history[-1].best_by if history else ""
@@ -34,8 +35,8 @@ def best_first(history: Sequence[KeptCheckpoint], best_by: str | None = None) ->
         scored = [(each.score.loss, -each.version, each) for each in history if each.score]
     return [
         each
-        for value, _, each in sorted(scored)
-        if not (has_blown_up(value) or each.commit.untrained or is_undone(each, history))
+        for value, _, each in sorted(scored, key=lambda row: (row[2].blew_up_at is not None, *row[:2]))
+        if not (has_blown_up(value) or each.commit.untrained or each.is_damaged or is_undone(each, history))
     ]
 
 
@@ -96,6 +97,11 @@ def choose(pointer: CommitPointer | None, which: int | Literal["best"], best_by:
     raise HeadraceError(f"The run keeps no checkpoint of version {which}: choose one of {versions}.")
 
 
+def is_latest_unscored(pointer: CommitPointer | None, best_by: str) -> bool:
+    latest = kept_by(pointer)[-1]
+    return best_by.removeprefix("-") not in latest.scores if best_by else latest.score is None
+
+
 def describe_checkpoints(pointer: CommitPointer | None, best_by: str | None = None) -> list[dict[str, Any]]:
     """As `headrace.status` has them."""
     history = kept_by(pointer)
@@ -112,6 +118,7 @@ def describe_checkpoints(pointer: CommitPointer | None, best_by: str | None = No
             "best": each in best,
             "untrained": bool(each.commit.untrained),
             "undone": is_undone(each, history),
+            "damaged": each.is_damaged,
         }
         for each in history
     ]

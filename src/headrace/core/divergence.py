@@ -89,6 +89,8 @@ class LossWatch(Struct):
             self._judge(decision.version, min(decision.loss, HUGE) if decision.loss > -HUGE else HUGE)
             return
         self.weight_size, self.sizes = 0.0, []
+        if self.onset and (decision.continues or -1) > self.last_good:
+            return  # a retrain from weights that have blown up
         if decision.is_first_weights:  # perhaps of another model, with another loss
             self.sized_for = 0
             self.recent, self.worst, self.last_good, self.onset = [], 0.0, decision.version, None

@@ -523,6 +523,8 @@ class KeptCheckpoint(Struct, frozen=True, array_like=True):
     scores: dict[str, MeanScore] = {}  # the same, for each name
     best_by: str = ""  # the leader's setting, so that every keeper ranks checkpoints as it does
     held_for: Literal["", "score", "retrain"] = ""
+    is_damaged: bool = False  # or missing, on every keeper
+    blew_up_at: int | None = None  # the evaluation that `score` is of, if some trainer's loss was not finite
 
     @property
     def version(self) -> int:

@@ -23,6 +23,7 @@ class CheckpointLinks(Receiver):
     ) -> None:
         self._host, self._files, self._peers, self._on_event = host, files, peers, on_event
         self.machine, donors = ask.machine, ask.donors  # the machine is only read here
+        self._serial = ask.serial
         self._sources = [(donor.address, donor.id) for donor in donors]
         # A donor keeps its share for as long as the link on which it was asked is open.
         self._donors: dict[Link, int] = {}
@@ -60,7 +61,7 @@ class CheckpointLinks(Receiver):
     def start_collecting(self, keeper: int, holder: int | None) -> None:
         assert self.machine.snapshot is not None
         sources = self._sources if holder is None else [(self._peers.addresses[holder], 0)]
-        request = Collect(self.machine.snapshot.file, sources)
+        request = Collect(self.machine.snapshot.file, sources, self._serial)
         if keeper == self._peers.index:
             copy = self._files.collect(request, lambda synced: self._collected(keeper, synced))
             self._cancel[keeper] = copy.cancel

@@ -171,7 +171,7 @@ class Keeper(Receiver):
 
     def _tick(self) -> None:
         self._blobs.tick(self._peers.clock())
-        self._room.tick()
+        self._room.tick(self._history.ruined)
         leader = self.leader
         progress = self._blobs.checkpoints.progress + self._history.progress + self._ledger.progress
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)

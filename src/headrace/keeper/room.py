@@ -10,6 +10,7 @@ A minority of full disks holds up no commit, and so costs no checkpoint.
 
 import logging
 import math
+from collections.abc import Iterable
 
 from headrace.core.checkpoints import in_order_of_going, precious
 from headrace.core.config import MB
@@ -36,12 +37,15 @@ class RoomMaker:
         self._is_stuck = False  # the disk has no room even for records
         self._freed_at = -math.inf  # while it was
         self._given_up: list[KeptCheckpoint] = []  # until they are off the list, and off our disk
+        self._ruined: tuple[int, ...] = ()
 
-    def tick(self) -> None:
+    def tick(self, ruined: Iterable[FileRef] = ()) -> None:
+        """The leader is also told of the earlier checkpoints that are `ruined` on every keeper."""
         peers, now = self._peers, self._peers.clock()
         if now < self._looked_at + LOOK_EVERY_S:
             return
         self._looked_at, shortfalls = now, self._disk.take_shortfalls()
+        self._ruined = tuple(sorted(file.number for file in ruined))
         committed = peers.pointer.commit.file.number if peers.pointer.commit else -1
         refused = [each for each in shortfalls if isinstance(each, FileRef) and each.number >= committed]
         self._note_refusal(refused[-1] if refused else None, now)
@@ -79,7 +83,7 @@ class RoomMaker:
     def _tell(self) -> None:
         versions = tuple(each.version for each in self._given_up)
         is_full = self._is_stuck or self._refused is not None
-        self._peers.step(RoomMeasured(DiskRoom(self._disk.space(), is_full, versions)))
+        self._peers.step(RoomMeasured(DiskRoom(self._disk.space(), is_full, versions, self._ruined)))
 
     def _last_resorts(self) -> set[str]:
         """Whoever had a committed checkpoint still has one, and the one that its own commit pointer names."""

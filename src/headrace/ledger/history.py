@@ -5,6 +5,7 @@ a retrain follows its checkpoint, so whatever lies between is never visited, ear
 """
 
 import json
+import math
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
@@ -126,7 +127,7 @@ class History:
             self.relayed += events.relayed
             self.flaws += events.flaws
             self.repeats += events.repeats
-            for score in events.scores:
+            for score in (each for each in events.scores if math.isfinite(each.loss)):
                 earlier = scores.get(key := (score.version, score.state))
                 scores[key] = earlier.pooled(score) if earlier else score
             for event in events.trainer_events:

@@ -58,6 +58,7 @@ class BlobStore:
         """Call it often, with a time that leaves out this process's pauses."""
         self._disk.tick(now)
         self.checkpoints.disk.tick(now)
+        self.checkpoints.remove_given_up()
         self._watch_readers()
 
     def put(
@@ -294,14 +295,28 @@ class CheckpointFiles:
     def __init__(self, host: Host, disk: Disk, peers: PeerView) -> None:
         self._host, self.disk, self._peers = host, WatchedDisk(host, disk), peers
         self._collection: CheckpointCopy | None = None
+        self._uncommitted: dict[FileRef, int] = {}  # that we were asked for, each with its `Collect.serial`
+        self._remove = disk.remove
         self._furthest: tuple[FileRef | None, int] = None, 0  # the most bytes of a peer's copy written here
         self.progress = 0  # grows whenever such a copy gets further than any before it
 
     def is_collecting(self, file: FileRef) -> bool:
         return self._collection is not None and self._collection.file == file and not self._collection.ended
 
+    def remove_given_up(self) -> None:
+        """Those that no commit can name any more, since a leader has gone on to another without them."""
+        pointer, latest = self._peers.pointer, max(self._uncommitted.values(), default=0)
+        for file, serial in list(self._uncommitted.items()):
+            if pointer.commit and file.number <= pointer.commit.file.number:
+                del self._uncommitted[file]  # the repair sees to those
+            elif serial < latest <= pointer.serial:
+                del self._uncommitted[file]
+                if file in self.disk.checkpoints():
+                    self._remove(file)
+
     def collect(self, request: Collect, done: Callable[[bool], None]) -> "CheckpointCopy":
         """`done` hears whether the file is synced on our disk. It takes the place of any earlier request."""
+        self._uncommitted[request.file] = max(request.serial, self._uncommitted.get(request.file, 0))
         if earlier := self._collection:
             earlier.fail()
         copy = self._collection = CheckpointCopy(

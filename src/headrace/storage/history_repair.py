@@ -19,6 +19,7 @@ class HistoryRepair:
         self._host, self._disk, self._peers, self._blobs = host, disk, peers, blobs
         self._unchecked: set[FileRef] = set()  # since `check_again`
         self._failed: dict[FileRef, bool] = {}  # those that we could not get, and whether a peer had each
+        self.ruined: set[FileRef] = set()  # those of which every keeper has said that it has no good copy
         self._is_reading, self._scrub_at = False, host.now() + SCRUB_S
         self._disk_has_hung = False  # since a file was last tried again for that
         self._asked: dict[FileRef, set[int]] = {}  # the keepers that were in reach when each of those failed
@@ -51,6 +52,7 @@ class HistoryRepair:
         listed = self._listed()
         self._failed = {file: found for file, found in self._failed.items() if file in listed}
         self._asked = {file: asked for file, asked in self._asked.items() if file in self._failed}
+        self.ruined &= {file for file, found in self._failed.items() if not found}
         if self._is_reading or not listed:
             return
         if urgent := self._urgent():
@@ -74,6 +76,8 @@ class HistoryRepair:
             self._unchecked.discard(file)
             if denied and file in self._listed() and file not in self._failed:
                 log.error("No keeper has a good copy of the earlier checkpoint %s", file.name)
+            if denied:
+                self.ruined.add(file)
             if not stored:
                 self._failed[file], self._asked[file] = found, asked
             elif self._failed.pop(file, False):  # our disk works again, so the rest need not await their turn

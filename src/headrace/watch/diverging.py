@@ -18,7 +18,7 @@ def figures(
     if not (onset := watch.divergence(counts.get(f"dropped/{Reason.NON_FINITE}", 0) > 0)):
         return None
     history = pointer.history if pointer else ()
-    kept = [each.version for each in history if not is_undone(each, history)]
+    kept = [each.version for each in history if not (is_undone(each, history) or each.is_damaged)]
     good = max((version for version in kept if version <= onset.last_good), default=None)
     return {
         "after_version": max(0, onset.last_good),

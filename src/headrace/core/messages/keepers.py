@@ -39,6 +39,7 @@ class DiskRoom(Struct, array_like=True, frozen=True):
     space: DiskSpace | None = None
     is_full: bool = False  # it is refusing what a commit needs
     gives_up: tuple[Natural, ...] = ()  # the versions of earlier checkpoints
+    damaged: tuple[Natural, ...] = ()  # those of which every keeper has said that it has no good copy
 
 
 class Heartbeat(Message):
@@ -76,6 +77,7 @@ class Collect(Message):
     file: FileRef
     # Who has each share: an address, and the stager that is there, or 0 for a keeper.
     sources: Annotated[list[tuple[Name, Natural]], Meta(min_length=1, max_length=MOST_SHARES)]
+    serial: Natural = 0  # of the commit pointer when this attempt began, with no other under way or landing
 
 
 class Stored(Message):

@@ -61,13 +61,22 @@ class CheckpointHistory:
         self._losses: OrderedDict[int, float] = OrderedDict()  # of the latest updates
         self._scores = {each.version: each for each in [*(k.score for k in self._kept if k.score), *scores]}
         self._named = deque[tuple[str, MeanScore]](maxlen=MOST_LOSSES)  # for a commit that is on its way
+        self._blown_up = deque[int](maxlen=MOST_SCORES)  # versions, for some trainer
         self._note_restore(*restore)
 
     def note_rooms(self, rooms: dict[int, DiskRoom], now: float) -> bool:
-        """Returns whether any checkpoint has left the list for that."""
+        """Returns whether the list has changed for that."""
         before, self._rooms = self._rooms, rooms
         self._holds = {holder: hold for holder, hold in self._holds.items() if now < hold[1]}
-        return rooms != before and self._fit_disks()
+        if rooms == before:
+            return False
+        damaged = {version for room in rooms.values() for version in room.damaged}
+        kept, self._kept = (
+            self._kept,
+            [replace(each, is_damaged=each.version in damaged) for each in self._kept],
+        )
+        is_marked_anew = kept != self._kept
+        return self._fit_disks() or is_marked_anew
 
     def take_notices(self) -> list[Notice]:
         notices, self._notices = self._notices, []
@@ -103,9 +112,11 @@ class CheckpointHistory:
         """What it undid vouches for no checkpoint. A retrain takes no score, or going back would cost one."""
         self._restore, undone = (version, checkpoint), range(checkpoint + 1, version)
         self._scores = {v: score for v, score in self._scores.items() if v not in undone}
+        self._blown_up = deque((each for each in self._blown_up if each not in undone), MOST_SCORES)
         self._kept = [
             replace(
                 kept,
+                blew_up_at=None if (kept.blew_up_at or 0) in undone else kept.blew_up_at,
                 score=None if kept.score and kept.score.version in undone else kept.score,
                 scores={name: score for name, score in kept.scores.items() if score.version not in undone},
             )
@@ -120,15 +131,19 @@ class CheckpointHistory:
         earlier = self._scores.get(score.version)
         if not earlier and self._may_be_undone(score.version):
             return
+        if not math.isfinite(score.loss):
+            return self._blown_up.extend({score.version}.difference(self._blown_up))
         self._scores[score.version] = earlier.pooled(score) if earlier else score
         if len(self._scores) > MOST_SCORES:
             del self._scores[min(self._scores)]
 
-    def note_named_score(self, name: str, score: MeanScore) -> None:
+    def note_named_score(self, name: str, score: MeanScore, is_followers: bool = False) -> None:
+        """A follower's score of one checkpoint says nothing of another, which it may have skipped."""
         if self._may_be_undone(score.version):
             return
         self._named.append((name, score))
-        for place in range(len(self._kept)):
+        own = [place for place, each in enumerate(self._kept) if each.version == score.version]
+        for place in own if own and is_followers else range(len(self._kept)):
             self._attach(place, name, score)
 
     def _attach(self, place: int, name: str, score: MeanScore) -> None:
@@ -185,8 +200,8 @@ class CheckpointHistory:
         end = self._end_of(place, kept.score.version if kept.score else None)
         if (version := min((v for v in self._scores if kept.version <= v < end), default=None)) is None:
             return kept
-        score = self._scores[version]
-        return replace(kept, score=score if math.isfinite(score.loss) else None)
+        score, blew_up = self._scores[version], version in (kept.blew_up_at, *self._blown_up)
+        return replace(kept, score=score, blew_up_at=version if blew_up else None)
 
     def _fit_bounds(self) -> None:
         """Those that are held, or are for going back, stay even beyond the setting."""

@@ -38,6 +38,7 @@ from headrace.core.records import (
     Phase,
     PhaseChange,
     Receipts,
+    Scored,
     Segment,
     Version,
     scores_in,
@@ -223,9 +224,9 @@ class CommitLog:
                 # One more, as a version that is being decided may yet reach it.
                 log_state.lost_nodes[name] = self.version + (self._proposed is not None)
             case NoteRoom(rooms) if not log_state.closed:
-                has_shrunk, notices = self.history.note_rooms(rooms, now), self.history.take_notices()
-                self._history_in = log_state.segments + 1 if has_shrunk else self._history_in
-                return [*notices, *(self._file_segment(wall) if has_shrunk else [])]
+                is_news, notices = self.history.note_rooms(rooms, now), self.history.take_notices()
+                self._history_in = log_state.segments + 1 if is_news else self._history_in
+                return [*notices, *(self._file_segment(wall) if is_news else [])]
             case KeepCheckpoint(version):
                 self.history.hold_for_retrain(version, now)
             case KeepForScorer(scorer, versions):
@@ -284,7 +285,7 @@ class CommitLog:
         for score in entry.scores if isinstance(entry, EventBatch) else ():
             self.history.note_score(score)
         for named in scores_in(entry):
-            self.history.note_named_score(*named)
+            self.history.note_named_score(*named, is_followers=isinstance(entry, Scored))
         if isinstance(entry, Version):
             self.history.note_version(entry.decision)
             self._fresh.append(sum(partial.fresh - partial.carried for partial in entry.partials))

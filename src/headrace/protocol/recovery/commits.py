@@ -270,7 +270,7 @@ class Commits:
         members = [self._membership.seen[donor.stager].member for donor in chosen]
         self._attempt.nodes = tuple(member.node for member in members)
         ask = AskDonors(machine, members, version, state or self._commit_log.states.get(version, 0))
-        ask.source = self._source_for(self._attempt)
+        ask.source, ask.serial = self._source_for(self._attempt), self._commit_log.pointer.serial
         return [*effects, ask, *self._watch(donors, outlook, now)]
 
     def _source_for(self, attempt: _CommitAttempt) -> FileRef | None:

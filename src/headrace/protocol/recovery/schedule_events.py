@@ -76,6 +76,7 @@ class AskDonors:
     version: int
     state: int  # see WantSnapshot, as for the next
     source: FileRef | None = None
+    serial: int = 0  # see Collect
 
 
 @dataclass(slots=True)

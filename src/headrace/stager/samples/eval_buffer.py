@@ -111,6 +111,9 @@ class EvalBuffer:
                 score = Evaluated(version, samples, message.loss, session.replica.state)
                 self._scores.append(replace(score, steps=self._covered[session], scores=message.scores))
                 self._write_scores()
+            else:  # it counts in no mean, but against its checkpoint
+                self._scores.append(Evaluated(version, 0, math.inf, session.replica.state))
+                self._write_scores()
         if view.closing:
             return None
         # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.
