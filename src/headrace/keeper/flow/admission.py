@@ -225,9 +225,10 @@ class Admission:
             if report.resumes != commit_log.log_state.resumes:
                 continue
             account = commit_log.log_state.accounts.get(report.feeder)
-            if account is None or account.lost:
-                self._writer.step(Append(Joined(report.feeder, "feeder", report.name)))
-            self._writer.step(BatchesArrived(report.feeder, report.durable, report.event_batches))
+            if not report.has_filed_all:  # or its account may be forgotten, and a new one would never end
+                if account is None or account.lost:
+                    self._writer.step(Append(Joined(report.feeder, "feeder", report.name)))
+                self._writer.step(BatchesArrived(report.feeder, report.durable, report.event_batches))
             report.event_batches = []
             self._first_heard_at.setdefault(report.feeder, now)
             self.reports[report.feeder], self._heard_at[report.feeder] = report, now
@@ -275,6 +276,7 @@ class Admission:
                 queued=self._queued(reports, capacity / (1 - held_out)),
             )
             if self._config.staging.stock == "steps":
+                pausing = [s for s in statuses if s.node.active or s.samples.pause_s] or fed
                 self._horizon.update(
                     self._clock(),
                     Flows(
@@ -287,6 +289,7 @@ class Admission:
                         cycle_s=self._rounds.times.cycle_s,
                         trainers=sum(status.node.active for status in fed),
                         staffed=len(fed) / len(statuses),
+                        pause_s=statistics.median_high(status.samples.pause_s for status in pausing),
                         is_full=self.throttle.rate < 1,
                         arrears_share=statistics.fmean(min(1.0, s.samples.arrears_share) for s in fed),
                     ),

@@ -133,10 +133,14 @@ class Nodes(JobStep):
         )
         super().__init__(supervisor, run, f"nodes{spec.suffix}", argv, SAFE_PATH | allocation.env)
 
-    def look(self) -> None:
-        """Read the nodes' notes. Call it often: it also shows them that the batch script is alive."""
+    def show_life(self) -> None:
+        """Call this often, or `look`: the nodes watch that the batch script is alive."""
         with suppress(OSError):
             (self._directory / SPEC_FILE).touch()
+
+    def look(self) -> None:
+        """Read the nodes' notes."""
+        self.show_life()
         with suppress(OSError):
             before, self.failed = self.failed, self._notes(FAILED)
             for name in self.failed.keys() - before.keys():
@@ -211,8 +215,12 @@ class Simulation(JobStep):
         log.info("Starting %s on %d node(s), with HEADRACE_RESTARTS=%d", what, len(nodes), restarts)
         super().__init__(supervisor, run, name, argv, env)
 
+    def has_finished(self) -> bool:
+        """Only if every task has, and none with an error."""
+        return self.code == 0 and self._ends.are_complete()
+
     def conclude(self, living: Collection[str]) -> SimulationExit:
-        """Call it once srun has exited. It has finished only if every task has, and none with an error."""
+        """Call it once srun has exited."""
         child = self.child
         if not set(self.nodes) <= set(living):
             return SimulationExit(self.member, f"{child.name} lost a node", lost_a_node=True)

@@ -11,7 +11,7 @@ from headrace.core.messages import Part
 from headrace.core.messages.samples import Death
 from headrace.core.samples import Span
 
-BLOCK_OVERHEAD_BYTES = 1024  # our own objects, so that tiny blocks are bounded too
+BLOCK_OVERHEAD_BYTES = 1024  # so that tiny blocks are bounded too. `Budget.room_for` has the rest.
 
 
 @dataclass(slots=True, eq=False)
@@ -94,6 +94,10 @@ class Draw:
     @property
     def nbytes(self) -> int:
         return sum(stop - start for start, stop in self.block.columns.extents(self.lo, self.hi))
+
+
+def count_of(draws: list[Draw]) -> int:
+    return sum(draw.hi - draw.lo for draw in draws)
 
 
 def without(draws: list[Draw], taken: list[Draw]) -> list[Draw]:

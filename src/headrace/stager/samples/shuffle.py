@@ -42,6 +42,8 @@ TRUSTED_BYTES = 16 * MB
 MOST_OWED_BLOCKS = 8  # how much a member that could not be sent to is owed afterwards
 RANK_BALANCES = 64  # further ranks share them. So many mix well by chance.
 REDIAL_S = 0.2
+STALLED_S = 0.5  # an outlet that has had no answer for so long holds up no feeder
+BETWEEN_TURNS_S = 0.002
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
 REWEIGH_S, REWEIGHED_PER_S = 0.5, 20_000  # blocks
 BACKLOG_LEFT = 0.5  # of a thinned reserve
@@ -61,6 +63,7 @@ class Inlet(Receiver):
         self._answer()
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
+        self._shuffler.expect(link, nbytes)
         # Shared memory is finite, so much of it is given only for bytes that have really come.
         return (
             self._view.memory.take(nbytes)
@@ -138,6 +141,10 @@ class Outlet(Receiver):
         return self._link is None
 
     @property
+    def backlog(self) -> int:
+        return self._link.backlog if self._link else 0
+
+    @property
     def has_room(self) -> bool:
         within = (
             self._unanswered_bytes < min(WINDOW_BYTES, self._credit) and len(self.unanswered) < WINDOW_BLOCKS
@@ -196,7 +203,7 @@ class Shuffler:
         self._outlets: dict[int, Outlet] = {}
         self._balances: dict[int, float] = {}  # bytes that each member is owed
         self._rank_balances: defaultdict[int, dict[int, float]] = defaultdict(dict)  # the same, of some ranks
-        self._retry_due = False
+        self._retry_due = self._work_due = False
         self._stocked_at = 0.0  # when a block was last added to the buffer
         self._arrears, self._reweigh_at = ArrearsPlan(view.clock()), 0.0
         self._was_overloaded = False  # or its load in doubt, when the run was last seen running
@@ -253,7 +260,21 @@ class Shuffler:
         self._feeder_links.discard(link)
         self.gate.forget(link)
 
+    def expect(self, link: Link, nbytes: int) -> None:
+        self.gate.expect(link, nbytes)
+        self._admit()
+
+    def _admit(self) -> None:
+        """Feeders wait for what we have yet to pass on. Stagers do not, or two could wait for each other."""
+        if not self.gate.waiting:
+            return
+        view, room_bytes = self._view, self._view.budget.transit_bytes
+        moving = (each for each in self._outlets.values() if view.clock() < each.waiting_since + STALLED_S)
+        passing = sum(each.backlog for each in moving) + sum(len(each.columns.data) for each in self._queue)
+        self.gate.admit(lambda link: room_bytes - passing * (link in self._feeder_links))
+
     def receive(self, arrival: Arrival) -> None:
+        self.gate.end_turn(arrival.inlet.link)
         self.gate.note_arrival(arrival.block.age_s, len(arrival.columns.data))
         if arrival.block.hop > 1:
             self._unrecorded.append(arrival)
@@ -262,9 +283,22 @@ class Shuffler:
             arrival.stays = arrival.block.direct and self._wants_more()
             self._queue.append(arrival)
             self._shuffle()
+        self._admit()
 
-    def tick(self, idle: bool) -> None:
-        """`idle` says that no trainer here is taking samples."""
+    def resize(self) -> None:
+        """Gives each buffer its share of the node's memory."""
+        budget, staging, buffer = self._view.budget, self._view.config.staging, self.buffer
+        seen, held_out = buffer.reservoir, self.eval_buffer.reservoir
+        buffer.resize(
+            budget.room_for(budget.unseen_bytes, staging.unseen_mb > 0, buffer.unseen_bytes, buffer.blocks),
+            budget.room_for(budget.reservoir_bytes, staging.reservoir_mb > 0, seen.nbytes, seen.nblocks),
+        )
+        held_out.capacity = budget.room_for(
+            budget.held_out_bytes, staging.held_out_mb > 0, held_out.nbytes, held_out.nblocks
+        )
+
+    def tick(self, idle: bool, pause_s: float = 0.0) -> None:
+        """`idle` says that no trainer here is taking samples. `pause_s` is as in `ArrearsPlan.tick`."""
         view = self._view
         demand_weights = view.assignment.samples.demand_weights if view.assignment else {}
         consumers = view.assignment.samples.handovers.get(view.me, []) if view.assignment else []
@@ -280,14 +314,19 @@ class Shuffler:
         self._keep_unrecorded()
         self.buffer.expire(view.host.now())
         self._shuffle()
+        self._admit()
+        for link in list(self.gate.waiting):
+            self._inlets[link].reassure()
         if after_s := self._stocking.backlog_after_s:
             self.buffer.queue.postpone(view.host.now(), after_s)
         elif overdue_s := self._stocking.overdue_s:
             self.buffer.queue.hurry(view.host.now() - overdue_s)
-        if view.assignment is None or view.event_buffer.full:
+        else:
+            self.buffer.queue.forget_survey()
+        if view.assignment is None or view.event_buffer.full or self._goes_on_with_chores():
             return
         if view.config.staging.stock == "steps":
-            self._mind_arrears()
+            self._mind_arrears(pause_s)
         self._reweigh()
         if idle or view.me in view.assignment.samples.laggards:
             self._hand_over(consumers, keep_bytes=-1)
@@ -296,14 +335,29 @@ class Shuffler:
             if level_bytes := self._bytes_for(self._stocking.level_s):
                 self._hand_over(consumers, GIVE_DOWN_TO * level_bytes)
 
-    def close(self) -> None:
-        """The run is over: drop everything."""
+    def close(self) -> bool:
+        """The run is over: drop everything. Call it until it says that nothing is left."""
         for queue in self._queue, self._unrecorded:
             while queue:
                 self._keep(queue.popleft())
-        self.buffer.drop_born_before(float("inf"), Reason.RUN_ENDED)
+        if not self.buffer.is_busy:
+            self.buffer.drop_born_before(float("inf"), Reason.RUN_ENDED)
         while self._outlets:
             self._outlets.popitem()[1].close()
+        return not self._goes_on_with_chores()
+
+    def _goes_on_with_chores(self) -> bool:
+        """Whether the buffer has any. Messages are read and answered between its turns."""
+
+        def work() -> None:
+            self._work_due = False
+            self.buffer.work()
+            self._goes_on_with_chores()
+
+        if self.buffer.is_busy and not self._work_due:
+            self._work_due = True
+            self._view.host.after(BETWEEN_TURNS_S, work)
+        return self.buffer.is_busy
 
     def _keep_unrecorded(self) -> None:
         while self._unrecorded and not self._view.event_buffer.full:
@@ -329,6 +383,7 @@ class Shuffler:
             view.event_buffer.note_passing(block.span, block.hop)
             self._outlets[peer].send(onward, arrival.columns.data)
             arrival.inlet.take(block)
+        self._admit()
 
     def _wants_more(self) -> bool:
         """Whether to keep a direct block. It is a random choice, so what is kept is as mixed as the rest."""
@@ -395,14 +450,16 @@ class Shuffler:
         arrival.inlet.take(block)
         self._on_samples()
 
-    def _mind_arrears(self) -> None:
+    def _mind_arrears(self, pause_s: float) -> None:
         view, buffer, arrears = self._view, self.buffer, self._arrears
         if not self._is_draining:
             self._was_overloaded = bool(self._stocking.limit_s or self._stocking.backlog_after_s)
             if self._stocking.step_s or self._was_overloaded:  # ranks that have ended report no step
                 self._ended_overloaded = self._was_overloaded
         are_last = self._is_draining and not buffer.queue
-        arrears.tick(view.clock(), view.version, buffer.ready > 0, buffer.arrears_bytes > 0, are_last)
+        arrears.tick(
+            view.clock(), view.version, buffer.ready > 0, buffer.arrears_bytes > 0, are_last, pause_s
+        )
         if arrears.is_stalled:
             buffer.set_apart(view.host.now())
         elif self._ended_overloaded and arrears.has_drained_enough and (left := self._bytes_for(LEFT_S)):
@@ -417,12 +474,14 @@ class Shuffler:
 
     def _thin(self) -> None:
         stocking = self._stocking
-        if not (limit_bytes := self._bytes_for(stocking.limit_s)):
+        if not (limit_bytes := self._bytes_for(stocking.limit_s)) or self.buffer.is_busy:
             return
         if stocking.backlog_after_s:  # the backlog's steps have had their share
             stagers = sorted(self._view.members)
             left_bytes = self._bytes_for(BACKLOG_LEFT * stocking.reserve_s)
             self.buffer.thin_backlog_to(left_bytes, bisect_left(stagers, self._view.me), len(stagers))
+            if self.buffer.is_busy:
+                return
         # Where a few samples make the stock, each large one would set off the thinning that drops it.
         buffer = self.buffer
         block_bytes = buffer.grain * buffer.capacity - BLOCK_OVERHEAD_BYTES
