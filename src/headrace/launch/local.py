@@ -22,7 +22,7 @@ from headrace.launch.children import command_of, hold_stream
 from headrace.launch.lifecycle import LEFT_TO_FINISH
 from headrace.launch.local_launcher import LocalLauncher, LocalSpec
 from headrace.launch.members import check_ensemble, check_ranks
-from headrace.launch.move import give_keepers
+from headrace.launch.move import give_keepers, note_format
 from headrace.launch.record import Launch
 from headrace.launch.rundir import (
     Settings,
@@ -34,6 +34,7 @@ from headrace.launch.rundir import (
 )
 from headrace.launch.starts import claim_simulation
 from headrace.launch.supervisor import Child, FirstFailure
+from headrace.launch.taken_ports import leave_taken_ports
 from headrace.launch.team import team_command
 from headrace.launch.trainers import begin_with_own_command
 from headrace.storage.identity import check_formats
@@ -155,6 +156,7 @@ class LocalRun:
             self.opened = Run.open(self.directory)
             if not is_new:
                 check_not_live(self.opened)
+                self.opened = leave_taken_ports(self.opened, exits)
             forget_stop(self.opened)
             begin_with_own_command(self.opened, self._spec.training)
             while not self._launch_if_open(exits):
@@ -296,6 +298,7 @@ class LocalRun:
         give_keepers(Run.open(self.directory), self._keepers, exits)
         check_settled(opened := Run.open(self.directory))
         check_formats(opened)
+        note_format(opened)
         exits.enter_context(claim_secret(opened))
         if spec.members:
             check_ensemble(opened, spec.members, spec.ranks)
