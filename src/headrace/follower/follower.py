@@ -73,8 +73,8 @@ class Follower:
         self._delivery = Delivery()
         self._unread: list[int] = []  # the descriptor of that delivery's file, until it is given out
         self._failure = ""
-        self._schemas: dict[str, bytes] = {}  # by kind, since the next stager may not have had a rare one
         self._unscored: list[int] = []  # the last few versions that it gave, and has had no report of
+        self._schemas: dict[str, bytes] = {}  # by kind, since the next stager may not have had a rare one
         self._start()
 
     def __iter__(self) -> Iterator[tuple[int, Weights]]:
