@@ -16,6 +16,10 @@ from msgspec import Meta, Struct
 from headrace.core.bounds import Natural, Seconds
 
 Steps = tuple[int, int]  # the first and the last
+Meaning = tuple[
+    int, int
+]  # checksums of what a script can see of a sample, and of its schema: see meanings.py
+MOST_MEANINGS = 32  # that are on record for a job. A stager also learns those of the samples that it gets.
 MOST_RANGES = 256  # of steps, in one score
 
 
@@ -63,6 +67,7 @@ class Past(Struct, frozen=True, array_like=True):
     # Those with files still needed, oldest first. None once all stagers have loaded, until the close.
     saves: tuple[SampleSave, ...] | None = None
     replaced: tuple[SampleSave, ...] = ()  # at the close: the last few of which no file is needed
+    meanings: tuple[Meaning, ...] = ()  # of what this job's ranks have put
 
 
 class Kept(Struct, array_like=True, gc=False):

@@ -8,7 +8,9 @@ from collections import Counter, deque
 
 from msgspec import msgpack
 
-from headrace.core.eras import Kept, Recollection
+from headrace.core.columns import without_meaning
+from headrace.core.eras import MOST_MEANINGS, Kept, Recollection
+from headrace.core.meanings import Shape, meaning_of
 from headrace.core.records import (
     NOT_BLOCKED,
     Doubted,
@@ -52,6 +54,7 @@ class EventBuffer:
         self.recollection: Recollection | None = None  # these three are for the open event batch too
         self.troubles: list[str] = []
         self._kept: dict[int, Kept] = {}
+        self._meant: set[Shape] = set()
         self._rows: list[Row] = []
         self._passing: dict[Span, int] = {}  # with the hop
         self._puts: dict[tuple[int, int], Put] = {}
@@ -117,6 +120,11 @@ class EventBuffer:
             kept = self._kept.setdefault(era, Kept(era, (steps[0], steps[0])))
             kept.steps = min(kept.steps[0], *steps), max(kept.steps[1], *steps)
             kept.held_out += held_out
+
+    def note_meaning(self, kind: str, schema: bytes) -> None:
+        """Call it for a put that is to be cut, with the schema that its samples will have."""
+        if len(self._meant) < MOST_MEANINGS and without_meaning(schema) != schema:
+            self._meant.add((kind, schema))
 
     def note_unasked(self, rank: int) -> None:
         """It ended before it was told of a stop. Call it beside the RankClosed row."""
@@ -214,6 +222,7 @@ class EventBuffer:
             unexcused=self._unexcused if self._puts else None,
             failed_unasked=tuple(sorted(failed & self._unasked)),
             ensemble=self.ensemble,
+            meanings=tuple(sorted(map(meaning_of, self._meant))),
             sightings=tuple(self._sightings.values()),
         )
         encoded = bytes(memoryview(msgpack.encode(batch)))  # without the room that the encoder had to spare
@@ -223,6 +232,7 @@ class EventBuffer:
         self._kept, self.recollection, self.troubles = {}, None, []
         self._unexcused = NOT_BLOCKED
         self._unasked.clear()
+        self._meant.clear()
         self._sightings.clear()
         self.open_batch += 1
         return batch

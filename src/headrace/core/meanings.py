@@ -2,11 +2,13 @@
 
 Pairs that are one step apart have the fields and shapes of pairs that are five apart, so no script could
 tell them from each other. The present meaning is that of the fresh samples, or else that of the latest save.
+A pair is fresh only some steps after its put, and a new stager may get none. So feeders put it on record.
 """
 
 from collections.abc import Iterable
 
 from headrace.core.columns import checksum, without_meaning
+from headrace.core.eras import Meaning
 
 Shape = tuple[str, bytes]  # a kind and a schema
 MOST_LOOKS = 256  # of fresh samples, unless some were saved too. Attributes may change with every step.
@@ -17,6 +19,18 @@ class Meanings:
         # Both have schemas, by what a script can see of a sample.
         self._fresh: dict[int, list[bytes]] = {}
         self._saved: dict[int, tuple[int, list[bytes]]] = {}  # with the latest job that saved any
+        self._recorded: dict[int, set[int]] = {}  # the same, with their checksums
+
+    def note_recorded(self, meanings: Iterable[Meaning]) -> bool:
+        """As `note_fresh`."""
+        has_news = False
+        for look, schema in meanings:
+            has_news |= schema not in self._recorded.setdefault(look, set()) and look in self._saved
+            self._recorded[look].add(schema)
+        return has_news
+
+    def is_recorded(self, shape: Shape) -> bool:
+        return _look(shape) in self._recorded
 
     def note_fresh(self, shapes: Iterable[Shape]) -> bool:
         """Returns whether that says anything new of saved samples."""
@@ -36,9 +50,11 @@ class Meanings:
             known.append(shape[1])
 
     def present(self, shape: Shape) -> list[bytes]:
-        """The schemas that samples like these have now."""
-        look = _look(shape)
-        return self._fresh.get(look, self._saved[look][1]) if look in self._saved else [shape[1]]
+        """The schemas that samples like these have now, as far as they have been seen here."""
+        look, own = meaning_of(shape)
+        if look not in self._saved or own in self._recorded.get(look, ()):
+            return [shape[1]]
+        return self._fresh.get(look, [] if look in self._recorded else self._saved[look][1])
 
     def is_outdated(self, shape: Shape) -> bool:
         return shape[1] not in self.present(shape)
@@ -47,6 +63,10 @@ class Meanings:
 def is_unstated(schema: bytes, load: float) -> bool:
     """Whether a saved sample's meaning is unknown. Format 6 saved neither that nor a load."""
     return not load and without_meaning(schema) == schema
+
+
+def meaning_of(shape: Shape) -> Meaning:
+    return _look(shape), checksum(shape[1])
 
 
 def _look(shape: Shape) -> int:

@@ -19,7 +19,7 @@ from msgspec import Struct
 from headrace.core import migrations
 from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally
 from headrace.core.checksums import seal_json, unseal_json
-from headrace.core.eras import Kept, Recollection, Steps, united
+from headrace.core.eras import Kept, Meaning, Recollection, Steps, united
 from headrace.core.measures import Maxima, Means, Measures, Ranges, WeightSize, pool_means
 from headrace.core.migrations import FORMAT
 from headrace.core.samples import MAX_COUNT, PutId, Span
@@ -309,6 +309,7 @@ class EventBatch(Record):
     recollection: Recollection | None = None
     troubles: tuple[Name, ...] = ()  # sentences about a save or a load of samples that went wrong
     ensemble: tuple[Int31, Int31] = (0, 0)  # if it is of one: the ranks of a member, and of all if known
+    meanings: tuple[Meaning, ...] = ()  # of the pairs and halos that were put
 
     @property
     def memory_bytes(self) -> int:

@@ -333,6 +333,7 @@ class RingSource:
         chunks, weight = reader.chunks(entry, place.serial), self._drops.weight(put.rank, kind)
         copied, share = entry.kept, reader.own_share(place, [slot for slot, _ in chunks], weight)
         if recipe := read_recipe(schema):  # from here on, sizes are those of the samples as cut
+            event_buffer.note_meaning(kind, recipe.schema)
             entry = entry._replace(nbytes=recipe.cut_bytes(put.count, entry.nbytes))
             chunks = [(slot, c._replace(nbytes=entry.nbytes * c.hi // put.count)) for slot, c in chunks[:1]]
         self.demand.note(put.incarnation, put.step, entry.put_at, entry.nbytes, (kind, weight))

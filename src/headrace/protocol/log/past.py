@@ -13,7 +13,18 @@ from typing import Any
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from headrace.core.eras import Era, Past, Recollection, SampleSave, Use, place_of, spanning, stretches
+from headrace.core.eras import (
+    MOST_MEANINGS,
+    Era,
+    Meaning,
+    Past,
+    Recollection,
+    SampleSave,
+    Use,
+    place_of,
+    spanning,
+    stretches,
+)
 from headrace.core.records import EventBatch
 
 USUAL_ERAS = 16  # beyond so many, the smallest neighbours that have fared alike are merged
@@ -41,13 +52,23 @@ class Chronicle(Struct, array_like=True):
     saves: list[SampleSave] = field(default_factory=list)
     replaced: list[SampleSave] = field(default_factory=list)
     is_loaded: bool = False  # every live stager has said what it has
+    meanings: tuple[Meaning, ...] = ()  # as in Past
 
     def for_stagers(self, consumers: int, most_s: float, left_s: float) -> Past:
         """`most_s` is the setting for a save, and `left_s` the time until a stop's deadline."""
         save_s = min(most_s, max(LEAST_SAVE_S, left_s))
         saves = None if self.is_loaded and not self.mark else tuple(self.saves)
         replaced = tuple(self.replaced) if self.mark else ()
-        return Past(tuple(self.eras) or (Era(),), self.mark, self.job, consumers, save_s, saves, replaced)
+        return Past(
+            tuple(self.eras) or (Era(),),
+            self.mark,
+            self.job,
+            consumers,
+            save_s,
+            saves,
+            replaced,
+            self.meanings,
+        )
 
     def figures(self) -> dict[str, Any]:
         """Under the keys of `headrace.status`."""
@@ -126,6 +147,8 @@ class Chronicle(Struct, array_like=True):
 
     def enter_batch(self, batch: EventBatch) -> None:
         self.is_reviewed &= batch.recollection is None
+        if self.job:  # the first has no saved samples
+            self.meanings = tuple(dict.fromkeys(self.meanings + batch.meanings))[:MOST_MEANINGS]
         for kept in batch.kept:
             era = self.eras[at := place_of(self.eras, kept.era)]
             samples = era.samples[Use.REPLAY], era.samples[Use.EVALUATION] + kept.held_out
@@ -201,5 +224,5 @@ class Chronicle(Struct, array_like=True):
 
     def open_job(self, term: int) -> None:
         self.troubles = [each for each in self.troubles if each[0] == self.job]
-        self.job, self.mark = self.job + 1, 0
+        self.job, self.mark, self.meanings = self.job + 1, 0, ()
         self.begin_era(term)
