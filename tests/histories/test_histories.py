@@ -6,7 +6,8 @@ from random import Random
 import pytest
 
 from headrace.core.columns import with_meaning
-from headrace.core.records import Reason
+from headrace.core.meanings import meaning_of
+from headrace.core.records import EventBatch, Reason
 from headrace.launch.rundir import create_run
 from tests.histories.in_process import SCHEMA, Job
 from tests.histories.model import ROWS, play
@@ -150,3 +151,54 @@ def test_what_a_retrain_will_not_have_is_saved_and_comes_back_with_the_next(laun
         assert buffer.seen == 8 * ROWS
         job.drain()
     assert len(Job.saved(tmp_path / "run")) == 8 * ROWS
+
+
+@pytest.mark.parametrize("ending", ["stop", "retrain", "crash"])
+@pytest.mark.parametrize("is_undone", [False, True])
+@pytest.mark.parametrize("deaths", [2, 5])
+def test_a_failing_script_costs_no_saved_sample(launch, tmp_path, deaths, is_undone, ending):
+    train(launch(), range(8))
+    with launch() as job:
+        job.retrain(None if is_undone else 0.999)
+        buffer = job.nodes[0].buffer
+        if ending == "crash":  # what that rolls back is still not saved
+            job.nodes[0].add(8, SCHEMA, 1.0)
+            while buffer.ready:
+                job.round()
+        for trainer in range(deaths):
+            buffer.give_back(draws := buffer.draw(9 * ROWS, fill=True))
+            buffer.note_death(draws, trainer)
+        {"stop": job.commit, "retrain": lambda: job.retrain(0.999), "crash": job.crash}[ending]()
+        job.stop()
+    assert len(Job.saved(tmp_path / "run")) == 8 * ROWS
+
+
+@pytest.mark.parametrize("is_in_sight", [True, False])
+def test_a_damaged_copy_does_not_cost_the_sound_one(launch, tmp_path, is_in_sight):
+    train(launch(), range(8))
+    (file,) = tmp_path.rglob("*.samples")
+    (spare := tmp_path / "run" / "carry-over" / file.name).parent.mkdir(exist_ok=True)
+    file.write_bytes((sound := file.read_bytes())[:1000])
+    if is_in_sight:
+        spare.write_bytes(sound)
+    job = launch()
+    spare.write_bytes(sound)
+    train(job, [8])
+    assert spare.exists() != is_in_sight
+    train(launch(), [9])
+    assert len(Job.saved(tmp_path / "run")) == 10 * ROWS and len(list(tmp_path.rglob("*.samples"))) == 1
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(("schemas", "steps"), [([ONE], 4), ([FIVE], 0), ([FIVE, ONE], 4)])
+def test_a_stager_with_no_fresh_pair_goes_by_what_was_put(launch, schemas, steps, restarts):
+    train(launch(), range(4), ONE)
+    with launch() as job:
+        node = job.nodes[0]
+        for schema in schemas:
+            job.enter(
+                EventBatch(node.view.me, 1, b"", {}, [], [], False, meanings=(meaning_of(("k", schema)),))
+            )
+            node.carry_over.tick(has_trainers=False)
+            node.wait_for_disk()
+    assert (launch() if restarts else job).nodes[0].buffer.seen == steps * ROWS

@@ -48,6 +48,9 @@ class Folder:
         self._touch()
         return dict(self.own_files(save))
 
+    def copies(self, save, name):
+        return [name]
+
     def own_files(self, save):
         """A file's name is its path, too."""
         return [(name, name) for name in sorted(self.files) if name.is_of(save)]

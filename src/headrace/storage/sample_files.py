@@ -114,6 +114,11 @@ class Folder:
             raise errors[0]
         return {name: found[name] for name in {name.stager: name for name in sorted(found)}.values()}
 
+    def copies(self, save: SampleSave, name: FileName) -> list[Path]:
+        """Every file of that name, since one may have been cut short. The one that `find` gives is first."""
+        paths = [folder / str(name) for folder in self.folders(save)]
+        return list({path.resolve(): path for path in reversed(paths) if os.path.exists(path)}.values())[::-1]
+
     def own_files(self, save: SampleSave) -> list[tuple[FileName, Path]]:
         """Those that no other run can be in need of."""
         home, is_ours = self._home.resolve(), save.place and save.place.owner == self.place.owner

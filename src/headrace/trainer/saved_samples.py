@@ -123,7 +123,7 @@ def _with_the_latest_meaning(saved: list[SavedSpan]) -> list[SavedSpan]:
     ]
 
 
-def _files(run: Run, folder: Folder) -> dict[FileName, Path]:
+def _files(run: Run, folder: Folder) -> list[tuple[FileName, Path]]:
     """Those that the run's record names, the latest first."""
     # The keepers that answer for a copy may be the original's, so a close on its own disks comes first.
     source = Source(run, Replies(None, []))
@@ -140,15 +140,22 @@ def _files(run: Run, folder: Folder) -> dict[FileName, Path]:
                 f"{folder.path} has the samples of several closes, and {run.directory} no record of "
                 "which are the run's: copy the keepers' directories here."
             )
-    found = ((save, name, path) for save in reversed(saves) for name, path in folder.find(save).items())
-    return {name: path for save, name, path in found if name.stager not in save.drawn}
+    found = ((save, name) for save in reversed(saves) for name in folder.find(save))
+    return [
+        (name, path)
+        for save, name in found
+        if name.stager not in save.drawn
+        for path in folder.copies(save, name)
+    ]
 
 
-def _survey(folder: Folder, files: dict[FileName, Path], use: Use) -> tuple[tuple[Era, ...], list[SavedSpan]]:
+def _survey(
+    folder: Folder, files: list[tuple[FileName, Path]], use: Use
+) -> tuple[tuple[Era, ...], list[SavedSpan]]:
     """The eras as the latest file has them, and each saved sample once."""
     eras: tuple[Era, ...] = ()
     known, saved = SampleSet(), []
-    for name, path in files.items():
+    for name, path in files:
         with folder.open(path) as file:
             for label, columns, offset in (reader := SampleReader(file)):
                 for lo, hi in known.add(label.span) if label.use is use else ():

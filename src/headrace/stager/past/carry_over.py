@@ -64,6 +64,7 @@ class CarryOver:
         before, self._past = self._past, past
         for reservoir in self._reservoirs:
             reservoir.follow(past.eras, past.consumers or len(self._view.members))
+        self._files.outdated.note_recorded(past.meanings)
         if last_samples:
             self._files.outdated.expect_no_fresh()
         if self._load is None and self.is_loading and past.saves is not None:

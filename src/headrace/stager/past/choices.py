@@ -56,6 +56,7 @@ def fair_draw(
     eras: Sequence[Container[int]],
     nbytes: Sequence[float],
     random: Random,
+    is_save: bool = False,
 ) -> tuple[Iterator[Piece], StandsFor]:
     """About so many bytes from these eras, for each use. Any first part of the pieces is a fair draw too."""
     choices: list[Excerpt] = []
@@ -67,7 +68,7 @@ def fair_draw(
             reservoir, [at for at in places if reservoir.strata[at].samples], nbytes[use], random
         )
     random.shuffle(choices)
-    return _pieces(choices), stands_for
+    return _pieces(choices, is_save), stands_for
 
 
 def _choose(reservoir: Reservoir, places: list[int], nbytes: float, random: Random) -> Iterator[Excerpt]:
@@ -102,8 +103,11 @@ def _spread_over_the_steps(blocks: list[StoredBlock], count: int, random: Random
     return [blocks[(number * len(blocks) + turn) // count] for number in range(count)]
 
 
-def _pieces(choices: list[Excerpt]) -> Iterator[Piece]:
-    """Samples that may have killed trainers stay behind, since the record of that does not travel."""
+def _pieces(choices: list[Excerpt], is_save: bool) -> Iterator[Piece]:
+    """No other stager gets samples that may have killed trainers, since the record of that does not travel.
+
+    A save has them: the fault may have been the script's, and the next job's may be sound.
+    """
     while choices:
         block, use, sieve, chance, worth, load = choices.pop()
         ranges = [
@@ -114,7 +118,7 @@ def _pieces(choices: list[Excerpt]) -> Iterator[Piece]:
         era, used_in = block.era, block.used_in
         uses = np.array(block.uses, np.int64).reshape(-1, 3)
         for lo, hi, count in (each for whole in ranges for each in deaths.counts(block.deaths, *whole)):
-            if count < deaths.SERVED_APART:
+            if is_save or count < deaths.SERVED_APART:
                 draw = Draw(block, lo, hi, False)
                 label = Label(draw.span, use, era, used_in, chance, _uses_of(uses, lo, hi), worth, load)
                 yield Piece(label, block.columns.schema, block.columns.cut(lo, hi))

@@ -83,7 +83,7 @@ class SampleFiles:
         self.has_file = False
         self.is_whole = False  # the save has all that was drawn for it
         self._seen: dict[int, int] = {}  # by job, as in SaveLoad
-        self._loaded: dict[FileName, Path] = {}  # read to the end
+        self._loaded: dict[FileName, Path] = {}  # read to the end that their writers gave them
         self._needless: set[FileName] = set()  # they have used samples, and this job replays nothing
         self._too_large: set[Shape] = set()
         self.outdated = OutdatedSamples(reservoirs, undone, complain)
@@ -118,7 +118,12 @@ class SampleFiles:
             names = [name for name in sorted(paths) if name.stager not in save.drawn]
             self._seen[save.job] = len(names)
             while name := self._next_file(names, paths):
-                yield from self._load_file(name, paths.pop(name), heir)
+                yield from self._load_file(name, first := paths.pop(name), heir)
+                if name in self._loaded and name.is_finished:
+                    continue
+                for path in (yield partial(self._folder.copies, save, name)):
+                    if path != first:
+                        yield from self._load_file(name, path, heir)
         self.outdated.weigh()
 
     def load_again(self) -> Script:
@@ -155,11 +160,14 @@ class SampleFiles:
             yield file.close
         except OSError as error:
             return self._complain(f"Cannot read {path}: {_why(error)}.")
-        self._loaded[name] = path
         if reader.is_whole and reader.head and only is None:
             heir.credit(reader.head.stands_for)
         if reader.is_damaged and name.is_finished:
-            self._complain(f"{path} is damaged: only its sound samples were loaded.")
+            self._complain(
+                f"{path} is damaged: only its sound samples were loaded. Replace it, or delete it."
+            )
+        else:
+            self._loaded[name] = path
 
     def save(self, past: Past, left_s: float) -> Script:
         view, folder = self._view, self._folder
@@ -169,7 +177,7 @@ class SampleFiles:
         )
         reservoirs = self._undone.with_the_used(), self._reservoirs[Use.EVALUATION]
         eras, nbytes = {era.number for era in past.eras}, divide_file(reservoirs, most_bytes)
-        pieces, stands_for = fair_draw(reservoirs, (eras, eras), nbytes, view.host.random)
+        pieces, stands_for = fair_draw(reservoirs, (eras, eras), nbytes, view.host.random, is_save=True)
         name = FileName(past.mark, past.job, view.me, is_finished=False)
         file = None
         try:

@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from headrace.core.columns import Columns, without_meaning
-from headrace.core.eras import Era, Use, place_of
+from headrace.core.eras import Era, Meaning, Use, place_of
 from headrace.core.meanings import Meanings, Shape, is_unstated
 from headrace.core.messages.past import Label
 from headrace.stager.past.choices import Reservoirs
@@ -49,6 +49,8 @@ class OutdatedSamples:
         self._meanings.note_saved(shape, name.job)
         if stated and self._meanings.is_outdated(shape):
             contents.left_out.add(shape)
+        if self._meanings.is_recorded(shape):
+            self._fresh_kinds.add(shape[0])
         if self._expects_fresh and shape[0] not in self._fresh_kinds and without_meaning(schema) != schema:
             self._undone.held_back_kinds.add(shape[0])
 
@@ -58,7 +60,7 @@ class OutdatedSamples:
         if columns.schema in present:
             return columns
         if is_unstated(columns.schema, load):
-            return Columns(present[0], columns.count, columns.data)
+            return Columns(present[0], columns.count, columns.data) if present else columns
         if kind not in self._named_kinds:
             self._named_kinds.add(kind)
             self._complain(
@@ -69,16 +71,26 @@ class OutdatedSamples:
 
     def note_fresh(self, shapes: list[Shape]) -> None:
         if self._meanings.note_fresh(shapes):
-            self._sort_blocks()
-            for name, contents in self.files.items():
-                stated = {shape for worths in contents.worths.values() for shape in worths if shape}
-                outdated = set(filter(self._meanings.is_outdated, stated))
-                contents.left_out |= outdated
-                if wanted := contents.left_out - outdated:
-                    self.to_read_again[name] = wanted
-            self.weigh()
+            self._review()
         self._fresh_kinds.update(kind for kind, _ in shapes)
         self._undone.release(self._fresh_kinds)
+
+    def note_recorded(self, meanings: Sequence[Meaning]) -> None:
+        if self._meanings.note_recorded(meanings):
+            self._review()
+            shapes = {shape for contents in self.files.values() for shape in contents.shapes}
+            self._fresh_kinds.update(kind for kind, _ in filter(self._meanings.is_recorded, shapes))
+            self._undone.release(self._fresh_kinds)
+
+    def _review(self) -> None:
+        self._sort_blocks()
+        for name, contents in self.files.items():
+            stated = {shape for worths in contents.worths.values() for shape in worths if shape}
+            outdated = set(filter(self._meanings.is_outdated, stated))
+            contents.left_out |= outdated
+            if wanted := contents.left_out - outdated:
+                self.to_read_again[name] = wanted
+        self.weigh()
 
     def expect_no_fresh(self) -> None:
         self._expects_fresh = False

@@ -188,7 +188,7 @@ class ReplayBuffer(UnseenBuffer):
             elif draw.is_redone:
                 self.undone.set_aside(draw)
             elif not draw.fresh and block in self.reservoir:
-                self.reservoir.remove(block)
+                self.undone.withhold(block)
 
     def _settle(self, draws: list[Draw]) -> list[Draw]:
         fresh = [draw for draw in draws if draw.fresh]

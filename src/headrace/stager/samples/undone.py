@@ -7,6 +7,7 @@ Each then goes back to its own era, which keeps its weight, so that replay stays
 
 They are as much the run's past as the reservoir is: a close saves both, and the next retrain may bring their
 uses back. So one that the new training will not have is only *set aside*, and is served no more.
+So is a replay that three trainers have died with, until the next retrain or job.
 
 A copy from another stager is let go, since that one has the original. A sample from an earlier job has no
 original, so each stager that holds it serves it.
@@ -83,6 +84,12 @@ class UndoneSamples:
             if not (is_sure or block.is_carried):
                 undone -= _numbers([(lo, hi) for at, lo, hi in uses if at > version])
             self.put(block, _runs(undone))
+        for block in list(self._aside):
+            uses = [use for use in uses_in(block) if use[0] <= version]
+            block.uses = array("I", chain.from_iterable(uses))
+            self._aside[block] = _runs(_numbers(self._aside[block]) & _numbers([use[1:] for use in uses]))
+            if not (self._aside[block] or block in self._ranges):
+                self.let_go(block)
 
     def take(self, block: StoredBlock) -> None:
         """A block from a file. Each that is loaded has the same chance of the room, undone or not."""
@@ -111,10 +118,12 @@ class UndoneSamples:
         used, undone = self._split(block, ranges)
         for lo, hi in used:
             self._reservoir.note_seen(block, lo, hi, block.era, is_first=False)
-        if undone:
-            is_set_aside |= block.span.put.kind in self.held_back_kinds
-            (self._aside if is_set_aside else self._ranges).setdefault(block, []).extend(undone)
-            self._count(block, 0 if is_set_aside else sum(hi - lo for lo, hi in undone))
+        self._hold(block, undone, is_set_aside or block.span.put.kind in self.held_back_kinds)
+
+    def _hold(self, block: StoredBlock, ranges: Ranges, is_set_aside: bool) -> None:
+        if ranges:
+            (self._aside if is_set_aside else self._ranges).setdefault(block, []).extend(ranges)
+            self._count(block, 0 if is_set_aside else sum(hi - lo for lo, hi in ranges))
             if block not in self._pool:
                 self._pool.add(block)
 
@@ -180,6 +189,13 @@ class UndoneSamples:
         self._count(block, -len(waiting))
         self.put(block, refused + self.let_go(block), is_set_aside=True)
         self.put(block, _runs(waiting - _numbers(refused)))
+
+    def withhold(self, block: StoredBlock) -> None:
+        """Sets aside a block of the reservoir."""
+        self._reservoir.remove(block)
+        if not block.is_copy:
+            self._hold(block, block.seen, is_set_aside=True)
+        block.seen = []
 
     def release(self, kinds: set[str]) -> None:
         if released := self.held_back_kinds & kinds:

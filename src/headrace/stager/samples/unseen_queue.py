@@ -50,7 +50,10 @@ class UnseenQueue:
     def add(self, block: StoredBlock) -> None:
         self._blocks[block] = None
         self._shapes.note(block, 1)
-        self._order.add(block, block.span.put, self._waits_from(block))
+        if block.deaths and len(self._open) < MOST_OPEN:  # its turn had come, and the death only put that off
+            self._open[block] = len(block.span)
+        else:
+            self._order.add(block, block.span.put, self._waits_from(block))
 
     def remove(self, block: StoredBlock) -> None:
         del self._blocks[block]
@@ -175,6 +178,6 @@ class UnseenQueue:
     def _waits_from(self, block: StoredBlock) -> float:
         """What the drop policy favours joins the backlog that much later, and so is drawn more often.
 
-        What a trainer has died with never joins it: its turn had come, and the death only put that off.
+        What a trainer has died with never joins it.
         """
         return inf if block.deaths else block.born + (block.weight - 1) * self._backlog_after_s
