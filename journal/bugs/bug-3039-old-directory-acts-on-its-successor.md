@@ -13,3 +13,5 @@
 **Cost.** A reader of a live run now also reads each `head.json` in sight.
 
 **Test.** `tests/ledger/test_successor.py`.
+
+**What the first fix broke,** as independent testing found. It read every `head.json` before it asked, so one keeper's hung disk hung `status` and `stop`. Each is now read on a thread, and waited for 2 s at most.

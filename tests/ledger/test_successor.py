@@ -1,5 +1,7 @@
 """Another run may answer at a closed run's addresses, with its id and secret."""
 
+import os
+
 import pytest
 from msgspec.structs import replace
 
@@ -51,3 +53,13 @@ def test_a_closed_copys_saved_samples_go_by_its_own_record(closed, monkeypatch):
     monkeypatch.setattr(saved_samples, "read_saves", lambda source: read.append(source.pointer.phase) or [])
     saved_samples._files(closed, Folder(closed))
     assert read == [Phase.CLOSED]
+
+
+def test_a_disk_that_hangs_does_not_keep_the_leaders_answer_back(closed, monkeypatch):
+    answer_with(monkeypatch, closes=1)
+    monkeypatch.setattr(source, "DISK_S", 0.01)
+    (head := closed.keeper_directory(0) / "head.json").unlink()
+    os.mkfifo(head)
+    source.refuse_successor(closed)
+    assert source.await_keepers(closed).answer
+    head.write_text("")

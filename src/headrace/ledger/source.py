@@ -4,6 +4,7 @@ Only the commit pointer has to be the latest. Every other file is named by its d
 matches will do, and if none does, nothing older is offered in its place.
 """
 
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -19,6 +20,7 @@ from headrace.core.attachments import Endings, ended_before
 from headrace.core.columns import Bytes, checksum
 from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
+from headrace.core.handlers import start_without_signals
 from headrace.core.messages import Ask, FileChunk, WantFile
 from headrace.core.records import (
     SEGMENT_START_BYTES,
@@ -52,6 +54,7 @@ from headrace.transport.keepers import Replies, ask
 ASK_S = 3.0  # outlasts a pause of 2 s, which must not pass for a crash
 ELECTION_S = 5.0
 FETCH_S = 10.0
+DISK_S = 2.0  # for a head.json, beside a leader that may answer
 MOST_HELD_BYTES = 128 * MB  # of segments that were fetched to follow the chain; any more are fetched twice
 
 SUPERSEDED = "The run got further than the keepers' directories here, as reached-N.json shows"
@@ -59,6 +62,8 @@ SUPERSEDED = "The run got further than the keepers' directories here, as reached
 T = TypeVar("T")
 
 Room = bytearray | memoryview
+
+_being_read: set[Path] = set()
 
 
 class MissingFile(HeadraceError):
@@ -112,9 +117,24 @@ def _is_a_successor(closes: int, replies: Replies) -> bool:
 
 
 def _closes_on_disk(run: Run) -> int:
-    with suppress(HeadraceError):
-        return max((pointer.closes for pointer in pointers_on_disk(run)), default=0)
-    return 0
+    """A keeper's disk may hang while the run goes on, so each is read on a thread, and only one at a time."""
+    closes, looks = [0], []
+
+    def look(path: Path) -> None:
+        with suppress(OSError, ValueError):
+            if (pointer := CommitPointer.from_json(path.read_bytes())).is_of(run.config.run.id):
+                closes.append(pointer.closes)
+        _being_read.discard(path)
+
+    for index in range(len(run.config.run.keepers)):
+        if (path := run.keeper_directory(index) / "head.json") not in _being_read:
+            _being_read.add(path)
+            looks.append(threading.Thread(target=look, args=(path,), name="headrace-head", daemon=True))
+            start_without_signals(looks[-1].start)
+    give_up_at = time.monotonic() + DISK_S
+    for each in looks:
+        each.join(max(0.0, give_up_at - time.monotonic()))
+    return max(closes)
 
 
 def await_keepers(run: Run) -> Replies:
