@@ -4,6 +4,7 @@ Only the commit pointer has to be the latest. Every other file is named by its d
 matches will do, and if none does, nothing older is offered in its place.
 """
 
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -19,6 +20,7 @@ from headrace.core.attachments import Endings, ended_before
 from headrace.core.columns import Bytes, checksum
 from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
+from headrace.core.handlers import start_without_signals
 from headrace.core.messages import Ask, FileChunk, WantFile
 from headrace.core.records import (
     SEGMENT_START_BYTES,
@@ -52,6 +54,7 @@ from headrace.transport.keepers import Replies, ask
 ASK_S = 3.0  # outlasts a pause of 2 s, which must not pass for a crash
 ELECTION_S = 5.0
 FETCH_S = 10.0
+DISK_S = 2.0  # for a head.json, beside a leader that may answer
 MOST_HELD_BYTES = 128 * MB  # of segments that were fetched to follow the chain; any more are fetched twice
 
 SUPERSEDED = "The run got further than the keepers' directories here, as reached-N.json shows"
@@ -59,6 +62,8 @@ SUPERSEDED = "The run got further than the keepers' directories here, as reached
 T = TypeVar("T")
 
 Room = bytearray | memoryview
+
+_being_read: set[Path] = set()
 
 
 class MissingFile(HeadraceError):
@@ -112,9 +117,24 @@ def _is_a_successor(closes: int, replies: Replies) -> bool:
 
 
 def _closes_on_disk(run: Run) -> int:
-    with suppress(HeadraceError):
-        return max((pointer.closes for pointer in pointers_on_disk(run)), default=0)
-    return 0
+    """A keeper's disk may hang while the run goes on, so each is read on a thread, and only one at a time."""
+    closes, looks = [0], []
+
+    def look(path: Path) -> None:
+        with suppress(OSError, ValueError):
+            if (pointer := CommitPointer.from_json(path.read_bytes())).is_of(run.config.run.id):
+                closes.append(pointer.closes)
+        _being_read.discard(path)
+
+    for index in range(len(run.config.run.keepers)):
+        if (path := run.keeper_directory(index) / "head.json") not in _being_read:
+            _being_read.add(path)
+            looks.append(threading.Thread(target=look, args=(path,), name="headrace-head", daemon=True))
+            start_without_signals(looks[-1].start)
+    give_up_at = time.monotonic() + DISK_S
+    for each in looks:
+        each.join(max(0.0, give_up_at - time.monotonic()))
+    return max(closes)
 
 
 def await_keepers(run: Run) -> Replies:
@@ -183,14 +203,14 @@ class Source:
             )
         if close is not None:
             source._choose(close, source.pointer)
-        elif (doubts := source.doubts()) and not at_hand:
+        if (doubts := source.doubts()) and not at_hand:
             number = source.pointer.closes
             raise HeadraceError(
                 f"{doubts[0]} Start the keepers, or copy their latest directories here, or "
                 + (
                     f"read close {number}, which is the one here, with --close {number} (in Python, "
                     f"close={number}). `headrace stop` prints each close's number."
-                    if source.pointer.phase is Phase.CLOSED
+                    if source.pointer.close
                     else "take what is here with --at-hand (in Python, at_hand=True)."
                 )
             )
@@ -198,7 +218,7 @@ class Source:
 
     def _choose(self, close: int, latest: CommitPointer) -> None:
         """What a close holds never changes, so nothing about it is in doubt."""
-        in_sight = [latest] if latest.close == close else pointers_on_disk(self._run)
+        in_sight = [latest] if close in (latest.close, 0) else pointers_on_disk(self._run)
         if not (found := [pointer for pointer in in_sight if pointer.close == close]):
             state = "is open" if latest.close is None else f"is at close {latest.close}"
             raise HeadraceError(
@@ -206,7 +226,8 @@ class Source:
                 "of a keeper that has not run since that close."
             )
         self.pointer = max(found, key=lambda pointer: pointer.serial)
-        self.is_superseded = self.may_be_behind = self._is_unused = False
+        if close:  # 0 is any close of a release that did not count them, so it vouches for nothing
+            self.is_superseded = self.may_be_behind = self._is_unused = False
         self._chosen_close = close
 
     def doubts(self) -> list[str]:
