@@ -88,7 +88,17 @@ char *Buffers::take(int64_t bytes) {
     // It replaces one that is too small, so there are never more buffers than one step has needed.
     if (!idle().empty()) idle().erase(std::prev(fitting));
     bytes += bytes / 4; // for particles, whose number creeps up
-    return taken.emplace(bytes, std::unique_ptr<char[]>(new char[static_cast<size_t>(bytes)]))->second.get();
+    auto size = static_cast<size_t>(bytes);
+    Release release{size > PATTERN_BYTES ? size : 0};
+    void *memory = release.mapped_bytes ? mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)
+                                        : new char[size];
+    if (memory == MAP_FAILED) throw std::bad_alloc();
+    return taken.emplace(bytes, std::unique_ptr<char, Release>(static_cast<char *>(memory), release))->second.get();
+}
+
+void Buffers::Release::operator()(char *memory) const {
+    if (mapped_bytes) munmap(memory, mapped_bytes);
+    else delete[] memory;
 }
 
 void Buffers::give_back() { idle().merge(taken); }

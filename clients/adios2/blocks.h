@@ -73,12 +73,17 @@ class Buffers {
     ~Buffers() { give_back(); }
 
   private:
-    using BySize = std::multimap<int64_t, std::unique_ptr<char[]>>;
+    // A large one is a mapping of our own. `fill` may map a file over it, which no allocator must get back.
+    struct Release {
+        size_t mapped_bytes;
+        void operator()(char *memory) const;
+    };
+    using BySize = std::multimap<int64_t, std::unique_ptr<char, Release>>;
     static BySize &idle();
     BySize taken;
 };
 
-// Repeats a value all over a buffer. What there is no time for gets pages that are filled as they are first written.
+// Repeats a value all over one of those. What there is no time for gets pages that are filled as they are first written.
 void fill(char *buffer, size_t bytes, const void *value, size_t value_bytes, double stop_at);
 
 // A variable's Puts in a step.

@@ -8,6 +8,8 @@
 
 **Fix.** It looks between them, and counts the put by the shape of one that it has read.
 
+**A regression, found by a tester.** An `origin` was taken for one of those arrays, so a late put raised. It is now passed over.
+
 **What is left.** One array of each put must still be read, and the caller's code cannot be interrupted. Opening still waits for `run.toml`, without which no put can be checked.
 
 **Test.** `test_slow_arrays_are_read_only_until_the_deadline`.

@@ -15,6 +15,7 @@
 #include <iostream>
 #include <map>
 #include <sys/mman.h>
+#include <unistd.h>
 
 adios2::Engine left_open;
 
@@ -76,6 +77,7 @@ int main(int, char **argv) {
             std::ifstream maps("/proc/self/maps");
             while (maps >> name && name != "/memfd:headrace-span") {}
             if (maps) std::cerr << "filled lazily";
+            if (cells < sbrk(0)) std::cerr << " in the program's heap";
         }
         if (call == "slab" && std::cin >> name >> size) {
             auto cube = io.DefineVariable<float>(name, {size, size, size}, {0, 0, 0}, {1, 1, 1});

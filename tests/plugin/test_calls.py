@@ -240,7 +240,9 @@ def test_a_kind_that_another_io_cuts_otherwise_is_refused(rig):
 def test_a_span_that_there_is_no_time_to_fill_has_its_first_value_all_the_same(rig):
     rig.directory.mkdir(0o700)
     create_run(rig.directory, {"simulation": {"deadline_ms": 1}})
-    writer = rig.rank(0, rig.built / "calls", rig.xml(0, output={"kinds.k.tile": "1024"}))
+    writer = rig.rank(
+        0, rig.built / "calls", rig.xml(0, output={"kinds.k.tile": "1024"}), MALLOC_MMAP_MAX_="0"
+    )
     writer.write(line="begin filled a 9000001 7 end begin filled a 9000001 8 end ack")
     assert writer.close() == 2 * "filled lazily"
 

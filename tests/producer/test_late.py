@@ -193,9 +193,12 @@ def test_a_target_that_is_its_steps_first_put_is_counted_when_slots_are_shared()
 @pytest.mark.parametrize("how", [{}, {"tile": (2,)}, {"bunch": 2, "target_after": 1, "match": "x9"}])
 def test_slow_arrays_are_read_only_until_the_deadline(how):
     class Slow:
+        def __init__(self, values=range(4)):
+            self.values = values
+
         def __array__(self, dtype=None, copy=None):
             now[0] += 0.15
-            return np.arange(4)
+            return np.array(self.values)
 
     geometry, now = ring.Geometry(64), [0.0]
     rank = Rank(Config(), 0, bytearray(geometry.data_at + MB), geometry, Stopwatch(lambda: now[0]), Random(0))
@@ -220,3 +223,7 @@ def test_a_pace_that_varies_does_not_cost_the_last_boxes():
         put_s = random.choice([1.5e-3, 1.5e-3, 3.5e-3])
         kept += [bool(rank.put(step, "a", {"x": BOX}, afterwards=work).kept and step > 3) for _ in kept]
     assert kept[-50:].sum() > 0.85 * kept[:50].sum()
+    rank.declare("mesh", declare(tile=(2, 2)))
+    rank.budget.spent_s = 1.0
+    slow = {"a": BOX, "origin": np.array([2, 0]), "b": Slow(BOX), "c": Slow(BOX)}
+    assert rank.put(3, "mesh", slow).dropped == {"deadline": 16}

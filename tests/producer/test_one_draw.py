@@ -156,3 +156,16 @@ def test_particles_of_a_step_that_is_done_again_are_paired_only_from_its_last_at
     by_step = [[("ions", 0, {"id": np.array(box)}) for box in boxes], *2 * [[("ions", 0, LIGHT)]]]
     sent, _ = play(out, drain, 3, by_step.__getitem__)
     assert sorted(put.first for put, _ in sent if not put.step) == paired
+
+
+@pytest.mark.parametrize("plain_boxes", [0, 10])
+def test_pairs_in_a_small_ring_tell_their_true_chance(make_rank, plain_boxes):
+    out, drain = make_rank("ring_mb = 0.008")
+    out.declare("plain", **TILES)
+    out.declare("pairs", **PAIRS)
+    puts = [
+        (kind, box, LIGHT) for kind, boxes in [("plain", plain_boxes), ("pairs", 60)] for box in range(boxes)
+    ]
+    sent, _ = play(out, drain, 62, lambda _: puts)
+    chances = np.array([chance for put, chance in sent if put.kind == "pairs" and 10 <= put.step < 60])
+    assert len(chances) < 2000 and sum(1 / chances) == pytest.approx(3000, rel=0.15)

@@ -70,9 +70,6 @@ void hr_begin_chains_step(Chains *chains, int64_t step, int64_t ring_bytes) {
     chains->most_arriving = waiting ? MAX(chains->most_arriving, chains->arriving) : 0;
     chains->arriving = arriving;
     chains->promised = chains->cost_held;
-    Refusals last = chains->refused;
-    int64_t having_room = last.count ? due_now + places_for(chains, last.cost, last.targets) : chains->puts;
-    chains->odds = having_room < chains->puts ? (double)MAX(1, having_room) / (double)chains->puts : 1;
     chains->rivals = chains->puts - due_now;
     chains->puts = 0;
     chains->crowded_out = chains->refused;
@@ -114,7 +111,7 @@ bool hr_admit_chain(Chains *chains, Box box, const headrace_declaration *declare
     chains->puts++;
     /* Selection sampling: each that asks has the same chance, wherever it comes in the step. */
     if (draw(chains) * (double)rivals >= (double)places) {
-        chains->refused = (Refusals){chains->refused.count + 1, box, cost, targets};
+        chains->refused = (Refusals){chains->refused.count + 1, box};
         return false;
     }
     chains->promised += targets * cost;

@@ -26,8 +26,7 @@ typedef struct {
 
 typedef struct {
     int64_t count;
-    Box box; /* the last one's, as are these: */
-    int64_t cost, targets;
+    Box box; /* the last one's */
 } Refusals;
 
 /* One incarnation's. Costs are bytes, but at least a put's share of the ring, so that slots count too. */
@@ -43,7 +42,6 @@ typedef struct {
     int64_t rivals;                  /* those that are still expected to ask, going by the last step */
     Refusals refused, crowded_out;   /* in this step, and in the last */
     uint64_t random;
-    double odds;                     /* the part of the boxes that the ring has room for, in this step */
 } Chains;
 
 void hr_reset_chains(Chains *chains, const Writer *writer);

@@ -63,6 +63,12 @@ typedef struct {
     int64_t size;
 } SeenBoxes;
 
+/* As Luck in producer/space.py. */
+typedef struct {
+    double asked, won;
+    int asked_now, won_now, steps_left;
+} Luck;
+
 typedef struct Kind {
     struct Kind *next, *next_in_bucket;
     char name[MAX_NAME_BYTES + 1];
@@ -76,6 +82,7 @@ typedef struct Kind {
     int64_t looked_at, last_looked_at; /* of those puts, and in its latest step that had any */
     Thinning thinning;
     Turns turns;
+    Luck luck;
     uint32_t turn_point; /* where its turns last began, in 2^32nds of its puts; 0 before the first */
     int64_t series_count;
     Series **series;

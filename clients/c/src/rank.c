@@ -120,6 +120,7 @@ static void make_room(Rank *rank, const Put *put) {
     hr_reclaim(&rank->writer);
     if (!put->is_first) return;
     hr_plan_room(&rank->room, rank->kinds.series, &rank->chains, &rank->budget, &rank->writer);
+    hr_count_luck(rank->kinds.newest);
     rank->passing_bytes = 0;
 }
 
@@ -254,10 +255,9 @@ static double odds_of(const Rank *rank, const Put *put) {
     const Kind *kind = put->kind;
     double odds = hr_odds_of_time(&rank->budget, put->series, rank->step) * (1 - rank->gathering.late_part);
     if (kind->thinning.granted < kind->thinning.puts) odds *= (double)kind->thinning.granted / (double)kind->thinning.puts;
-    if (kind->declared.target_after) return odds * MIN(rank->room.odds, rank->chains.odds);
-    if (put->number < kind->turns.puts && kind->turns.granted < kind->turns.puts)
+    if (!kind->declared.target_after && put->number < kind->turns.puts && kind->turns.granted < kind->turns.puts)
         odds *= (double)MAX(1, kind->turns.granted) / (double)kind->turns.puts;
-    return hr_cut_axes(&kind->declared) ? odds * rank->room.odds : odds;
+    return hr_cut_axes(&kind->declared) ? odds * (kind->luck.won + 1) / (kind->luck.asked + 1) : odds;
 }
 
 static headrace_receipt carry_out(Rank *rank, Put *put) {
@@ -296,6 +296,8 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
     for (int i = 0; i < writer->chunk_count && !put->kind->declared.target_after; i++)
         rank->passing_bytes += writer->chunks[i].bytes;
     hr_finish_copying();
+    if (wanted && (entry->kept || entry->cut_reason == CUT_RING_FULL) && (has_slot || (declared->target_after && !is_target)))
+        put->kind->luck.asked_now++, put->kind->luck.won_now += entry->kept > 0;
     entry->odds = entry->kept ? (float)odds_of(rank, put) : 1;
     double own_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
     /* What was never gathered shows no need of time, and to keep some for it would starve the rest. */

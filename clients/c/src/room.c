@@ -67,7 +67,6 @@ static void ration(Room *room, Series *all, size_t due, int64_t left, int64_t mo
         asked += (double)claim->need.bytes;
     }
     if (has_unpaired) room->chance = (double)left / MAX(1, all_asked);
-    if (asked > 0 && asked > (double)left) room->odds = (double)left / asked;
     double spare = SAVING_PART * (double)(most - starved);
     bool saves = starved && asked > spare && draw(room) < SAVING_CHANCE;
     room->saving_part = MIN(spare, (double)left) / MAX(1, asked);
@@ -94,8 +93,7 @@ void hr_plan_room(Room *room, Series *all, const Chains *chains, const Budget *b
                    .expected = room->came_in_time,
                    .reclaimed_before = writer->reclaimed_bytes,
                    .random = (uint64_t)writer->incarnation,
-                   .chance = 1,
-                   .odds = 1};
+                   .chance = 1};
     for (const Chain *chain = chains->list; chain < chains->list + chains->count; chain++)
         if (chain->due == chains->step) chain->series->claim.target_turn = room->turn;
     size_t due = 0;
@@ -132,4 +130,19 @@ int64_t hr_allowed_pieces(Room *room, Series *series, Need need, const Writer *w
     part *= MIN(1, (double)left / (part * (double)need.bytes + (double)held));
     int64_t own = round_by_chance(room, need.pieces, part);
     return MAX(own, scaled(need.pieces, left - held, need.bytes));
+}
+
+void hr_count_luck(Kind *kinds) {
+    enum { LUCK_STEPS = 8 };
+    bool was_a_draw = false;
+    for (const Kind *kind = kinds; kind; kind = kind->next) was_a_draw |= kind->luck.won_now > 0;
+    for (; kinds; kinds = kinds->next) {
+        Luck *luck = &kinds->luck;
+        if (luck->asked_now && was_a_draw) {
+            luck->steps_left = luck->won_now < luck->asked_now ? LUCK_STEPS : MAX(0, luck->steps_left - 1);
+            luck->asked = luck->steps_left ? luck->asked * (1 - 1.0 / LUCK_STEPS) + luck->asked_now : 0;
+            luck->won = luck->steps_left ? luck->won * (1 - 1.0 / LUCK_STEPS) + luck->won_now : 0;
+        }
+        luck->asked_now = luck->won_now = 0;
+    }
 }

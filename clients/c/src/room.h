@@ -14,11 +14,13 @@ typedef struct {
     int64_t large_piece;       /* the bytes of the largest that is due, if it is large */
     int64_t asked, most_asked; /* by this step so far, and by any before it */
     double chance;             /* that a target begins another window */
-    double odds;               /* that whole arrays have of a grant */
     double saving_part;        /* of its pieces, that a kind which holds back may take */
 } Room;
 
 void hr_plan_room(Room *room, Series *all, const Chains *chains, const Budget *budget, const Writer *writer);
+
+/* As a step begins. */
+void hr_count_luck(Kind *kinds);
 
 /* Whether a target may begin another window. */
 bool hr_may_renew(Room *room);

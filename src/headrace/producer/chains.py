@@ -52,8 +52,6 @@ class Chains:
         self._rivals = 0  # those that are still expected to ask, going by the last step
         self._refused: set[Box] = set()  # the boxes that were refused in this step
         self._crowded_out: set[Box] = set()  # and in the last
-        self._refused_size = (1, 1)  # the cost and targets of the last of those
-        self.odds = 1.0  # the part of the boxes that the ring has room for, in this step
         self.kinds_awaited_whole: set[str] = set()  # each of their puts in this step is a target
 
     def begin_step(self, step: int, ring_bytes: int) -> None:
@@ -77,8 +75,6 @@ class Chains:
         self._step, self._promised = step, self._cost_held
         self._most_arriving = max(self._most_arriving, self._arriving) if self._promised else 0
         self._arriving = sum(self._cost(chain.nbytes) for chain in due_now)
-        having_room = max(1, len(due_now) + self._places(*self._refused_size))
-        self.odds = min(1.0, having_room / self._puts) if self._refused else 1.0
         self._rivals, self._puts = self._puts - len(due_now), 0
         self._crowded_out, self._refused = self._refused, set()
 
@@ -131,7 +127,6 @@ class Chains:
             self._arriving += cost
             return True
         self._refused.add(box)
-        self._refused_size = cost, targets
         return False
 
     def _places(self, cost: int, targets: int) -> int:

@@ -314,7 +314,7 @@ def read_in_time(values: Mapping[str, Any], id_field: str | None, late: Late) ->
     """
     read, shape, are_all = dict(values), tuple[int, ...](), True
     for name, value in values.items():
-        if isinstance(value, (Ragged, *SINGLE)) or is_list(value):
+        if name == "origin" or isinstance(value, (Ragged, *SINGLE)) or is_list(value):
             continue
         if shape and not isinstance(value, np.ndarray) and late():
             read[name], are_all = (

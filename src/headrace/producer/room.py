@@ -58,13 +58,12 @@ class Room:
             Series, float
         ] = {}  # the most of its pieces that each may take, while room is saved
         self._chance = 1.0  # that a target begins another window
-        self.odds = 1.0  # that whole arrays have of a grant
         self._asked = self._most_asked = 0  # by this step so far, and by any before it
         self._expected = self._came_back = self._came_in_time = 0
 
     def begin_step(self, targets: set[Series], chained_bytes: int, is_late: Callable[[Series], bool]) -> None:
         """`chained_bytes` may wait for targets however quick the feeder is. A late put needs no room."""
-        self._chance, self.odds, self._saving = 1.0, 1.0, {}
+        self._chance, self._saving = 1.0, {}
         self._turn += 1
         self._expected, self._came_back, self._came_in_time = self._came_in_time, 0, 0
         self._asked, self._most_asked = 0, max(self._asked, self._most_asked)
@@ -139,7 +138,6 @@ class Room:
             self._chance = left / sum(need.nbytes for need in others.values())
         fitting = [series for series, need in others.items() if need.nbytes <= left * need.pieces]
         asked = sum(needs[series].nbytes for series in fitting)
-        self.odds = min(1.0, left / asked) if asked else 1.0
         sizes = (need.nbytes // need.pieces for need in others.values() if not need.is_paired)
         starved = max((nbytes for nbytes in sizes if left < nbytes <= most), default=0)
         if (

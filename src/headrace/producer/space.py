@@ -1,8 +1,11 @@
 """Whether a put may have room: the step's plan (room.py) and the windows' (chains.py) together."""
 
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from random import Random
+
+from msgspec import Struct
 
 from headrace.producer.budget import TimeBudget
 from headrace.producer.chains import Box, Chains
@@ -15,6 +18,17 @@ from headrace.ring.writer import RingWriter
 # Reclaiming looks at every unsettled put. So after a step's first few puts it is done only for lack of room,
 # and only as often as comes to so many looks a put.
 RECLAIMING_PUTS, LOOKS_A_PUT = 8, 16
+LUCK_STEPS = 8  # for which a lack of room is remembered
+
+
+class Luck(Struct, gc=False):
+    """How many of a kind's puts asked for room, and got it: lately, and in this step."""
+
+    asked: float = 0.0
+    won: float = 0.0
+    asked_now: int = 0
+    won_now: int = 0
+    steps_left: int = 0
 
 
 class Space:
@@ -25,6 +39,7 @@ class Space:
         self._new_chains = partial(Chains, len(writer.data), writer.slots_for_puts // 2, random)
         self.chains = self._new_chains()
         self._step_bytes = self._looks_left = 0
+        self._luck = defaultdict[str, Luck](Luck)  # by kind
         self.passing_bytes = 0  # what this step has copied that waits for no target
 
     def rewind(self) -> None:
@@ -34,6 +49,7 @@ class Space:
         """For each put that goes the long way, as a step's first does."""
         writer, budget = self._writer, self._budget()
         if is_first:
+            self._count_luck()
             self.chains.begin_step(step, writer.most_bytes)
             self._step_bytes = self._looks_left = self.passing_bytes = 0
         self._step_bytes += nbytes
@@ -70,6 +86,18 @@ class Space:
         fits_now = allowed and held + 2 * nbytes <= writer.most_bytes and writer.slots_for_puts >= 4
         return self.chains.admit(box, whole.cut, nbytes, fits_now)
 
-    def odds(self, is_paired: bool) -> float:
-        """That whole arrays have of room in this step. Either plan counts what the other refuses."""
-        return min(self.room.odds, self.chains.odds) if is_paired else self.room.odds
+    def note_luck(self, kind: str, has_room: bool) -> float:
+        """For a put that wanted room, and had time. Returns its odds, going by the kind's last steps."""
+        luck = self._luck[kind]
+        luck.asked_now, luck.won_now = luck.asked_now + 1, luck.won_now + has_room
+        return (luck.won + 1) / (luck.asked + 1)
+
+    def _count_luck(self) -> None:
+        """A step in which nobody had room is an outage, and no draw."""
+        was_a_draw = any(luck.won_now for luck in self._luck.values())
+        for luck in self._luck.values():
+            if luck.asked_now and was_a_draw:
+                luck.steps_left = LUCK_STEPS if luck.won_now < luck.asked_now else max(0, luck.steps_left - 1)
+                luck.asked = (luck.steps_left > 0) * (luck.asked * (1 - 1 / LUCK_STEPS) + luck.asked_now)
+                luck.won = (luck.steps_left > 0) * (luck.won * (1 - 1 / LUCK_STEPS) + luck.won_now)
+            luck.asked_now = luck.won_now = 0

@@ -62,7 +62,7 @@ class Earlier(Struct, gc=False):
     turns: Turns | None = None  # among those that are looked at, if the ring has too few slots for them
 
     def odds(self, is_paired: bool) -> float:
-        """That the latest, which got a slot, had of that. The odds of chains count their slots already."""
+        """That the latest, which got a slot, had of that. For a paired one, slots count as room."""
         odds = min(1.0, self.thinning.granted / self.thinning.puts) if self.thinning else 1.0
         if self.turns and not is_paired and self.looked_at <= self.turns.puts:
             odds *= min(1.0, max(1, self.turns.granted) / self.turns.puts)
