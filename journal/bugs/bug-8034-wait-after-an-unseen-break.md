@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_after_a_break_from_an_iterator_that_is_still_held_a_trainer_has_the_file_that_it_waited_for`.
+
+**What the first fix broke,** as independent testing found. It also made those saves after a `break` that it had seen, and so wrote the loop's last state over the final file.

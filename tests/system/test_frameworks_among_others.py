@@ -216,7 +216,11 @@ def test_after_a_break_from_an_iterator_that_is_still_held_a_trainer_has_the_fil
     assert not (tmp_path / "file").exists()
     accelerator.wait_for_everyone()
     assert torch.load(tmp_path / "file") == 7
+    accelerator.save(8, tmp_path / "file")
     batches.close()
+    accelerator.save(9, tmp_path / "file")
+    accelerator.wait_for_everyone()
+    assert torch.load(tmp_path / "file") == 9
     accelerator.trainer.close()
 
 

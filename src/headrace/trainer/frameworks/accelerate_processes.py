@@ -185,7 +185,8 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
             self._progress.barrier(self.trainer._decision.main)
         else:
             self._has_not_waited = True
-            while self._left_saves:  # it may have left its loop unseen, and be about to read that file
+            # It may have left its loop unseen, and be about to read those files.
+            while self._loops and self._left_saves:
                 self._left_saves.pop(0)()
 
     def _check_has_waited(self) -> None:
