@@ -9,8 +9,8 @@ from collections.abc import Iterable, Iterator
 from headrace.core.eras import Use
 from headrace.protocol.replica.session import TrainerSession
 from headrace.protocol.replica.session_events import BatchServed, ServedBatch
-from headrace.stager.samples.batching import Batcher, count_of, split
-from headrace.stager.samples.blocks import Draw, lay_out
+from headrace.stager.samples.batching import Batcher, split
+from headrace.stager.samples.blocks import Draw, count_of, lay_out
 from headrace.stager.samples.ranges import FieldRanges
 from headrace.stager.samples.replay_buffer import ReplayBuffer
 from headrace.stager.samples.shapes import Shape
@@ -23,6 +23,9 @@ STOCKED, STOCKED_AFTER_S = 0.7, 1.5  # of what the others hold; and time for a h
 # Without replays, the last versions of a drain would come from one or two trainers, and be noisier than the
 # rest. With no end to them, rounds of replays would outrun a slow trainer that holds the last fresh samples.
 DRAIN_VERSIONS = 24
+# A batch is not too old for so long after it was served, or that share of `max_age_s`. Under overload nearly
+# every one has a sample that is about to be.
+SERVED_GRACE_S, SERVED_GRACE_SHARE = 1.0, 0.25
 
 
 class BatchServer:
@@ -36,6 +39,11 @@ class BatchServer:
         self._empty_at = 0.0  # when the buffer was last seen with nothing to serve
         self._awaits_a_shape = False  # a trainer waits, as no shape has enough for its exact batch
 
+    @property
+    def schemas(self) -> dict[str, bytes]:
+        """One for each kind that has come for training, fresh or from an earlier job."""
+        return self._buffer.reservoir.schemas | self._buffer.schemas
+
     def serve(self, sessions: Iterable[TrainerSession]) -> Iterator[tuple[TrainerSession, BatchServed]]:
         view, buffer, now = self._view, self._buffer, self._view.clock()
         if not buffer.ready:
@@ -47,6 +55,8 @@ class BatchServer:
         hungry = [session for session in sessions if session.is_hungry(view.facts, now)]
         if hungry:  # a block may have arrived too old, or have aged in a pause, since the last tick
             buffer.expire(view.host.now())
+        if buffer.is_busy:  # what it would draw may be due to be dropped
+            return
         for session in sorted(hungry, key=lambda session: session.supply.wanted_at):
             waited_s = now - max(session.supply.wanted_at, self._empty_at)
             if not self._batches and buffer.ready and self._awaits_a_mix(waited_s):
@@ -84,6 +94,17 @@ class BatchServer:
         for session in waiting:
             self._allowance.note_shortage(session)
         return [session for session in waiting if not self._allowance.can_fill(session)]
+
+    def too_old(self, session: TrainerSession) -> dict[int, ServedBatch]:
+        """Its batches with fresh samples that have passed `max_age_s` since they were served."""
+        view, max_age_s = self._view, self._view.config.drops.max_age_s
+        served_before = view.clock() - min(SERVED_GRACE_S, SERVED_GRACE_SHARE * max_age_s)
+        return {
+            number: batch
+            for number, batch in session.supply.batches.items()
+            if max_age_s and batch.served_at < served_before
+            if any(draw.fresh and draw.block.born < view.host.now() - max_age_s for draw in batch.draws)
+        }
 
     def waiting_bytes(self, sessions: Iterable[TrainerSession]) -> float:
         """For `IntakeMeter`. Trainers that a shortlist keeps busy show their pace, whatever the stock."""
@@ -160,7 +181,7 @@ class BatchServer:
         served = draws + self.batcher.padding(session, draws)
         nbytes += sum(draw.nbytes for draw in served[len(draws) :])
         view.make_room_for_batch(nbytes, len(session.supply.batches) + 1)
-        parts, schemas = lay_out(served, view.memory, buffer.schemas)
+        parts, schemas = lay_out(served, view.memory, self.schemas)
         self._batches += 1
         batch = ServedBatch(
             parts, draws, count_of(served), nbytes, view.clock(), measures=self._ranges.news_in(draws)
