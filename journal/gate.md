@@ -21,7 +21,10 @@ Only the last was built. The others were ruled out by reading.
 - **Callers from other machines** sign TCP's handshake, with `TCP_MD5SIG`. The kernel ignores all others, so they cost the writer nothing. Signing every packet would put MD5 on the path of the data, so both ends drop the key after one byte.
 - **A rank may lack the gate,** and the bridge cannot know which. So it makes a signed call and a plain one at once, of which just one is answered.
 - **The bridge's own ports** are on loopback. Were they signed, a rank with no gate would wait minutes for an answer. Refused at once, it replies on the bridge's own connection, as SST does for a reader behind NAT.
-- **SST cannot be told "no".** After one failed `accept` it never listens again, and it never closes a connection that sent no greeting. So in place of a stranger it is given one end of a socket pair, which greets it and hangs up.
+- **SST cannot be told "no".** After one failed `accept` it never listens again, and it never closes a connection that sent no greeting. At first it was given, in place of a stranger, a socket pair that greeted it and hung up.
+  A tester then killed the simulation with 1,500 quick calls: SST closes more slowly than it accepts, and aborts at descriptor 1,024. Now it gets a number that is no descriptor, fails to set `SO_LINGER`, and forgets the call.
+- **A guarded caller reaches its own machine by loopback,** where it needs no key. The same tester found that a second run's bridge there waited without end.
+- **One `torchrun` over several nodes is refused.** PyTorch dials without blocking, and over IPv6, which the signed call does not do.
 - **Only those libraries' calls are touched,** as the return address shows, so a simulation's MPI and a script's own servers work as before. SST is known by a message in its text, since openPMD-api links it in.
 
 It does nothing against somebody who can read or alter packets. SST has no encryption, whatever `tls` says.

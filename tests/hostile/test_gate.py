@@ -6,6 +6,7 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
+import psutil
 import pytest
 
 from headrace.core.errors import HeadraceError
@@ -38,11 +39,19 @@ with adios2.Stream(io, "sim", "w") as stream:
 READER = """
 from headrace.core.run import Run
 from headrace.transport.gate import guard_sst
-guard_sst(Run.open("."))
+guard_sst(Run.open(sys.argv[1]))
 with adios2.Stream(io, "sim", "r") as stream:
     for _ in stream.steps(2):
         assert (stream.read("x") == np.arange(10**5)).all()
 """
+FLOOD = """
+import os, socket, sys
+os.setuid(65534)
+for port in sys.argv[1:] * 1000:
+    with socket.socket() as sock:
+        sock.connect((b"127.0.0.1", int(port)))
+"""
+GUARD = [*HEADRACE, "guard", "--run", "."]
 KNOCK = "import socket, sys; socket.create_connection(('10.0.0.1', int(sys.argv[1])), 1)"
 
 
@@ -81,14 +90,22 @@ def test_a_far_reader_gets_in_with_or_without_a_gate_and_a_stranger_only_without
     tmp_path, machines, is_guarded
 ):
     create_run(tmp_path, {})
-    writer = machines(1, *[*HEADRACE, "guard", "--run", "."] * is_guarded, sys.executable, "-c", SST + WRITER)
+    writer = machines(1, *GUARD * is_guarded, sys.executable, "-c", SST + WRITER)
     assert writer.stdout.readline()
     ports = [int(row.split()[3].rpartition(b":")[2]) for row in machines(1, "ss", "-Hltn").stdout.readlines()]
     knocks = [
         machines(number, sys.executable, "-I", "-c", KNOCK, port) for port in ports for number in (1, 2)
     ]
     assert {bool(knock.wait()) for knock in knocks} == {is_guarded}
-    assert machines(2, sys.executable, "-c", SST + READER).wait(PATIENCE_S) == 0
+    if is_guarded:
+        before = psutil.Process(writer.pid).num_fds()
+        assert not machines(1, sys.executable, "-I", "-c", FLOOD, *ports).wait()
+        assert psutil.Process(writer.pid).num_fds() < before + 4
+    (tmp_path / "second").mkdir()
+    create_run(tmp_path / "second", {})
+    reader = [sys.executable, "-c", SST + READER]
+    for number, *argv in (2, *reader, "."), (1, *reader, "second"), (2, *GUARD, *reader, "second"):
+        assert machines(number, *argv).wait(PATIENCE_S) == 0
 
 
 def test_a_bridge_fails_once_its_writers_machine_has_vanished(tmp_path, machines):
@@ -113,6 +130,15 @@ def test_a_bridge_fails_once_its_writers_machine_has_vanished(tmp_path, machines
 def test_a_launcher_puts_torchrun_behind_the_gate_once(command, is_torchrun):
     wrapped = team_command(1, command)
     assert ("guard" in wrapped) == is_torchrun and team_command(1, wrapped) == wrapped
+
+
+@pytest.mark.parametrize(
+    ("nodes", "is_refused"), [("--nnodes=2", True), ("--nnodes 1:4", True), ("--nnodes 1", False)]
+)
+def test_a_torchrun_that_could_never_meet_behind_the_gate_is_refused(tmp_path, nodes, is_refused):
+    create_run(tmp_path, {})
+    done = subprocess.run([*GUARD, "echo", "torchrun", *nodes.split()], cwd=tmp_path, capture_output=True)
+    assert (done.returncode, b"--standalone" in done.stderr) == (2 * is_refused, is_refused)
 
 
 def test_a_team_under_an_open_torchrun_is_refused_unless_the_user_allows_that(monkeypatch):

@@ -1,6 +1,6 @@
 /* The gate: it keeps strangers from the TCP ports that PyTorch and ADIOS2's SST open. See transport/gate.py.
  *
- * It takes the place of four calls of the C library, and acts only when one of those libraries makes them.
+ * It takes the place of a few calls of the C library, and acts only when one of those libraries makes them.
  *
  * - A caller on this machine is let in if the kernel says that its socket is this user's.
  * - PyTorch's ports let nobody else in, as a team is on one node. Nor do those of an SST reader, whose writer
@@ -14,6 +14,7 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/select.h>
@@ -58,14 +59,35 @@ static bool is_tcp(int fd) {
 
 static bool is_loopback(struct in_addr host) { return ntohl(host.s_addr) >> 24 == IN_LOOPBACKNET; }
 
-/* SST never listens again once `accept` has failed, and never closes a connection that brought no greeting.
- * So in place of a stranger it gets a caller that greets it and hangs up. */
-static int stand_in(int flags) {
+static bool is_this_machine(const struct sockaddr_in *host) {
+    address from;
+    int probe = socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0); /* it sends nothing */
+    if (probe < 0) return false;
+    bool has_route = !plain_connect(probe, (const struct sockaddr *)host, sizeof *host) &&
+                     !getsockname(probe, &from.any, &(socklen_t){sizeof from});
+    close(probe);
+    return has_route && from.v4.sin_addr.s_addr == host->sin_addr.s_addr;
+}
+
+/* What a library gets in place of a stranger. SST never listens again once `accept` has failed, and is slower
+ * to close connections than to accept them. But it forgets one at once if it cannot set SO_LINGER on it. */
+static int stand_in(int port, int flags, bool is_ssts) {
     int ends[2];
+    if (is_ssts) return INT_MAX;
+    if (fcntl(port, F_GETFL) & O_NONBLOCK) {
+        errno = EAGAIN;
+        return -1;
+    }
     if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | flags, 0, ends)) return -1;
-    send(ends[1], &(int){0}, sizeof(int), MSG_NOSIGNAL);
     close(ends[1]);
     return ends[0];
+}
+
+/* With its complaint about that, a stranger could fill the simulation's log. */
+static void gate_perror(const char *words) {
+    if (words && errno == EBADF && !strcmp(words, "set SO_LINGER")) return;
+    if (words && *words) fprintf(stderr, "%s: %m\n", words);
+    else fprintf(stderr, "%m\n");
 }
 
 static int admit(int port, int fd, int flags, ElfW(Addr) caller) {
@@ -79,9 +101,7 @@ static int admit(int port, int fd, int flags, ElfW(Addr) caller) {
         } else if (is_own_call(fd, &theirs)) return fd;
     }
     close(fd);
-    if (!(fcntl(port, F_GETFL) & O_NONBLOCK)) return stand_in(flags);
-    errno = EAGAIN;
-    return -1;
+    return stand_in(port, flags, is_ssts);
 }
 
 static int gate_accept4(int port, struct sockaddr *from, socklen_t *length, int flags) {
@@ -112,6 +132,8 @@ static int gate_connect(int fd, const struct sockaddr *to, socklen_t length) {
         has_key && to && length >= sizeof *v4 && to->sa_family == AF_INET && !is_loopback(v4->sin_addr);
     if (!is_far || !is_tcp(fd) || fcntl(fd, F_GETFL) & O_NONBLOCK || !is_from(CALLER, has_sst))
         return plain_connect(fd, to, length);
+    address here = {.v4 = {AF_INET, v4->sin_port, {htonl(INADDR_LOOPBACK)}}};
+    if (is_this_machine(v4)) return plain_connect(fd, &here.any, sizeof here.v4); /* which takes no key */
     if (call_both_ways(fd, v4)) return -1;
     if (is_reader) { /* SST turns these probes on, but leaves two hours before the first */
         setsockopt(fd, IPPROTO_TCP, TCP_KEEPIDLE, &(int){PROBE_EVERY_S}, sizeof(int));
@@ -135,6 +157,7 @@ EXPORT(accept4);
 EXPORT(accept);
 EXPORT(listen);
 EXPORT(connect);
+EXPORT(perror);
 
 /* Each returns 0, or an error's number. */
 
@@ -147,7 +170,7 @@ int headrace_guard_pytorch(void) {
 int headrace_guard_sst(const char *runs_key, int lost_after_s) {
     const replacement calls[] = {{"accept", gate_accept},   {"accept4", gate_accept4},
                                  {"listen", gate_listen},   {"connect", gate_connect},
-                                 {"bind", bind_to_loopback}, {0}};
+                                 {"bind", bind_to_loopback}, {"perror", gate_perror}, {0}};
     patience_s = lost_after_s;
     take_key(runs_key);
     is_reader = true;

@@ -7,6 +7,7 @@ them and the C library. A process of ours puts it there itself, and any other pr
 import ctypes
 import math
 import os
+import re
 import signal
 from collections.abc import Sequence
 from importlib.util import find_spec
@@ -19,6 +20,7 @@ from headrace.core.run import Run
 OPEN_VARIABLE = "HEADRACE_OPEN_PORTS"  # with 1, the user says that nobody else can reach the node
 KEY_VARIABLE = "HEADRACE_GATE_KEY"
 MOST_PATIENCE_S = 60
+SEVERAL_NODES = re.compile(r"(torchrun|torch\.distributed\.\w+) .*--nnodes[= ](?!(1:)?1(\s|$))")
 UNLESS = f"or, if nobody else can reach this node, set {OPEN_VARIABLE}=1"
 
 
@@ -27,7 +29,8 @@ def guard_pytorch() -> None:
     if library := _library():
         if "TORCHELASTIC_RUN_ID" in os.environ and library.name not in os.environ.get("LD_PRELOAD", ""):
             raise HeadraceError(
-                f"Anybody can command torchrun through its port: run `headrace guard torchrun ...` {UNLESS}."
+                "Anybody can command torchrun through its port: "
+                f"run `headrace guard torchrun --standalone ...` on each node {UNLESS}."
             )
         _check(ctypes.CDLL(str(library)).headrace_guard_pytorch())
 
@@ -59,6 +62,12 @@ def guarded_environment(run: Run) -> dict[str, str]:
 
 
 def become_guarded(run: Run, command: Sequence[str]) -> NoReturn:
+    if SEVERAL_NODES.search(" ".join(command)) and not may_be_open():
+        raise HeadraceError(
+            "Anybody could command a torchrun that spans nodes: start one on each node, with --standalone, "
+            f"{UNLESS}."
+        )
+    os.environ.pop(KEY_VARIABLE, None)
     for number in (signal.SIGPIPE, signal.SIGXFSZ):  # which Python ignores
         signal.signal(number, signal.SIG_DFL)
     try:
@@ -82,7 +91,8 @@ def _library() -> Path | None:
 
 
 def _key(run: Run) -> str:
-    return run.key("gate").hex()
+    """That of the gate which this process is behind already, if any: it may be another run's."""
+    return os.environ.get(KEY_VARIABLE) or run.key("gate").hex()
 
 
 def _check(error: int) -> None:
