@@ -30,6 +30,7 @@ class Loader:
         transform: Gets a whole `Batch`, and may return anything. It must keep every sample, and must not
             use the model.
         prefetch: How many later batches (0, 1 or 2) are transformed on threads while this one is computed.
+            None are, in a team whose trainers get the same rows.
         max_bytes: As for `Trainer.batches`.
         exact: As for `Trainer.batches`.
         trainer: Whose batches these are. Leave it out under Lightning or Accelerate.
@@ -70,7 +71,8 @@ class Loader:
         return trainer._supply.loop(self._transformed(trainer))
 
     def _transformed(self, trainer: Trainer) -> Generator[tuple[Batch, Any], None, None]:
-        if self._transform and self._prefetch:
+        # A thread races the loop for random numbers, so teammates would transform the same rows differently.
+        if self._transform and self._prefetch and not trainer._team.shares_rows:
             yield from self._prefetching(trainer, self._transform)
             return
         while (batch := trainer._supply.take(self._limits)) is not None:

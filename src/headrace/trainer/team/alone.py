@@ -35,6 +35,7 @@ class Line(Protocol):
 class Team:
     is_captain = True
     data_size = 1  # among how many a batch is divided
+    shares_rows = False  # whether a teammate gets the same rows
     limits = WantBatch(0)  # of each one's part, in the latest loop
 
     def __init__(self) -> None:

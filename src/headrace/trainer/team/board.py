@@ -9,6 +9,7 @@ only while they have been equal at every call, from the first step on.
 """
 
 import dis
+import importlib
 import logging
 import os
 import select
@@ -97,6 +98,15 @@ class Board:
     @wish.setter
     def wish(self, wish: Wish) -> None:
         self._own[WISH] = wish
+
+    def wish_by_exit_status(self) -> None:
+        """For a trainer that is exiting. Python does not tell with which status, but the C library will."""
+        try:
+            native = importlib.import_module("headrace.core._exits")
+        except ImportError:
+            self.wish = Wish.CLOSED
+        else:
+            native.store_at_exit(self._own[WISH : WISH + 1], Wish.CLOSED, Wish.FAILED)
 
     def wishes(self) -> list[Wish]:
         return [*map(Wish, self._rows[:, WISH])]

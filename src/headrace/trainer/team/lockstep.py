@@ -54,6 +54,7 @@ class Lockstep(Access):
         self.channel = Channel()
         self._board = Board(self.channel, mesh)
         self.now = 0.0  # when the last teammate came to the last exchange
+        self.has_stood_in = False  # the loop is then in a collective that can only fail
         self._why_stuck = ""  # if the team has closed for that alone
         self._is_signalled = False  # a teammate had a handler waiting, at the last exchange
         self._has_had_ctrl_c = False
@@ -254,12 +255,14 @@ class Lockstep(Access):
                 if not lock.acquire(blocking=False):
                     return False
                 locks.callback(lock.release)
-            self.is_closed, self.loop_thread = True, None
+            self.is_closed, self.has_stood_in, self.loop_thread = True, True, None
             with suppress(TeamBroken):
                 self._meet(STUCK)
             return True
 
 
 def _settle_doubt(board: Board) -> None:
-    if board.wish is Wish.IN_DOUBT:
-        board.wish = Wish.FAILED if is_crashing() else Wish.CLOSED
+    if board.wish is Wish.IN_DOUBT and is_crashing():
+        board.wish = Wish.FAILED
+    elif board.wish is Wish.IN_DOUBT:
+        board.wish_by_exit_status()

@@ -47,6 +47,7 @@ class Teammate(Team):
         self._mesh, self.access, self._saves = mesh, Lockstep(mesh), Channel()
         self.is_captain = not self._saves.number
         self._place, self.data_size = mesh.get_local_rank("data"), mesh["data"].size()
+        self.shares_rows = mesh.size() > self.data_size
         self._relay: Relay | None = None
         self._shares: WeakKeyDictionary[Batch, float] = WeakKeyDictionary()  # of the team's rows
         self._weighted: WeakSet[Batch] = WeakSet()
@@ -146,7 +147,9 @@ class Teammate(Team):
         try:
             self._is_in_backward = True
             yield loss * (self._shares[batch] * self.data_size)
-        except BaseException:
+        except BaseException as error:
+            if self.access.has_stood_in and isinstance(error, RuntimeError):
+                return  # the team has closed meanwhile, and `step` says so if that was for a failure
             self._replica.sharding.abandon_pass()
             for wrapper in _all_ddps():  # which would wait for the rest of this pass, and refuse the next
                 if not set(wrapper.parameters()).isdisjoint(self._replica.trained_parameters):
