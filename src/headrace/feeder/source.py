@@ -277,7 +277,7 @@ class RingSource:
         self._windows.skip(tally)
         if (serial, tally.samples) == self._tallied:
             return
-        self._event_buffer.write(Unrecorded(self.reader.rank, *tally, serial))
+        self._event_buffer.write(Unrecorded(self.reader.rank, *tally[:4], serial))
         more = max(0, tally.samples - (self._tallied[1] if serial == self._tallied[0] else 0))
         if serial <= self._inherited_to and not (self._tally_batch and serial == self._tallied[0]):
             more = 0  # the running totals may be too low after a loss, but never too high
@@ -333,6 +333,7 @@ class RingSource:
         chunks, weight = reader.chunks(entry, place.serial), self._drops.weight(put.rank, kind)
         copied, share = entry.kept, reader.own_share(place, [slot for slot, _ in chunks], weight)
         if recipe := read_recipe(schema):  # from here on, sizes are those of the samples as cut
+            event_buffer.note_meaning(kind, recipe.schema)
             entry = entry._replace(nbytes=recipe.cut_bytes(put.count, entry.nbytes))
             chunks = [(slot, c._replace(nbytes=entry.nbytes * c.hi // put.count)) for slot, c in chunks[:1]]
         self.demand.note(put.incarnation, put.step, entry.put_at, entry.nbytes, (kind, weight))
