@@ -13,3 +13,5 @@
 **Cost.** One more field in a status. The stock of such a run is up to 2.7 pauses long.
 
 **Test.** `tests/stager/test_intake.py`, and `test_validations_hide_no_overload` in the simulator.
+
+**A second fault,** which the simulator showed with four trainers and pauses of 15 s. A stager hands its samples on while its trainer counts as gone, so it measured no pause, and its stock became arrears. That time now counts, and the leader sums the intake and stock of those that are away too.

@@ -6,7 +6,9 @@
 
 **Cause.** Ages were looked at only as a batch was drawn, and a trainer always has one batch ahead.
 
-**Fix.** The stager sends `Recall` for such a batch, and the trainer gives it back unless its loop has it. It is a message, and not a time on the batch, so that all of a team decide alike. Batches that a loop has already taken, and holds while it is silent for longer than `max_age_s` and four of its usual batches, are revoked: their gradients miss. The script's oldest sample is now 2.1 s old.
+**Fix.** The stager sends `Recall` for such a batch, and the trainer gives it back unless its loop has it. It is a message, and not a time on the batch, so that all of a team decide alike. Batches that a loop has fetched ahead, and holds while it is silent for longer than `max_age_s` and four of its usual batches, are revoked: their gradients miss. The script's oldest sample is now 2.1 s old.
+
+**What failed.** At first the batch that the loop was on was revoked too. Independent testing found that five of six costly samples were then never trained on. So a loop that fetches ahead, and validates with its next batch in hand, still trains on that one: its stager cannot tell this from a slow batch.
 
 **Cost.** One more message. A batch has a grace of a quarter of `max_age_s`, or 1 s if that is less, since under overload nearly every one has a sample that is about to expire.
 

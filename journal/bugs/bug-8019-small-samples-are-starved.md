@@ -11,3 +11,5 @@
 **Cost.** In that time, a pass over the newer blocks at most once a tick, and more blocks that are half used.
 
 **Test.** `tests/stager/test_unseen_buffer.py`.
+
+**Also.** On the shifted draws, the old rule gave a rank with a weight of 3 only 2.46 times the others' share. Unlike weights now take the new rule too, which gave 2.82 to 3.09 on three seeds. And a block that a trainer had died with waited for a random turn, so that an overload could thin it before its third death. It is now opened at once.

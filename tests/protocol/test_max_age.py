@@ -46,11 +46,10 @@ def test_clocks_that_differ_or_drift_age_nothing(offset_s, rate):
     assert transit.delay_s(offset_s + rate * now, now + 3.01) == pytest.approx(3, abs=0.01)
 
 
-@pytest.mark.parametrize("when", ["after", "during"])
-def test_what_grew_too_old_while_the_loop_was_away_is_not_trained_on(when):
+def test_what_grew_too_old_while_the_loop_was_away_is_not_trained_on():
     with story(max_age_s=0.5) as run:
         posts, truth = run.site.of("trainer"), run.site.truth
-        posts[0].program.busy = when, 3.0
+        posts[0].program.busy = "after", 3.0
         run.wait(3.0)
         before = len(truth.applied)
         run.wait(2.0)
@@ -62,3 +61,14 @@ def test_what_grew_too_old_while_the_loop_was_away_is_not_trained_on(when):
         ]
         assert max(ages_s) < 1.0
         run.close_and_audit()
+
+
+def test_a_batch_that_takes_longer_than_that_to_compute_still_counts():
+    with story(homes=(0,), max_age_s=0.5) as run:
+        loop, truth = run.site.of("trainer")[0].program, run.site.truth
+        run.wait(1.0)
+        for _ in range(4):
+            loop.busy = "during", 1.0
+            run.wait(1.5)
+        fresh = [(at, part) for at, _, parts in truth.applied for part in parts if part.fresh]
+        assert max(at - truth.puts[part.span.put].at for at, part in fresh) > 1.0

@@ -16,7 +16,7 @@ SECONDS = 30
 
 
 @contextmanager
-def training_on_six_nodes(seed: int) -> Iterator[Site]:
+def training_on_six_nodes(seed: int, draws: int = 0) -> Iterator[Site]:
     scenario = two_rows_of_two(seed)
     config = structs.replace(
         scenario.config,
@@ -24,7 +24,7 @@ def training_on_six_nodes(seed: int) -> Iterator[Site]:
         training=structs.replace(scenario.config.training, update_log_mb=0.005),
     )
     sizes = {"stagers": 6, "homes": tuple(range(6)), "slices": 6, "compute_s": 0.05, "latency_s": 1e-4}
-    scenario, world = replace(scenario, config=config, **sizes), World(seed, False)
+    scenario, world = replace(scenario, config=config, **sizes), World(seed + draws, False)
     site = Site(world, scenario)
     with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
         _await(world, 20, lambda: "" if len(site.truth.updates) > 20 else "nothing is trained")
@@ -55,9 +55,10 @@ def test_one_thin_link_does_not_set_the_pace():
         assert counts[2] - counts[1] > 0.7 * (counts[1] - counts[0])
 
 
-def test_a_trainer_that_was_left_alone_waits_for_the_rest_to_catch_up():
+@pytest.mark.parametrize("draws", range(3))
+def test_a_trainer_that_was_left_alone_waits_for_the_rest_to_catch_up(draws):
     """Alone it makes several versions a second, and a link carries an update in two seconds."""
-    with training_on_six_nodes(0) as site:
+    with training_on_six_nodes(0, draws) as site:
         cuts = [(frozenset([node]), frozenset(NODES)) for node in NODES]
         site.network.cuts += cuts
         site.world.run(6)

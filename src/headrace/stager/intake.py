@@ -70,7 +70,7 @@ class IntakeMeter:
         self._quick_for = 0
         self.pauses = Pauses()
         self._usual_gap_s = inf  # between two batches, as it was last known
-        self._empty_at = 0.0
+        self._ticked_at = self._waited_s = 0.0  # since the last batch, unless for lack of samples
 
     @property
     def rate(self) -> float:
@@ -89,13 +89,14 @@ class IntakeMeter:
         self._usual_gap_s = gap_s if self._batches else self._usual_gap_s
         if now - self._measured_at > longest_s + max(FORGET_S, FORGET_BATCHES * gap_s):
             self._forget()
-        if not waiting_bytes:
-            self._empty_at = now
+        if waiting_bytes or not trainers:  # a stager hands its samples on while they count as gone
+            self._waited_s += now - self._ticked_at
+        self._ticked_at = now
         if waiting_bytes <= (self._bytes / self._batches if self._batches else 0.0):
             self._supplied_for = 0
         if used_bytes == self._used_bytes:
             return
-        waited_s = now - max(self._used_at, self._empty_at)
+        waited_s, self._waited_s = self._waited_s, 0.0
         self.pauses.note_batch(now, waited_s - LONGEST_GAP * self._usual_gap_s)
         is_quick = self._batches and LONGEST_GAP * (now - self._used_at) < gap_s
         self._quick_for = self._quick_for + 1 if is_quick else 0

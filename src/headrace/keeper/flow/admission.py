@@ -276,20 +276,22 @@ class Admission:
                 queued=self._queued(reports, capacity / (1 - held_out)),
             )
             if self._config.staging.stock == "steps":
-                pausing = [s for s in statuses if s.node.active or s.samples.pause_s] or fed
+                # Trainers that are away for their usual pause still count, as their intake allows for it.
+                away = [status for status in statuses if status.samples.pause_s and not status.node.active]
+                fed = [status for status in statuses if status.node.active] + away or fed
                 self._horizon.update(
                     self._clock(),
                     Flows(
-                        intake=sum(self.stocks.intakes.values()),
+                        intake=sum(self.stocks.intakes.values()) + sum(s.samples.intake for s in away),
                         stock=sum(status.samples.stock for status in fed),
                         demand=demand,
                         latest_demand=(1 - held_out) * sum(r.latest_demand for r in reports),
                         step_s=step_s,
                         batch_s=self.stocks.batch_s,
                         cycle_s=self._rounds.times.cycle_s,
-                        trainers=sum(status.node.active for status in fed),
+                        trainers=sum(status.node.active for status in fed) + len(away),
                         staffed=len(fed) / len(statuses),
-                        pause_s=statistics.median_high(status.samples.pause_s for status in pausing),
+                        pause_s=statistics.median_high(status.samples.pause_s for status in fed),
                         is_full=self.throttle.rate < 1,
                         arrears_share=statistics.fmean(min(1.0, s.samples.arrears_share) for s in fed),
                     ),

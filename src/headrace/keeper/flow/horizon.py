@@ -112,7 +112,6 @@ class Horizon:
         self._excessive_at = float("-inf")
         self._steps_s: deque[float] = deque(maxlen=512)  # the readings since the load grew heavy
         self._follows_latest = False
-        self._measured: tuple[float, Flows] | None = None  # the last that had an intake, and when
         self._tried_intake = 0.0  # what is supplied in place of the measured one, since the stock ran dry
         self._history: deque[tuple[float, float, float]] = deque(maxlen=1 << 14)  # time, demand and stock
 
@@ -123,11 +122,6 @@ class Horizon:
 
     def update(self, now: float, flows: Flows) -> None:
         tick_s, self._updated_at = now - self._updated_at, now
-        if flows.intake:
-            self._measured = now, flows
-        elif self._measured and now - self._measured[0] < 2 * flows.pause_s:  # they will be back
-            last = self._measured[1]
-            flows = flows._replace(intake=last.intake, trainers=last.trainers, staffed=last.staffed)
         if flows.trainers > self._trainers:
             self._joined_at = now
         self._trainers = flows.trainers

@@ -374,6 +374,10 @@ class Coordinator:
             return []
         if self.round.planned is None and self._waiting.holds_back(membership.answering(now), now):
             return []
+        if self.round.planned is None and self._quarantined - self._quarantine.at(
+            now, self.version, membership
+        ):
+            return []  # the next review takes it back: a plan made now would leave it behind again
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
         left_out = self.suspected | (membership.silent(now) - self._awaited(now))
         rows, sidelined = self._sum_up(left_out)
@@ -515,7 +519,14 @@ class Coordinator:
 
     def _reroute(self, now: float) -> list[CoordinatorEffect]:
         membership, layout = self._membership, self._newer_layout()
-        self._quarantined = self._quarantine.at(now, self.version, membership)
+        # New routes have every slice sent again, on the very links that those who catch up are waiting for.
+        is_held = (
+            self._quarantined
+            and not self.round.planned
+            and self._waiting.holds_back(membership.answering(now), now)
+        )
+        kept_out = self._quarantined & membership.seen.keys() if is_held else set()
+        self._quarantined = self._quarantine.at(now, self.version, membership) | kept_out
         suspected = membership.suspected(now) | self._quarantined
         relieved = self.slow_nodes.relieved | self.slow_nodes.catching_up
         if layout is None and (suspected, relieved) == (self.suspected, self.relieved):

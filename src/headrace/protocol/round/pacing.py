@@ -183,7 +183,8 @@ class LastChances:
         return is_awaited
 
 
-LONGEST_WAIT_S = 8.0  # for one version
+LONGEST_WAIT_S = 8.0  # in which nobody who is behind gets any further
+LAST_GRADIENTS_S = 1.0  # for which those that have just caught up are then awaited
 SLOW_SUM_S, SLOW_SUM_GRADIENTS = 1.0, 4  # a sum is slow if it takes longer than both
 
 
@@ -207,6 +208,8 @@ class Majority:
         self._submitted_at = float("inf")
         self._began_at: float | None = None
         self._until = float("-inf")
+        self._holds: dict[int, int] = {}  # the furthest version of each stager that was behind
+        self._advanced_at = self._computes_until = float("-inf")
 
     def is_behind(self, answering: list[Status], now: float) -> bool:
         return self._is_catching_up(answering, now) or self._is_receiving_the_mean(answering, now)
@@ -229,9 +232,21 @@ class Majority:
         return now < self._submitted_at + min(self._summing_s / 2, LONGEST_WAIT_S) and any(awaited)
 
     def _is_catching_up(self, answering: list[Status], now: float) -> bool:
-        """Once most have caught up, the last few get as long again."""
-        behind = sum(status.catch_up.catching_up and not status.node.replicas for status in answering)
-        if behind > sum(status.node.replicas > 0 for status in answering) > 0 and behind > 1:
+        """Once most have caught up, the last few get as long again.
+
+        A version that is made meanwhile only leaves them behind once more, so it waits while they advance.
+        """
+        behind = [each for each in answering if each.catch_up.catching_up and not each.node.replicas]
+        if len(behind) > sum(status.node.replicas > 0 for status in answering) > 0 and len(behind) > 1:
             self._began_at = began_at = now if self._began_at is None else self._began_at
-            self._until = min(2 * now - began_at, began_at + LONGEST_WAIT_S)
-        return behind > 0 and now <= self._until
+            for status in behind:
+                if status.node.holds > self._holds.setdefault(status.stager, status.node.holds):
+                    self._holds[status.stager], self._advanced_at = status.node.holds, now
+            self._until = min(2 * now - began_at, max(began_at, self._advanced_at) + LONGEST_WAIT_S)
+        if behind and now <= self._until:
+            assert self._began_at is not None
+            self._computes_until = now + min((now - self._began_at) / 2, LAST_GRADIENTS_S)
+            return True
+        return now < self._computes_until and any(
+            s.node.replicas and not s.gradients.partials for s in answering
+        )

@@ -4,10 +4,11 @@ To draw from all at once would leave every block half used, and half of the buff
 
 That is fair only if each block that is opened is used up. While a backlog grows, a block is closed as it
 joins that: a short one has then been used whole, and a long one in small part. So if the newer blocks are of
-unlike lengths, samples are meanwhile drawn from them all.
+unlike lengths, or weights in the drop policy, samples are meanwhile drawn from them all.
 """
 
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from itertools import accumulate, islice
 from math import inf
@@ -15,7 +16,7 @@ from random import Random
 from statistics import median_low
 
 from headrace.stager.samples.blocks import Draw, StoredBlock, count_of, fits
-from headrace.stager.samples.sampling import DrawnShares, DrawOrder
+from headrace.stager.samples.sampling import DrawnShares, DrawOrder, rounded
 from headrace.stager.samples.shapes import ShapeIndex
 
 MIX = 16  # blocks that each half of a batch is drawn from
@@ -29,7 +30,7 @@ SURVEYED_PER_S = 50_000  # blocks
 class UnseenQueue:
     def __init__(self, random: Random, shares: DrawnShares, take: Callable[[StoredBlock, int], Draw]) -> None:
         """`take` draws up to so many samples of a block, and removes the block if that leaves none."""
-        self._random, self._take = random, take
+        self._random, self._shares, self._take = random, shares, take
         self._blocks: dict[StoredBlock, None] = {}
         # Those that are not open.
         self._order = DrawOrder[StoredBlock](random, lambda each: shares.taken(each.span.put) / each.weight)
@@ -92,11 +93,21 @@ class UnseenQueue:
     def _survey(self, now: float) -> None:
         blocks = [*self._order.recent, *(block for block in self._open if not self.is_overdue(block))]
         lengths, self._newer = [len(block.span) for block in blocks], []
-        if blocks and max(lengths) > UNLIKE * min(lengths):
+        if blocks and (max(lengths) > UNLIKE * min(lengths) or len({each.weight for each in blocks}) > 1):
             self._random.shuffle(blocks)
             self._newer = sorted(blocks, key=lambda block: (block.span.put.kind, block.span.put.rank))
-            self._ends = list(accumulate(block.waiting for block in self._newer))
+            self._ends = list(accumulate(self._lengths(self._newer)))
         self._survey_at = now + len(blocks) / SURVEYED_PER_S
+
+    def _lengths(self, blocks: list[StoredBlock]) -> list[int]:
+        """Their unseen samples. What the policy favours is newer for longer, and must not fade with use."""
+        come, waiting = defaultdict[float, float](float), defaultdict[float, float](float)
+        for block in blocks:
+            come[block.weight] += block.waiting / (1 - self._shares.taken(block.span.put))
+            waiting[block.weight] += block.waiting
+        least = min(come[weight] / waiting[weight] for weight in come)
+        scales = {weight: come[weight] / waiting[weight] / least for weight in come}
+        return [rounded(self._random, block.waiting * scales[block.weight]) for block in blocks]
 
     def forget_survey(self) -> None:
         self._newer = []

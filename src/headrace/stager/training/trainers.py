@@ -257,7 +257,8 @@ class Trainers(Receiver):
     def _take_back_old_batches(self, link: Link, session: TrainerSession) -> None:
         """Those that a loop had fetched ahead before it went away cannot be recalled, so they do not count.
 
-        That is not done again until a gradient has counted, or none of a loop that is often away might.
+        Its oldest is spared, since it may only be slow to compute. And this is not done again until a
+        gradient has counted, or none of a loop that is often away might.
         """
         view, speed = self._view, session.speed
         away_s = max(view.config.drops.max_age_s, AWAY_BATCHES * speed.turnaround_s)
@@ -265,7 +266,7 @@ class Trainers(Receiver):
         for number, batch in self.server.too_old(session).items():
             if not session.dismissed and (recall := session.supply.recall(number)):
                 link.send(recall)
-            if is_away and len(session.supply.batches) > 1 and not batch.revoked:
+            if is_away and number != next(iter(session.supply.batches)) and not batch.revoked:
                 batch.revoked = True
                 self._buffer.give_back(batch.draws)
 
