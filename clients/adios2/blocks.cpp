@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -11,6 +13,7 @@ namespace {
 // ADIOS2's default engine copies a smaller block at once even if its Put is deferred, and programs rely on
 // that.
 constexpr int64_t LEAST_DEFERRED_BYTES = 4 * MB;
+constexpr int MOST_HALVINGS = 4;
 
 // False for a GPU's memory, which ADIOS2's own engines accept.
 bool is_readable(const char *data) {
@@ -19,7 +22,34 @@ bool is_readable(const char *data) {
     return process_vm_readv(getpid(), &to, 1, &from, 1, 0) == 1 || errno != EFAULT;
 }
 
+constexpr size_t PATTERN_BYTES = 2 * MB; // a multiple of any page, and of any value
+
+// A file with those bytes, or -1.
+int pattern_file(const char *pattern) {
+    rlimit limit; // going past it would bring SIGXFSZ
+    if (getrlimit(RLIMIT_FSIZE, &limit) || limit.rlim_cur < PATTERN_BYTES) return -1;
+    int file = memfd_create("headrace-span", MFD_CLOEXEC);
+    if (file < 0 || write(file, pattern, PATTERN_BYTES) == PATTERN_BYTES) return file;
+    return close(file), -1;
+}
+
 } // namespace
+
+void fill(char *buffer, size_t bytes, const void *value, size_t value_bytes, double stop_at) {
+    if (!bytes) return;
+    std::memcpy(buffer, value, value_bytes);
+    size_t at = value_bytes, head = std::min(bytes, PATTERN_BYTES + -reinterpret_cast<uintptr_t>(buffer) % PATTERN_BYTES);
+    for (; at < head; at += std::min(at, head - at)) std::memcpy(buffer + at, buffer, std::min(at, head - at));
+    int file = -1;
+    for (; at < bytes; at += PATTERN_BYTES) {
+        const char *pattern = buffer + head - PATTERN_BYTES;
+        if (file < 0 && hr_own_now_s() >= stop_at) file = pattern_file(pattern);
+        if (file < 0 || bytes - at < PATTERN_BYTES ||
+            mmap(buffer + at, PATTERN_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED, file, 0) == MAP_FAILED)
+            std::memcpy(buffer + at, pattern, std::min(PATTERN_BYTES, bytes - at));
+    }
+    if (file >= 0) close(file);
+}
 
 int64_t Block::bytes() const {
     int64_t bytes = type.bytes;
@@ -144,7 +174,7 @@ void Blocks::copy_borrowed() {
 
 bool Blocks::would_copy(int64_t bytes, int64_t number) const {
     bool may_be_light = turns->may_be_light(effort.asked_bytes + static_cast<double>(bytes));
-    return !effort.ran_out && (may_be_light || turns->has_turn(number));
+    return !effort.is_over && ((may_be_light && !effort.halvings) || turns->has_turn(number, effort.halvings));
 }
 
 void Blocks::note_asked(int64_t bytes, int64_t number) {
@@ -160,8 +190,25 @@ void Blocks::copy_in_turn(Block &block) {
     note_asked(block.bytes(), block.number);
     if (block.is_late) return;
     block.is_early = !turns->has_turn(block.number);
+    block.is_gathered = true;
+    const Block given = block;
     effort.copied_bytes += static_cast<double>(copy(block));
-    effort.ran_out = block.is_late;
+    if (!block.is_late) return;
+    effort.ran_out = true;
+    if ((effort.is_over = !halve())) return;
+    effort.asked_bytes -= static_cast<double>(block.bytes());
+    copy_in_turn(block = given);
+}
+
+bool Blocks::halve() {
+    if (effort.halvings == MOST_HALVINGS || effort.most_puts < 2 << effort.halvings || may_buy_s <= 0) return false;
+    stop_at -= bought_s();
+    effort.halvings++;
+    stop_at += bought_s();
+    for (auto &[name, variable] : by_variable)
+        for (Block &block : variable.blocks)
+            block.is_late |= block.is_gathered && !turns->has_turn(block.number, effort.halvings);
+    return true;
 }
 
 // To keep them would favour the part of the domain that is put first.

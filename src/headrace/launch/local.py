@@ -16,6 +16,7 @@ from headrace.client.exits import Exits, forget_stop, is_stop_asked
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
+from headrace.core.retraining import awaits_retrain
 from headrace.core.run import Run, check_settled
 from headrace.launch.attachment import Attachment, forget_attachment, open_first, settings_like
 from headrace.launch.children import command_of, hold_stream
@@ -63,7 +64,7 @@ def no_keeper(run: Run) -> str:
 class LocalRun:
     """A whole run on this machine, as a `with` block. It is what `headrace run` uses.
 
-    Entering starts everything, whatever dies is started again, and leaving ends every process. The processes
+    Entering starts everything, a role or trainer that dies is started again, and leaving ends them all. They
     are named `keeper-N`, `feeder-N`, `stager-N`, `rank-N` and `trainer-N`, and each logs to `logs/NAME.log`.
     If the run is still open, leaving first closes any `Trainer` whose loop ran on the same thread.
 
@@ -264,7 +265,7 @@ class LocalRun:
         A stop ends that wait here, since such a run cannot close.
         """
         is_simulating = not all(rank.done for rank in self._launcher.children("rank"))
-        if error and (is_stop_asked(self.directory) or not is_simulating):
+        if error and (is_stop_asked(self.directory) or not (is_simulating or awaits_retrain(error))):
             raise HeadraceError(error)
         if error and error != self._launcher.error:
             log.error("%s %s", error, LEFT_TO_FINISH)
