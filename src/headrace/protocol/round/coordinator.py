@@ -336,7 +336,8 @@ class Coordinator:
                 case Propose(decision, partials):
                     self.phase = CoordinatorPhase.UPDATING
                     self._turnout = Turnout.of(partials, _count_nodes(self._membership, self._commit_log))
-                    effects.append(Propose(*self._annotated(decision, partials)))
+                    sources = self._membership, self._commit_log, self._config
+                    effects.append(Propose(*_annotated(self, *sources, decision, partials)))
         return effects
 
     def _gathering_s(self) -> float:
@@ -345,16 +346,6 @@ class Coordinator:
             return 0.0
         is_last = self._rows.are_all_in(self.version, sealed=self.round.planned is not None)
         return 0.0 if is_last else GATHERING_S_A_STAGER * len(self._membership.seen)
-
-    def _annotated(self, decision: Decision, partials: list[PartialSum]) -> tuple[Decision, list[PartialSum]]:
-        previous = self._commit_log.pointer.decision
-        assert previous is not None and self.layout.model is not None
-        sidelined, seen = self.sidelined(), self._membership.seen
-        statuses = (each.status for stager, each in seen.items() if each.status and stager not in sidelined)
-        settings = self._config.simulation
-        ensemble_ranks = settings.ranks if settings.ranks_per_member else 0
-        model, log_state = self.layout.model, self._commit_log.log_state
-        return annotate(decision, partials, previous, model, log_state, statuses, ensemble_ranks)
 
     def _survey(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
         commit_log, membership = self._commit_log, self._membership
@@ -611,3 +602,21 @@ def _trace(current: Round, phase: RoundPhase, before: Planned | None, why: str) 
     if current.phase is not phase:
         effects.append(TracePhase(current.phase.name))
     return effects
+
+
+def _annotated(
+    rounds: Coordinator,
+    membership: Membership,
+    commit_log: CommitLog,
+    config: Config,
+    decision: Decision,
+    partials: list[PartialSum],
+) -> tuple[Decision, list[PartialSum]]:
+    previous = commit_log.pointer.decision
+    assert previous is not None and rounds.layout.model is not None
+    sidelined, seen = rounds.sidelined(), membership.seen
+    statuses = (each.status for stager, each in seen.items() if each.status and stager not in sidelined)
+    settings = config.simulation
+    ensemble_ranks = settings.ranks if settings.ranks_per_member else 0
+    model, log_state = rounds.layout.model, commit_log.log_state
+    return annotate(decision, partials, previous, model, log_state, statuses, ensemble_ranks)
