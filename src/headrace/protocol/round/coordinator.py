@@ -322,7 +322,8 @@ class Coordinator:
                 case Broadcast():
                     effects.append(effect)
                 case Wake(at) if at < self._wake_at:
-                    at += 0.0 if isinstance(event, Surveyed) else self._gathering_s()
+                    if not isinstance(event, Surveyed):
+                        at += _gathering_s(self.round, self._rows, self._membership, self.version)
                     if at < self._wake_at:
                         self._wake_at = at
                         effects.append(Wake(at))
@@ -339,13 +340,6 @@ class Coordinator:
                     sources = self._membership, self._commit_log, self._config
                     effects.append(Propose(*_annotated(self, *sources, decision, partials)))
         return effects
-
-    def _gathering_s(self) -> float:
-        """A survey passes over every gradient. So a large grid's news waits for more, if any is due."""
-        if not self._membership.is_large or self.round.phase is RoundPhase.SUMMING:
-            return 0.0
-        is_last = self._rows.are_all_in(self.version, sealed=self.round.planned is not None)
-        return 0.0 if is_last else GATHERING_S_A_STAGER * len(self._membership.seen)
 
     def _survey(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
         commit_log, membership = self._commit_log, self._membership
@@ -620,3 +614,11 @@ def _annotated(
     ensemble_ranks = settings.ranks if settings.ranks_per_member else 0
     model, log_state = rounds.layout.model, commit_log.log_state
     return annotate(decision, partials, previous, model, log_state, statuses, ensemble_ranks)
+
+
+def _gathering_s(round: Round, rows: Rows, membership: Membership, version: int) -> float:
+    """A survey passes over every gradient. So a large grid's news waits for more, if any is due."""
+    if not membership.is_large or round.phase is RoundPhase.SUMMING:
+        return 0.0
+    is_last = rows.are_all_in(version, sealed=round.planned is not None)
+    return 0.0 if is_last else GATHERING_S_A_STAGER * len(membership.seen)
