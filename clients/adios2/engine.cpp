@@ -350,6 +350,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
             adios2::ShapeID shape = put.shape_id;
             bool is_value = shape == adios2::ShapeID::GlobalValue || shape == adios2::ShapeID::LocalValue;
             bool is_scalar = settings.is_scalar(name);
+            if (is_value) blocks.values.insert(name);
             if (is_value || is_scalar) check_not_taken(name, shape == adios2::ShapeID::GlobalValue);
             if (is_scalar) {
                 if (!type_of<T>().dtype || (!is_value && variable.SelectionSize() != 1))

@@ -398,9 +398,9 @@ void Intake::begin_again() {
     parts.begin_again();
 }
 
-// A program that ends each step so is only writing something else.
+// An attempt has the same single values as the first. A program that ends each step so makes none.
 void Intake::note_empty(const Frame &frame) {
-    if (!parts.has_written(frame.io.Name())) return;
+    if (!parts.has_written(frame.io.Name()) || frame.blocks.values != values) return;
     ends_empty = true;
     if (!ended_empty) begin_again();
 }
@@ -409,6 +409,7 @@ void Intake::join_history(const Kind &kind, const Frame &frame, std::vector<Box>
     if (!kind.target_after) return;
     if (is_again) begin_again();
     if (!is_again && !has_puts(kind, frame)) return;
+    values = frame.blocks.values;
     rewinds += parts.doubts_first_step(frame.io.Name());
     const int64_t part = parts.add(frame.io.Name()), first_row = local_rows;
     for (Box &box : boxes) {

@@ -68,6 +68,7 @@ class Intake {
     std::vector<Place> places; // of the latest step's boxes
     int64_t local_rows = 0;    // of those boxes together
     Parts parts;
+    std::set<std::string> values; // that came with the kind's latest Puts
     bool ends_empty = false, ended_empty = false; // this step and the one before: an IO came again, with no array
     struct Filled {
         Scalar value;

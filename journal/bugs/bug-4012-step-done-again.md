@@ -18,6 +18,6 @@
 
 **The fix lost the pairs of a step in two parts.** A tester let two IOs write their own particles of each step as local arrays: 36 of 72 arrived, none with a target, and the run exited with 0. Local places counted from 0 in each IO, so each second part looked like another attempt. (Under cc3b1b97 that writer's run failed; nobody found out why.) Now the IO tells the two apart wherever blocks are local or empty (`parts.h`), and the parts of a paired kind lie end to end. The IO's name alone would not do, since some programs declare one for each file: a new IO follows the one that had its turn in the step before. So an IO that first writes local blocks after the kind's first step is taken for a new attempt, which costs pairs, or, if it takes another's turn, for that one's successor. The test is `test_local_blocks_of_several_ios_are_parts_of_a_step_or_attempts_at_it`.
 
-**The third round, with bug 4018.** Testers found attempts that were still missed: global rows that had moved, and a first step with an IO for each file. Now an IO that comes again in a step begins an attempt wherever its blocks lie. So does one that comes with no array, if it has one kind and does not end every step so. If the second step shows that each file has an IO, and two of the first step's differ only in digits, that step gets no targets. An IO that has written twice has no successor, so a new one beside it is a new part. The test is `test_a_step_that_is_done_again_leaves_the_first_attempt_no_target`.
+**The third round, with bug 4018.** Testers found attempts that were still missed: global rows that had moved, and a first step with an IO for each file. Now an IO that comes again in a step begins an attempt wherever its blocks lie. So does one that comes with no array, if it has one kind, writes the same single values, and does not end every step so. (Without the second condition, a tester's file of scalars cost every pair.) If the second step shows that each file has an IO, and two of the first step's differ only in digits, that step gets no targets. An IO that has written twice has no successor, so a new one beside it is a new part. The test is `test_a_step_that_is_done_again_leaves_the_first_attempt_no_target`.
 
 These are guesses from what one rank sees, and some cases look alike. An IO of several kinds that comes again with no array is still taken for a part. A late IO still costs one step's pairs if its local rows are matched by id, and is taken for a successor if it comes before one that has written only once.

@@ -202,8 +202,15 @@ def test_local_blocks_of_several_ios_are_parts_of_a_step_or_attempts_at_it(rig, 
         (["f1 0 put a 1 0", "f2 0 put a 1 20", "f3 1 put a 1 21", "f4 2 put a 1 22"], [(21, 22)]),
         (["a 0 put a 1 0", "a 0 ", "a 1 put a 1 21", "a 2 put a 1 22"], [(21, 22)]),
         (["a 0 put a 1 0", "a 0 ", "a 1 put a 1 1", "a 1 ", "a 2 put a 1 2"], [(1, 2)]),
+        (["a 0 put a 1 0", "a 0 scalar energy 5", "a 1 put a 1 1"], [(0, 1)]),
     ],
-    ids=["in another place", "the first, with an IO for each file", "with nothing", "or is only a habit"],
+    ids=[
+        "in another place",
+        "the first, with an IO for each file",
+        "with nothing",
+        "or is only a habit",
+        "or a summary",
+    ],
 )
 def test_a_step_that_is_done_again_leaves_the_first_attempt_no_target(rig, outputs, pairs):
     """An output is an IO's name, a step and calls."""

@@ -207,6 +207,10 @@ def test_slow_arrays_are_read_only_until_the_deadline(how):
         receipt = rank.put(step, "k", {f"x{n}": Slow() for n in range(10)})
         assert rank.budget.spent_s < 0.5 and receipt.dropped == {"deadline": 2 if how else 4}
         assert not rank.put(step + 1, "k", {f"x{n}": np.arange(4) for n in range(10)}).dropped
+    rank.declare("mesh", declare(tile=(2, 2)))
+    rank.budget.spent_s = 1.0
+    slow = {"a": BOX, "origin": np.array([2, 0]), "b": Slow(BOX), "c": Slow(BOX)}
+    assert rank.put(3, "mesh", slow).dropped == {"deadline": 16}
 
 
 def test_a_pace_that_varies_does_not_cost_the_last_boxes():
@@ -223,7 +227,3 @@ def test_a_pace_that_varies_does_not_cost_the_last_boxes():
         put_s = random.choice([1.5e-3, 1.5e-3, 3.5e-3])
         kept += [bool(rank.put(step, "a", {"x": BOX}, afterwards=work).kept and step > 3) for _ in kept]
     assert kept[-50:].sum() > 0.85 * kept[:50].sum()
-    rank.declare("mesh", declare(tile=(2, 2)))
-    rank.budget.spent_s = 1.0
-    slow = {"a": BOX, "origin": np.array([2, 0]), "b": Slow(BOX), "c": Slow(BOX)}
-    assert rank.put(3, "mesh", slow).dropped == {"deadline": 16}
