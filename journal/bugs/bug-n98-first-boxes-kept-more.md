@@ -10,6 +10,8 @@
 
 **A wrong guess.** That did not end it: on a busy machine the ninths still went from 0.21 to 0.05. A trace showed a put's time varying twofold from step to step, and each slow step losing its end. So after such a step, the next ones plan with 0.6 of their time, and win it back by a hundredth a step.
 
+**What is left.** When the pace recovers twofold, the needs are forgotten, and the next step keeps only its first boxes, with a chance of 1.
+
 **Cost.** On such a machine a crowded rank keeps fewer boxes.
 
 **Test.** `test_a_pace_that_varies_does_not_cost_the_last_boxes`, and `test_when_time_is_short_the_first_boxes_are_kept_as_often_as_the_last`, which had passed by its seed.

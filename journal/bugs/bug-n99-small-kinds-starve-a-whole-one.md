@@ -8,6 +8,8 @@
 
 **Fix.** If a piece fits the ring but not its free room, then in every second step, by chance, the others take next to nothing.
 
+**What is left.** Beside 30 small *whole* boxes, a tester saw a large array keep 0.3 against their 0.7, and once nothing.
+
 **Cost.** Such a ring stands partly empty in those steps.
 
 **Test.** `test_room_is_saved_up_for_a_large_whole_kind_behind_a_feeder_that_is_a_step_late`, for Python and C.

@@ -91,3 +91,20 @@ def test_a_ring_that_was_left_gives_way_as_a_running_ranks_fills_the_node(make_w
     world.until(lambda: len(world.keeper.of(RankOpened)) == 2)
     assert out.put(1, x=x).kept == 5
     world.until(lambda: len(world.fates(earlier)["ring_full"]) == 5)
+
+
+def test_a_ring_that_was_left_gives_back_its_reserve_before_any_sample(make_world, monkeypatch):
+    monkeypatch.setattr(feeder, "DRAIN_S", 0.0)
+    world = make_world("[simulation]\nmemory_mb = 128")
+    world.publish([])
+    world.feeder()
+    receipts = []
+    for start in range(3):
+        with world.producer() as out:
+            world.until(lambda start=start: len(world.keeper.of(RankOpened)) > start)
+            out.reserve(40 * MB)
+            receipts.append(out.put(0, x=np.ones((2, 5000), "u1")))
+    world.until(lambda: len(world.keeper.of(RankClosed)) == 3)
+    world.publish(world.groups)
+    world.until(lambda: all(receipt.staged for receipt in receipts))
+    assert all(world.delivered(receipt) == {n: {"x": b"\1" * 5000} for n in (0, 1)} for receipt in receipts)

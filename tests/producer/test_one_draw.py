@@ -7,7 +7,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from headrace.core.records import Dropped
+from headrace.core.records import Dropped, Offered
 from headrace.producer.budget import Stopwatch
 from tests.clients.build import ROOT, need, run
 from tests.producer.rig import World, each_client
@@ -135,8 +135,9 @@ def test_the_keep_rate_breaks_no_window_whose_box_has_become_empty(world):
 def test_a_first_step_holds_time_back_to_count_its_later_boxes(make_rank):
     out, drain = make_rank("")
     out.declare("mesh", **TILES)
-    play(out, drain, 1, lambda _: [("mesh", box, LIGHT) for box in range(2500)])
-    assert 200 < drain.source.reader.longest_block(raw=True)[0] <= 500
+    kept = [out.put(0, "mesh", **LIGHT).kept for _ in range(2500)]
+    spent_ms = [row.blocked_ms for row in drain() if isinstance(row, Offered)]
+    assert 190 < spent_ms[kept.index(0)] < 300
 
 
 @pytest.mark.parametrize(

@@ -290,7 +290,8 @@ class Feeder:
         for source, left_at in list(self._left_at.items()):
             if not source.ended:
                 continue
-            if source.holds_samples and max(now - left_at, self._backlog.stuck_s) > DRAIN_S:
+            if room < inf and source.holds_samples and max(now - left_at, self._backlog.stuck_s) > DRAIN_S:
+                source.reader.trim()
                 if source.reader.touched_bytes > room:
                     self._backlog.drop(Reason.RING_FULL, ring=source.reader)
                 room -= source.holds_samples * source.reader.touched_bytes

@@ -1,7 +1,9 @@
 """The feeder's side of a ring. A faulty rank may have overwritten any of it, so all of it is validated."""
 
 import math
+import mmap
 from collections import deque
+from contextlib import suppress
 from functools import partial
 from itertools import takewhile
 from typing import Any, NamedTuple, Protocol
@@ -72,6 +74,7 @@ class RingReader:
         self.has_read = False
         self.capacity_bytes = len(self._ring.data)
         self._read = self._top = 0
+        self._trimmed_bytes: int | None = None
         self._inherited: deque[Place] = deque()
         self.damaged = False  # some entry could not be read, so the rank's records are incomplete
 
@@ -261,7 +264,12 @@ class RingReader:
     @property
     def touched_bytes(self) -> int:
         """The most memory that the data can be taking, as far as the entries have been read."""
-        return max(self._top, self.reserved_bytes)
+        return max(self._top, self.reserved_bytes) if self._trimmed_bytes is None else self._trimmed_bytes
+
+    def trim(self) -> None:
+        """Once the rank has ended, give back the pages that no run needs."""
+        if self._trimmed_bytes is None:
+            self._trimmed_bytes = _trim(self, self._ring)
 
     def data(self, chunk: ChunkEntry) -> Bytes:
         return self._ring.data[chunk.offset : chunk.offset + chunk.nbytes]
@@ -418,6 +426,25 @@ class RingReader:
 
     def count_release(self) -> None:
         self._header[ring.RELEASES] = (self._header[ring.RELEASES] + 1) % (1 << 62)
+
+
+def _trim(reader: RingReader, views: Ring) -> int:
+    """Returns the bytes that are left."""
+    needed = {ring.NO_SLOT: (reader.capacity_bytes, 0)}
+    for place in reader.unsettled(reader.last_published):
+        slot = put.first_chunk if isinstance(put := reader.entry_at(place), PutEntry) else ring.NO_SLOT
+        while slot not in needed and (chunk := reader.chunk(slot, place.serial)):
+            needed[slot] = (0, 0) if views.get(slot, ring.FREED) else (chunk.offset, chunk.nbytes)
+            slot = chunk.next_chunk
+    left, start, data_at = reader.capacity_bytes, 0, reader.geometry.data_at
+    for offset, nbytes in sorted(needed.values()):
+        first = data_at + start + -(data_at + start) % mmap.PAGESIZE
+        if (length := (data_at + offset - first) // mmap.PAGESIZE * mmap.PAGESIZE) > 0:
+            with suppress(OSError):
+                reader.buffer.madvise(mmap.MADV_REMOVE, first, length)
+                left -= length
+        start = max(start, offset + nbytes)
+    return min(left, reader.touched_bytes)
 
 
 def _sensible(entry: Entry) -> bool:
