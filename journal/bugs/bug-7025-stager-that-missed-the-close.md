@@ -6,8 +6,8 @@
 
 **Cause.** The stager only stopped its loop, and dismissed nobody.
 
-**Fix.** It ends as at any close. The trainer then reads the final version from the checkpoint.
+**Fix.** It ends as at any close. The trainer then reads the final version from the checkpoint. So does one whose stager has died, and which reads of the close itself. Either still raises if it cannot know what became of its last gradient.
 
 **Cost.** None.
 
-**Test.** `test_a_stager_that_reads_of_the_close_dismisses_its_trainers` in `tests/system/test_missed_end.py`. The test before it had asserted the error.
+**Test.** `test_a_trainer_whose_stager_missed_the_close_ends_with_the_final_version` in `tests/system/test_missed_end.py`. The test before it had asserted the error.

@@ -43,7 +43,8 @@ def test_those_frozen_while_the_run_closes_end_by_themselves(rig):
         assert refusals == [NO_VERDICT] or (refusals, run.exit_codes()["trainer-1"]) == ([], 0)
 
 
-def test_a_stager_that_reads_of_the_close_dismisses_its_trainers(tmp_path):
+@pytest.mark.parametrize("then", [signal.SIGCONT, signal.SIGKILL])
+def test_a_trainer_whose_stager_missed_the_close_ends_with_the_final_version(tmp_path, then):
     rank = simulation(then=awaiting(tmp_path / "go"))
     train = after_loop(training(), "print('holds', trainer.version)")
     settings = QUICK | {"training": {"replay_share": 0.0, "checkpoint_every_s": 0.2}}
@@ -52,10 +53,11 @@ def test_a_stager_that_reads_of_the_close_dismisses_its_trainers(tmp_path):
         final = until(
             lambda: (seen := run.status()).get("live") and seen["committed"] == seen["version"] and seen
         )
+        run.hold("stager-0")
         os.kill(stager := run.pid("stager-0"), signal.SIGSTOP)
         (tmp_path / "go").touch()
         until(lambda: run.closed)
-        os.kill(stager, signal.SIGCONT)
+        os.kill(stager, then)
         until(lambda: "trainer-0" in run.exit_codes())
         assert run.log_tail("trainer-0").endswith(f"holds {final['committed']}")
 

@@ -118,6 +118,10 @@ class ReplicaMachine:
     def is_suspended(self) -> bool:
         return self._gradients.is_suspended
 
+    @property
+    def awaits_verdict(self) -> bool:
+        return self._gradients.awaits_verdict
+
     def has_batch(self, batch: int | None) -> bool:
         return self._batches.has(batch)
 

@@ -195,7 +195,7 @@ class StagerLink:
 
     def _read(self, timeout_s: float) -> tuple[Message, Bytes] | None:
         if (connection := self._connection or self._connect()) is None:
-            return None
+            return None if self._access.is_closed else (self._own_dismissal(), NOTHING)
         try:
             return connection.receive(timeout_s)
         except OSError:
@@ -211,15 +211,22 @@ class StagerLink:
                 connection.send(message, *payload)
 
     def _connect(self) -> Line | None:
-        """None if the trainer is closed first."""
+        """None if the trainer is closed first, or the run is."""
         look_at = time.monotonic() + LOOK_EVERY_S
         while not self._access.is_closed and not self.dial():
             if self._parts.team.any(time.monotonic() > look_at):
                 look_at = time.monotonic() + LOOK_EVERY_S
                 if self._parts.team.agree(self._close_detector.missed_the_end):
-                    raise HeadraceError(MISSED_THE_END)
+                    return None
             self.pause_before_dialling()
         return self._connection
+
+    def _own_dismissal(self) -> Dismiss:
+        """The run has closed, and no stager is left to say so. The final version is in the checkpoint."""
+        machine = self._driver.machine
+        if machine.awaits_verdict or not machine.has_version:
+            raise HeadraceError(MISSED_THE_END)
+        return Dismiss(final=None)
 
     def _close_in_child(self) -> None:
         """A forked child's copy of the socket would hide this process's death from the stager."""
