@@ -69,7 +69,7 @@ class Play:
         spares = sum(mishap == "dead node" for mishap, _ in mishaps)
         # The script's node simulates, so the one that dies is a second.
         size = 1 + spares * (2 if layout == "two" else 3)
-        site.start(size + 1)
+        site.start(size + 1 + spares)  # a job that is requeued needs as many nodes as it first had
         site.run(*HEADRACE, "init", "run")
         text = (path := site.directory / "run/run.toml").read_text()
         settings = {
