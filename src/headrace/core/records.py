@@ -19,7 +19,7 @@ from msgspec import Struct
 from headrace.core import migrations
 from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally
 from headrace.core.checksums import seal_json, unseal_json
-from headrace.core.eras import Kept, Recollection, Steps, united
+from headrace.core.eras import Kept, Meaning, Recollection, Steps, united
 from headrace.core.measures import Maxima, Means, Measures, Ranges, WeightSize, pool_means
 from headrace.core.migrations import FORMAT
 from headrace.core.samples import MAX_COUNT, PutId, Span
@@ -113,14 +113,27 @@ class Evaluated(Record):
     is_unchecked: bool = False  # its stager never heard the digest on record, to compare the two
     steps: tuple[Steps, ...] = ()  # the stretches of the run that the samples were drawn from
     scores: Means = ()  # whatever else `evaluate` returned
+    unfilled: Int31 = 0  # places that a rare shape left empty. They count as samples do.
+
+    @property
+    def weight(self) -> int:
+        return self.samples + self.unfilled
 
     def pooled(self, other: "Evaluated") -> "Evaluated":
         """With another for the same version."""
-        samples = self.samples + other.samples
-        mine, theirs = self.samples / max(1, samples), other.samples / max(1, samples)
+        samples, unfilled = self.samples + other.samples, min(self.unfilled + other.unfilled, MAX_COUNT)
+        mine, theirs = (each.weight / max(1, self.weight + other.weight) for each in (self, other))
         loss = mine * self.loss + theirs * other.loss
         steps, scores = united(self.steps + other.steps), pool_means(self.scores, other.scores)
-        return Evaluated(self.version, min(samples, MAX_COUNT), loss, self.state, steps=steps, scores=scores)
+        return Evaluated(
+            self.version,
+            min(samples, MAX_COUNT),
+            loss,
+            self.state,
+            steps=steps,
+            scores=scores,
+            unfilled=unfilled,
+        )
 
 
 def held_out_figures(scores: Sequence[Evaluated]) -> dict[str, Any]:
@@ -296,6 +309,7 @@ class EventBatch(Record):
     recollection: Recollection | None = None
     troubles: tuple[Name, ...] = ()  # sentences about a save or a load of samples that went wrong
     ensemble: tuple[Int31, Int31] = (0, 0)  # if it is of one: the ranks of a member, and of all if known
+    meanings: tuple[Meaning, ...] = ()  # of the pairs and halos that were put
 
     @property
     def memory_bytes(self) -> int:
@@ -523,6 +537,8 @@ class KeptCheckpoint(Struct, frozen=True, array_like=True):
     scores: dict[str, MeanScore] = {}  # the same, for each name
     best_by: str = ""  # the leader's setting, so that every keeper ranks checkpoints as it does
     held_for: Literal["", "score", "retrain"] = ""
+    is_damaged: bool = False  # or missing, on every keeper
+    blew_up_at: int | None = None  # the evaluation that `score` is of, if some trainer's loss was not finite
 
     @property
     def version(self) -> int:

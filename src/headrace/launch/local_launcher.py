@@ -18,6 +18,7 @@ from pathlib import Path
 from headrace.core.memory_budget import ring_bytes
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
+from headrace.core.retraining import awaits_retrain
 from headrace.launch.attachment import Attachment
 from headrace.launch.children import ChildFactory
 from headrace.launch.launcher import LOOK_EVERY_S, Launcher, live_status, unheard_ranks
@@ -169,7 +170,7 @@ class LocalLauncher(Launcher):
         child = None if is_retrained else shared_mistake([[trainer] for trainer in trainers], has_trained)
         if child is None and not (self.queue is not None and self.queue.has_succeeded):
             child = shared_mistake(self._first_simulations, has_trained)
-        if child is None or child.first_failure is None:
+        if child is None or child.first_failure is None or awaits_retrain(live_status(self.run).get("error")):
             return None
         if self.launch.phase in (Phase.CLOSING, Phase.CLOSED):  # the others may be saving their results
             return None
@@ -259,8 +260,9 @@ class LocalLauncher(Launcher):
     def _are_feeders_ready(self) -> bool:
         """Not if one is paused with the memory that the next member needs, in the rings of earlier ones."""
         most_bytes = ring_bytes(self.run.config, machine_bytes() // max(1, self._spec.feeders), 1) // 2
+        is_lone = not self.run.config.simulation.ranks_per_member
         return all(
-            self._listens(feeder) and bytes_left_behind(self.run, feeder.name) <= most_bytes
+            self._listens(feeder) and (is_lone or bytes_left_behind(self.run, feeder.name) <= most_bytes)
             for feeder in self.children("feeder")
             if not (feeder.done or feeder.keeps_failing)
         )

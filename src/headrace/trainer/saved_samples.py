@@ -13,7 +13,7 @@ import numpy as np
 import torch
 
 from headrace.core.columns import LENGTH, Columns, parse_schema
-from headrace.core.eras import Era, SampleSave, Use, place_of, stretches
+from headrace.core.eras import Era, SampleSave, Steps, Use, place_of, spanning, stretches
 from headrace.core.errors import HeadraceError
 from headrace.core.meanings import Meanings, is_unstated
 from headrace.core.messages.past import Label
@@ -79,8 +79,11 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
         self._eras = eras
         self._shares = {at: worth / max(1, eras[at].samples[use]) for at, worth in found.items()}
         saved = _with_the_latest_meaning(saved)
-        left = {place_of(eras, each.label.era) for each in saved}
-        self.steps = stretches((at in left, era.steps) for at, era in enumerate(eras) if era.samples[use])
+        own: dict[int, Steps | None] = {}  # an era's steps are also those that were trained on
+        for each in saved:
+            at, step = place_of(eras, each.label.era), each.label.span.put.step
+            own[at] = spanning(own.get(at), (step, step)) if held_out else eras[at].steps
+        self.steps = stretches((at in own, own.get(at)) for at, era in enumerate(eras) if era.samples[use])
         self._saved = [each for each in saved if kind in (None, each.label.span.put.kind)]
         self._ends = list(accumulate(each.hi - each.lo for each in self._saved))
         if saved and not self._saved:
@@ -104,7 +107,8 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
         number = put.first + Permutation(self._seed, put).index(priority)
         item["@id"] = SampleId(put.rank, put.incarnation, put.step, put.kind, number)
         share = self._shares[place_of(self._eras, saved.label.era)] / saved.label.worth
-        item["@chance"] = saved.label.chance * min(1.0, share)
+        # A held-out sample's label has its era's mean chance, and its worth says how far its own differs.
+        item["@chance"] = min(saved.label.chance * share, 1.0 if saved.label.use else saved.label.chance)
         return item
 
 
@@ -119,7 +123,7 @@ def _with_the_latest_meaning(saved: list[SavedSpan]) -> list[SavedSpan]:
     ]
 
 
-def _files(run: Run, folder: Folder) -> dict[FileName, Path]:
+def _files(run: Run, folder: Folder) -> list[tuple[FileName, Path]]:
     """Those that the run's record names, the latest first."""
     # The keepers that answer for a copy may be the original's, so a close on its own disks comes first.
     source = Source(run, Replies(None, []))
@@ -136,15 +140,22 @@ def _files(run: Run, folder: Folder) -> dict[FileName, Path]:
                 f"{folder.path} has the samples of several closes, and {run.directory} no record of "
                 "which are the run's: copy the keepers' directories here."
             )
-    found = ((save, name, path) for save in reversed(saves) for name, path in folder.find(save).items())
-    return {name: path for save, name, path in found if name.stager not in save.drawn}
+    found = ((save, name) for save in reversed(saves) for name in folder.find(save))
+    return [
+        (name, path)
+        for save, name in found
+        if name.stager not in save.drawn
+        for path in folder.copies(save, name)
+    ]
 
 
-def _survey(folder: Folder, files: dict[FileName, Path], use: Use) -> tuple[tuple[Era, ...], list[SavedSpan]]:
+def _survey(
+    folder: Folder, files: list[tuple[FileName, Path]], use: Use
+) -> tuple[tuple[Era, ...], list[SavedSpan]]:
     """The eras as the latest file has them, and each saved sample once."""
     eras: tuple[Era, ...] = ()
     known, saved = SampleSet(), []
-    for name, path in files.items():
+    for name, path in files:
         with folder.open(path) as file:
             for label, columns, offset in (reader := SampleReader(file)):
                 for lo, hi in known.add(label.span) if label.use is use else ():

@@ -209,8 +209,8 @@ class LogState(Struct):
     def score(self) -> Evaluated | None:
         """The latest that is about whole. Trainers' scores come in one by one, and each alone is noisy."""
         last_two = [self.scores[version] for version in sorted(self.scores, reverse=True)[:2]]
-        enough = 0.8 * max((score.samples for score in last_two), default=0)
-        return next((score for score in last_two if score.samples >= enough), None)
+        enough = 0.8 * max((score.weight for score in last_two), default=0)
+        return next((score for score in last_two if score.weight >= enough), None)
 
     @property
     def used_by_commit(self) -> int:
@@ -484,7 +484,7 @@ class LogState(Struct):
         number = version.decision.version
         if version.decision.restores is not None:
             undone = sum(samples for _, samples in self.uncommitted) + version.decision.undone_samples
-            self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
+            self._add({"used": -undone, "undone": undone, f"dropped/{Reason.ROLLED_BACK}": undone})
             if self.training_on_from:
                 first = max(self.training_on_from[1], self.restore[0]) + 1
                 if first < (end := min(version.decision.restores + 1, number)):

@@ -32,7 +32,8 @@ class Excerpt(NamedTuple):
     block: StoredBlock
     use: Use
     sieve: Sieve  # for the share of it that goes
-    worth: float  # these two are as in Label
+    chance: float  # these three are as in Label
+    worth: float
     load: float
 
 
@@ -55,6 +56,7 @@ def fair_draw(
     eras: Sequence[Container[int]],
     nbytes: Sequence[float],
     random: Random,
+    is_save: bool = False,
 ) -> tuple[Iterator[Piece], StandsFor]:
     """About so many bytes from these eras, for each use. Any first part of the pieces is a fair draw too."""
     choices: list[Excerpt] = []
@@ -66,7 +68,7 @@ def fair_draw(
             reservoir, [at for at in places if reservoir.strata[at].samples], nbytes[use], random
         )
     random.shuffle(choices)
-    return _pieces(choices), stands_for
+    return _pieces(choices, is_save), stands_for
 
 
 def _choose(reservoir: Reservoir, places: list[int], nbytes: float, random: Random) -> Iterator[Excerpt]:
@@ -75,7 +77,7 @@ def _choose(reservoir: Reservoir, places: list[int], nbytes: float, random: Rand
         return
     strata = [reservoir.strata[at] for at in places]
     sizes = np.array([s.nbytes - (BLOCK_OVERHEAD_BYTES - LABEL_BYTES) * len(s.blocks) for s in strata], float)
-    left = np.array([reservoir.strata[at].samples / reservoir.weight(at) for at in places])
+    left = np.array([reservoir.strata[at].samples / reservoir.due(at) for at in places])
     shares = np.minimum(1, threshold_for(nbytes, sizes, left) / left).tolist()
     slice_bytes = max(LEAST_SLICE_BYTES, nbytes / SLICES)
     for at, stratum, size, share in zip(places, strata, sizes.tolist(), shares, strict=True):
@@ -85,9 +87,11 @@ def _choose(reservoir: Reservoir, places: list[int], nbytes: float, random: Rand
             sieve = Sieve(min(1.0, (share * size / due - LABEL_BYTES + 1) / mean_bytes), random)
             drawn = stratum.samples * sieve.share * due / len(stratum.blocks)
             scale = max(1.0, reservoir.part(at) / drawn) / stratum.mean_worth
+            worths = dict(zip(stratum.blocks, stratum.worths().tolist(), strict=True))
             for block in _spread_over_the_steps(stratum.blocks, count, random):
                 load = block.load if block.worth else reservoir.loads.at(block.born)
-                yield Excerpt(block, reservoir.use, sieve, scale * (block.worth or 1.0), load)
+                chance = min(1.0, max(LEAST_CHANCE, stratum.chance_of(block)))
+                yield Excerpt(block, reservoir.use, sieve, chance, scale * worths[block], load)
 
 
 def _spread_over_the_steps(blocks: list[StoredBlock], count: int, random: Random) -> list[StoredBlock]:
@@ -99,10 +103,13 @@ def _spread_over_the_steps(blocks: list[StoredBlock], count: int, random: Random
     return [blocks[(number * len(blocks) + turn) // count] for number in range(count)]
 
 
-def _pieces(choices: list[Excerpt]) -> Iterator[Piece]:
-    """Samples that may have killed trainers stay behind, since the record of that does not travel."""
+def _pieces(choices: list[Excerpt], is_save: bool) -> Iterator[Piece]:
+    """No other stager gets samples that may have killed trainers, since the record of that does not travel.
+
+    A save has them: the fault may have been the script's, and the next job's may be sound.
+    """
     while choices:
-        block, use, sieve, worth, load = choices.pop()
+        block, use, sieve, chance, worth, load = choices.pop()
         ranges = [
             through
             for seen in block.seen
@@ -111,9 +118,8 @@ def _pieces(choices: list[Excerpt]) -> Iterator[Piece]:
         era, used_in = block.era, block.used_in
         uses = np.array(block.uses, np.int64).reshape(-1, 3)
         for lo, hi, count in (each for whole in ranges for each in deaths.counts(block.deaths, *whole)):
-            if count < deaths.SERVED_APART:
+            if is_save or count < deaths.SERVED_APART:
                 draw = Draw(block, lo, hi, False)
-                chance = min(1.0, max(LEAST_CHANCE, draw.chance))
                 label = Label(draw.span, use, era, used_in, chance, _uses_of(uses, lo, hi), worth, load)
                 yield Piece(label, block.columns.schema, block.columns.cut(lo, hi))
 

@@ -117,6 +117,10 @@ class DrawOrder(Generic[Block]):
         self._taken_share = taken_share
 
     @property
+    def recent(self) -> list[Block]:
+        return [block for block, _, _ in self._blocks.values()]
+
+    @property
     def has_only_postponed(self) -> bool:
         return self._overdue_last and not self._recent
 
@@ -193,6 +197,11 @@ class Thresholds:
     def lowest_since(self, count: int) -> float:
         """The lowest of the thresholds that were added after the first `count`."""
         return self._rising[bisect_left(self._rising, (count, 0.0))][1] if count < self.count else inf
+
+    def lowest_since_each(self, counts: NDArray[np.int64]) -> NDArray[np.float64]:
+        numbers, thresholds = np.array([*self._rising, (self.count, inf)]).T
+        lowest: NDArray[np.float64] = thresholds[np.searchsorted(numbers, counts)]
+        return lowest
 
 
 class Sieve:
