@@ -17,6 +17,8 @@ bugs [3005](bugs/bug-3005-followers-end-at-a-requeue.md), [3006](bugs/bug-3006-a
 
 **The first plan** was not to note `goes_on` when a job gives up. But that field is right for what a job uses it for: if Slurm or the user requeues this job, it should go on. It was wrong only as a promise to others, who no longer read it alone.
 
+**A wrong guess** was that the run's own record speaks for its simulation. With a job for each side, a tester cancelled the training's, and an attached run failed beside a simulation that finished. That job's word now counts.
+
 **The other leads.**
 
 | Lead | |

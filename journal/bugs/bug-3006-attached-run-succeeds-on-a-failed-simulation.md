@@ -8,6 +8,8 @@
 
 **Fix.** The record says whether the simulation is still to end, and a final record that says so means that it was cut short. The attached run drains at once, and then waits for that word: see [one answer to how a run ended](../one-outcome.md).
 
+**What the first fix broke,** as a tester found: a script that waited for the attached `LocalRun` before the first hung, since only `wait` ended a stopped simulation. A run that has had others attached now does that by itself.
+
 **Cost.** After a stop, an attached run exits only once the first run's ranks have, which may be after its training on.
 
 **Test.** `test_it_has_the_first_launchers_last_word_on_the_simulation` in `tests/fanout/test_endings.py`.

@@ -8,6 +8,8 @@
 
 **Fix.** It records any refusal there, unless another simulation is running or queued. The training's job says in its log that it is waiting for one.
 
-**Cost.** None. A job that never gets as far as its options, or that ended before the training's was submitted, is still waited for, as the guide says.
+**The first fix** caught only Headrace's own errors, and needed a sound `run.toml`. A tester got past it with a misspelt option, a stray quote and a slip in that file.
+
+**Cost.** None. A job that never gets as far as `headrace slurm`, or that ended before the training's was submitted, is still waited for, as the guide says.
 
 **Test.** The case "refusal" in `tests/slurm/test_draws.py`.

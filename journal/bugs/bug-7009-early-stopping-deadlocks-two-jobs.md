@@ -8,6 +8,8 @@
 
 **Fix.** The training's job records that its trainers have all exited well, and members then run on, as they do in one job.
 
-**Cost.** One more field in `exits.json`.
+**The first fix** also took that for having had a trainer, so a tester's script that exited before it made one let the simulation's job succeed. They must have made an update.
+
+**Cost.** Two more fields in `exits.json`.
 
 **Test.** The case "early stopping" in `tests/slurm/test_draws.py`.

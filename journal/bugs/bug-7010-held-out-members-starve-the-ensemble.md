@@ -8,6 +8,8 @@
 
 **Fix.** They are run again only if those samples were not carried over, and then after one member that is still to do.
 
+**The first fix** took the ledger's word for the save. A tester purged the files, and nothing was evaluated. The launcher now looks for them.
+
 **Cost.** With `carry_over_mb = 0`, a later job's held-out loss may begin one member later.
 
 **Test.** `test_a_finished_held_out_member_keeps_no_other_waiting` in `tests/cli/test_ensembles.py`.

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
@@ -113,6 +114,8 @@ def test_a_finished_held_out_member_keeps_no_other_waiting(tmp_path, carry_over_
     with headrace.LocalRun(tmp_path, **programs, members=2, settings=settings) as run:
         run.wait(PATIENCE_S)
     assert MemberQueue(run.opened, 4).to_run == to_run
+    shutil.rmtree(tmp_path / "carry-over", ignore_errors=True)
+    assert MemberQueue(run.opened, 4).to_run == [2, 0, 3]
 
 
 @pytest.mark.parametrize(("stagers", "to_run"), [(1, []), (0, [0])])

@@ -8,8 +8,9 @@ from unittest.mock import Mock
 
 import pytest
 
+from headrace.cli.main import app
 from headrace.client.exits import Exits, ExitsWriter, is_stop_asked
-from headrace.client.outcome import LaunchEvidence, RunState, conclude
+from headrace.client.outcome import LaunchEvidence, RunState, SimulationApart, conclude
 from headrace.client.slurm_queue import was_any_queued
 from headrace.client.training_order import order_training, read_orders
 from headrace.core.errors import HeadraceError
@@ -17,9 +18,9 @@ from headrace.core.records import FileRef, Phase
 from headrace.core.run import Run
 from headrace.launch.attachment import Attachment, detach
 from headrace.launch.rundir import create_run
-from headrace.launch.slurm import job
+from headrace.launch.slurm import job, simulation_job
 from headrace.launch.slurm.simulation_job import OtherJob
-from headrace.launch.starts import StartsWriter, claim_simulation, ranks_left_out
+from headrace.launch.starts import StartsWriter, claim_simulation, ranks_left_out, read_starts
 
 CLOSE, EARLIER = FileRef("segment", 9, 1, 9), FileRef("segment", 5, 1, 5)
 RUNNING, PAUSED, FINISHED, FAILED, UNKNOWN = RunState
@@ -54,6 +55,7 @@ STORIES = {  # the run, the simulation, and whether the stream has ended
     "the launcher is killed at the end": ({"final": False}, FAILED, FINISHED, True),
     "it is interrupted": ({"phase": Phase.RUNNING, "is_simulating": True}, UNKNOWN, UNKNOWN, False),
     "a time limit is near": (AT_WORK | {"job": "7", "goes_on": True}, RUNNING, PAUSED, False),
+    "a job gives up": (AT_WORK | {"job": "7", "goes_on": True, "gave_up": "3"}, RUNNING, RUNNING, True),
     "the job is requeued": (PAUSE | {"queued": True}, PAUSED, PAUSED, False),
     "Slurm is out of reach": (PAUSE, PAUSED, PAUSED, False),
     "it is cancelled in the queue": (PAUSE | {"queued": False}, FAILED, UNKNOWN, False),
@@ -71,6 +73,16 @@ def test_each_story_has_its_answer(story):
     seen, *answer = STORIES[story]
     outcome = conclude(evidence(**seen))
     assert [outcome.run, outcome.simulation, outcome.has_stream_ended] == answer
+
+
+@pytest.mark.parametrize(
+    "story", ["no requeue is left", "the job is cancelled", "it is cancelled in the queue"]
+)
+@pytest.mark.parametrize(("failure", "answer"), [(None, UNKNOWN), ("", FINISHED), ("3", FAILED)])
+def test_a_simulation_in_a_job_of_its_own_speaks_for_itself(story, failure, answer):
+    seen, run, *_ = STORIES[story]
+    outcome = conclude(replace(evidence(**seen), apart=SimulationApart(failure)))
+    assert (outcome.run, outcome.simulation, outcome.has_stream_ended) == (run, answer, failure is not None)
 
 
 def test_whatever_is_seen_a_success_is_one_and_every_wait_is_for_somebody():
@@ -175,3 +187,29 @@ def test_a_job_that_is_refused_leaves_a_retrains_order(tmp_path, monkeypatch):
     with pytest.raises(HeadraceError, match="refused"):
         job.run_job(tmp_path, SimpleNamespace(only="", attach=None, training=["old.py"]))
     assert [order.argv for order in read_orders(run)] == [("new.py",)]
+
+
+@pytest.mark.parametrize("slip", ["--rank-per-node=2", "--srun='", "--wait-s=1"])
+def test_a_simulations_job_leaves_word_of_any_refusal(tmp_path, monkeypatch, slip):
+    run = new_run(tmp_path)
+    (tmp_path / "run.toml").write_text("[trainig]")
+    for module in ("allocation", "simulation_job"):
+        monkeypatch.setattr(
+            f"headrace.launch.slurm.{module}.Allocation", lambda: SimpleNamespace(id="7", script=lambda: None)
+        )
+    for effect in ("signal.signal", "headrace.launch.slurm.verbs.start_logging"):
+        monkeypatch.setattr(effect, Mock())
+    with pytest.raises((SystemExit, HeadraceError)):
+        app(["slurm", str(tmp_path), "--simulation=true", slip, "--only", "simulation"])
+    assert read_starts(run).job == "7" and read_starts(run).failure
+
+
+@pytest.mark.parametrize("has_trained", [False, True])
+def test_trainers_that_have_left_are_not_waited_for_and_count_only_if_they_trained(
+    tmp_path, monkeypatch, has_trained
+):
+    ExitsWriter(run := new_run(tmp_path), Exits(have_trainers_finished=True, has_trained=has_trained))
+    monkeypatch.setattr(simulation_job, "live_status", lambda run: {"trainers": 0})
+    simulating = Mock(_run=run, has_seen_trainers=False)
+    simulation_job.SimulationJob._look(simulating)
+    assert (simulating._has_trainers, simulating.has_seen_trainers) == (True, has_trained)

@@ -18,7 +18,9 @@ from tests.system.rig import PATIENCE_S, until
         ("give up", "before the simulation had finished"),
     ],
 )
-def test_it_has_the_first_launchers_last_word_on_the_simulation(tmp_path, event, failure):
+def test_it_has_the_first_launchers_last_word_on_the_simulation(tmp_path, event, failure, monkeypatch):
+    if event == "stop and exit":  # so that the rank is not ended first
+        monkeypatch.setattr("headrace.launch.reaper.GRACE_S", PATIENCE_S)
     rank = ["sh", "-c", f"until [ -e {tmp_path}/exit ]; do sleep 0.05; done; exit 3"]
     with (
         ThreadPoolExecutor(1) as pool,
@@ -35,8 +37,7 @@ def test_it_has_the_first_launchers_last_word_on_the_simulation(tmp_path, event,
         if event == "stop and exit":
             (tmp_path / "exit").touch()
             until(first.failures)
-        first.wait(PATIENCE_S)
-        waiting.result(PATIENCE_S)
+        waiting.result(PATIENCE_S)  # though nobody waits for the first
     assert second.exits.simulation.endswith(failure) and bool(second.exits.simulation) == bool(failure)
 
 

@@ -10,7 +10,7 @@ import pytest
 
 import headrace
 from headrace.client.close_detector import last_close
-from headrace.client.exits import EXITS_FILE, Exits, try_to_write
+from headrace.client.exits import EXITS_FILE, JOINED_VARIABLE, Exits, try_to_write
 from headrace.core.run import Run
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.storage import snapshot
@@ -125,6 +125,10 @@ def test_a_pause_between_two_jobs_is_not_the_end(tmp_path, address, monkeypatch)
     (directory / "run.toml").write_text((directory / "run.toml").read_text().replace(former, address))
     pause = Exits(close=last_close(Run.open(directory)), paused=True, job="7", cluster="elsewhere")
     try_to_write(directory / EXITS_FILE, pause)
+    monkeypatch.setenv(JOINED_VARIABLE, "")
+    with headrace.follow(directory) as in_a_trainer:  # whose job waits for it
+        until(lambda: not in_a_trainer.poll() and in_a_trainer.ended)
+    monkeypatch.delenv(JOINED_VARIABLE)
     with headrace.follow(directory) as follower:
         until(follower.poll)
         assert follower.poll() is None and not follower.ended

@@ -20,7 +20,7 @@ from headrace.cli.tables import RunDir
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import make_private
 from headrace.core.run import Run
-from headrace.launch.slurm.verbs import slurm, slurm_node, write_script
+from headrace.launch.slurm.verbs import SlurmCommand, slurm, slurm_node, write_script
 
 if TYPE_CHECKING:
     from rich.console import Console
@@ -215,7 +215,7 @@ def run(
         raise typer.Exit(1)
 
 
-app.command()(slurm)
+app.command(cls=SlurmCommand)(slurm)
 app.command(hidden=True)(slurm_node)
 
 

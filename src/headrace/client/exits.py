@@ -63,6 +63,7 @@ class Exits(msgspec.Struct, frozen=True):
     # cut short. None if the launcher has no part in it.
     is_simulating: bool | None = None
     have_trainers_finished: bool = False  # each has exited with 0 while the run was open
+    has_trained: bool = False  # and they had made an update by then
     cluster: str = ""  # the job's
 
 

@@ -32,6 +32,7 @@ QUEUE_AGE_S = 10.0  # of Slurm's word, for those who look again and again
 
 KILLED = "it was killed before it had seen its programs exit"
 CUT_SHORT = "its launcher closed the run before the simulation had finished"
+UNFED = "its training's job has gone, and the simulation's own feeds no run without one"
 
 
 class RunState(StrEnum):
@@ -40,6 +41,13 @@ class RunState(StrEnum):
     FINISHED = auto()  # by itself, or at `headrace stop`
     FAILED = auto()
     UNKNOWN = auto()  # it is run by hand, or was interrupted, and only the user can say whether it goes on
+
+
+@dataclass(frozen=True)
+class SimulationApart:
+    """The word of a job that only simulates."""
+
+    failure: str | None  # empty if the simulation has finished, and None until it ends
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -51,6 +59,7 @@ class LaunchEvidence:
     is_launched: bool  # a launcher holds the directory's lock
     is_stop_asked: bool
     is_queued: Callable[[], bool | None]  # a job of the run's runs or waits. It costs a call to Slurm.
+    apart: SimulationApart | None = None
 
 
 @dataclass(frozen=True)
@@ -67,13 +76,15 @@ class RunOutcome:
         return self.run in (RunState.RUNNING, RunState.PAUSED) and not self.has_stream_ended
 
 
-def outcome_of(run: Run, queue_age_s: float = QUEUE_AGE_S) -> RunOutcome:
+def outcome_of(
+    run: Run, queue_age_s: float = QUEUE_AGE_S, apart: SimulationApart | None = None
+) -> RunOutcome:
     # A launcher writes its record before it moves the run on, and before it lets go of the lock.
     pointer, was_launched = latest_pointer(run), is_held(lock := run.directory / LAUNCHER_LOCK)
     record = last_launch(run)
     lasting = (record and record.lasting) or handed_on(run)
     if (later := latest_pointer(run)) and pointer and later.phase is not pointer.phase:
-        return outcome_of(run, queue_age_s)
+        return outcome_of(run, queue_age_s, apart)
 
     def is_queued() -> bool | None:
         assert record is not None
@@ -88,11 +99,22 @@ def outcome_of(run: Run, queue_age_s: float = QUEUE_AGE_S) -> RunOutcome:
         is_launched=was_launched or is_held(lock),
         is_stop_asked=is_stop_asked(run.directory) or bool(record and lasting.jobs.get(record.job)),
         is_queued=is_queued,
+        apart=apart,
     )
     return conclude(seen)
 
 
 def conclude(seen: LaunchEvidence) -> RunOutcome:
+    own = _by_the_runs_launcher(seen)
+    if not (seen.apart and own.why) or (own.exits and own.exits.simulation):
+        return own
+    # The training's job has gone or given up, which does not end a simulation that has a job of its own.
+    if (failure := seen.apart.failure) is None:
+        return RunOutcome(own.run, RunState.UNKNOWN, False, UNFED, own.exits)
+    return RunOutcome(own.run, RunState.FAILED if failure else RunState.FINISHED, True, failure, own.exits)
+
+
+def _by_the_runs_launcher(seen: LaunchEvidence) -> RunOutcome:
     is_ending = seen.phase not in (None, Phase.RUNNING)
     if seen.record and seen.is_launched and not seen.record.final:
         return _under_launcher(seen, seen.record, is_ending)
@@ -123,7 +145,7 @@ def conclude(seen: LaunchEvidence) -> RunOutcome:
 def _under_launcher(seen: LaunchEvidence, exits: Exits, is_ending: bool) -> RunOutcome:
     if not is_ending or is_reopening(exits, seen.close):
         return RunOutcome(RunState.RUNNING, RunState.RUNNING, exits=exits)
-    if exits.job and seen.goes_on and not seen.is_stop_asked:  # it has yet to say whether it can requeue
+    if exits.job and seen.goes_on and not (seen.is_stop_asked or exits.gave_up):  # if it can requeue
         return RunOutcome(RunState.RUNNING, RunState.PAUSED, exits=exits)
     if exits.is_simulating and not exits.simulation:
         return RunOutcome(RunState.RUNNING, RunState.RUNNING, True, exits=exits)

@@ -13,6 +13,7 @@ from typing import NamedTuple, cast
 import numpy as np
 from msgspec.structs import replace
 
+from headrace.client.exits import JOINED_VARIABLE, is_being_reopened
 from headrace.client.outcome import outcome_of
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
@@ -74,7 +75,13 @@ class FollowerService:
             self._look(0)
 
     def _was_told_of_end(self) -> bool:
-        return self._member.standing.has_closed and not outcome_of(self._run).goes_on
+        return self._member.standing.has_closed and not self._outlasts_close()
+
+    def _outlasts_close(self) -> bool:
+        """One that a launcher's trainer has started ends with its job, which waits for that trainer."""
+        return (
+            is_being_reopened(self._run) if JOINED_VARIABLE in os.environ else outcome_of(self._run).goes_on
+        )
 
     @property
     def _lacks(self) -> bool:
@@ -123,7 +130,7 @@ class FollowerService:
             return KeepersWord(trouble="no keeper is in charge")
         if doubts := source.doubts():
             return KeepersWord(trouble=doubts[0])
-        is_over = pointer.phase is Phase.CLOSED and not outcome_of(self._run).goes_on
+        is_over = pointer.phase is Phase.CLOSED and not self._outlasts_close()
         trouble = NO_STAGER if source.is_leaders else "no keeper is up"
         if pointer.phase is Phase.CLOSED:
             trouble = "the run is paused until its next job starts"

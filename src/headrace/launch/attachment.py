@@ -24,6 +24,7 @@ from headrace.core.messages import Ask
 from headrace.core.run import Run
 from headrace.launch.lifecycle_events import SimulationExit
 from headrace.launch.rundir import Settings
+from headrace.launch.starts import simulation_apart
 from headrace.ledger.ledger import Ledger
 from headrace.ring.layout import MOST_ATTACHED
 from headrace.transport.keepers import ask
@@ -41,7 +42,7 @@ def open_first(directory: str | os.PathLike[str], is_requeued: bool = False) -> 
     links = attachments.links_with_id(owner, first) if owner else []
     if any(attachments.leads_to(link, first.directory) for link in links):
         raise HeadraceError(f"{first.directory} has no simulation of its own: attach to {owner}.")
-    if not is_requeued and outcome_of(first).has_stream_ended:
+    if not is_requeued and outcome_of(first, apart=simulation_apart(first)).has_stream_ended:
         raise HeadraceError(f"The stream of {first.directory} has ended: launch that run again, then attach.")
     return first
 
@@ -124,7 +125,7 @@ class Attachment:
                 why = f"{first.directory} was deleted, and holds another run now"
                 return RunOutcome(RunState.FAILED, RunState.FAILED, True, why)
             self._first = first
-        return outcome_of(self._first)
+        return outcome_of(self._first, apart=simulation_apart(self._first))
 
     def close(self) -> None:
         with suppress(OSError):

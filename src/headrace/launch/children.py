@@ -81,11 +81,15 @@ class ChildFactory:
         return [sys.executable, "-m", "headrace", verb, str(self.directory), *options]
 
 
-def command_of(command: Sequence[str] | None) -> list[str]:
+def words_of(line: str) -> list[str]:
     try:
-        argv = shlex.split(command) if isinstance(command, str) else [*map(str, command or ())]
+        return shlex.split(line)
     except ValueError as error:
-        raise HeadraceError(f"Cannot read the command {command!r} ({error}): mend its quotes.") from None
+        raise HeadraceError(f"Cannot read {line!r} ({error}): mend its quotes.") from None
+
+
+def command_of(command: Sequence[str] | None) -> list[str]:
+    argv = words_of(command) if isinstance(command, str) else [*map(str, command or ())]
     if argv and not shutil.which(argv[0]):
         raise HeadraceError(f"Cannot run {argv[0]!r}: give a program's name or path, as in `python sim.py`.")
     return argv

@@ -20,7 +20,7 @@ from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.launch.attachment import Attachment
 from headrace.launch.children import hold_stream
-from headrace.launch.lifecycle import Lifecycle
+from headrace.launch.lifecycle import Lifecycle, gist
 from headrace.launch.lifecycle_events import (
     AskTimeLeft,
     EndSimulations,
@@ -149,6 +149,7 @@ class Launcher(Shell):
     def note_exits(self) -> None:
         self.launch.note(*self.program_failures(), self.members_that_exited_well())
         self.note_simulating()  # after its failure, if any
+        self.launch.record.note(gave_up=gist(self.lifecycle.gave_up))
 
     def note_simulating(self, is_last_word: bool = False) -> None:
         if self._sees_simulation:

@@ -15,6 +15,7 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from headrace.core.attachments import on_one_stream
 from headrace.core.memory_budget import ring_bytes
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
@@ -78,6 +79,7 @@ class LocalLauncher(Launcher):
         self.is_over = threading.Event()  # the lifecycle is; and if it gave up, that is on record
         self._leaving = threading.Event()
         self._recording = threading.RLock()  # both the user's thread and the follower note exits
+        self._reaping = threading.Lock()
         self._slots: dict[int, tuple[SimulationId, list[Child]]] = {}  # those that run side by side
         self._first_simulations: list[list[Child]] = []  # the processes of the first one in each slot
         self._starts_before_drain: dict[str, int] = {}  # by trainer
@@ -120,6 +122,9 @@ class LocalLauncher(Launcher):
         while not lifecycle.gave_up and not self._leaving.is_set():
             if self.has_closed:
                 self.supervisor.stop_restarting()
+                # Attached runs wait for a stopped simulation to end, and our `wait` may follow theirs.
+                if lifecycle.running and on_one_stream(self.run.directory):
+                    return self.reap()
             if all(child.done for child in self.children("rank", "trainer", "keeper")):
                 self.await_shared_simulation(self._leaving.is_set)
                 return self.finish()  # for those who watch, as `wait` may be called much later
@@ -127,10 +132,12 @@ class LocalLauncher(Launcher):
             self._leaving.wait(LOOK_EVERY_S)
 
     def reap(self) -> None:
-        self._trainers.follow_orders()
-        reap(self.supervisor, self.run, self.launch.record.exits.after_segment)
-        self.await_shared_simulation(self._leaving.is_set)
-        self.finish()
+        with self._reaping:
+            self._trainers.follow_orders()
+            reap(self.supervisor, self.run, self.launch.record.exits.after_segment)
+            self.await_shared_simulation(self._leaving.is_set)
+            if not self._leaving.is_set():  # or else the last word is that of whoever leaves
+                self.finish()
 
     def leave(self) -> None:
         self._leaving.set()

@@ -18,6 +18,7 @@ from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import complete_members
 from headrace.ledger.reading import read_past, read_saves
 from headrace.ledger.source import Source
+from headrace.storage.sample_files import Folder
 
 log = logging.getLogger(__name__)
 
@@ -57,12 +58,13 @@ def _read_as_crashed(source: Source) -> Ledger:
 
 def _has_held_out_samples(run: Run) -> bool:
     """Whether those of earlier launches have been carried over."""
-    with contextlib.suppress(HeadraceError):
+    with contextlib.suppress(HeadraceError, OSError):
         source = Source.with_records(run, at_hand=True)
         has_closed = source.pointer is not None and source.pointer.phase is Phase.CLOSED
-        if run.config.staging.carry_over_mb and (has_closed or source.is_leaders) and read_saves(source):
-            past = read_past(source)
-            return not (past["carry_over_errors"] or "evaluated" in past["forgotten"])
+        if run.config.staging.carry_over_mb and (has_closed or source.is_leaders):
+            saves, past, folder = read_saves(source), read_past(source), Folder(run)
+            are_there = bool(saves) and all(len(folder.find(save)) >= save.files for save in saves)
+            return are_there and not (past["carry_over_errors"] or "evaluated" in past["forgotten"])
     return False
 
 

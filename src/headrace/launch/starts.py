@@ -14,7 +14,8 @@ import msgspec
 from msgspec.structs import replace
 
 from headrace.client.close_detector import latest_pointer
-from headrace.client.exits import try_to_write
+from headrace.client.exits import handed_on, try_to_write
+from headrace.client.outcome import SimulationApart
 from headrace.core.attachments import first_of
 from headrace.core.errors import HeadraceError
 from headrace.core.migrations import former_launch_marks
@@ -50,6 +51,15 @@ def read_starts(run: Run) -> Starts:
         raise HeadraceError(
             f"{path} is unreadable, so HEADRACE_RESTARTS is unknown: mend it, or delete it to count from 0."
         ) from None
+
+
+def simulation_apart(run: Run) -> SimulationApart | None:
+    """None unless it has a job of its own, which was still there when the training's was submitted."""
+    with suppress(HeadraceError, OSError):
+        is_current = (run.directory / STARTS_FILE).stat().st_mtime >= handed_on(run).submitted_at
+        if is_current and (starts := read_starts(run)).job:
+            return SimulationApart(starts.failure)
+    return None
 
 
 def ranks_left_out(run: Run) -> range:

@@ -263,7 +263,9 @@ class SlurmJob(JobShell, Launcher):
         lacks_nodes = set(placement.trainers).isdisjoint(self._allocation.nodes)
         is_in_doubt = self.lifecycle.stage is LaunchStage.DRAINING or nodes.failed
         if status.get("phase") == "running" and not (status["trainers"] or nodes.failed or lacks_nodes):
-            self.launch.record.note(have_trainers_finished=not nodes.has_trainers())
+            self.launch.record.note(
+                have_trainers_finished=not nodes.has_trainers(), has_trained=self.launch.has_trained()
+            )
         return LaunchSeen(
             exits,
             status=status,

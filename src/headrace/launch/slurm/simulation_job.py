@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from headrace.client.exits import is_stop_asked, last_launch
+from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run, check_settled, is_held
 from headrace.launch.closing import UNLED_S
@@ -77,9 +78,11 @@ def run_simulation_job(directory: Path, options: Options) -> None:
             log.warning("No training job took the last steps, so they were not trained on")
 
 
-def note_refusal(directory: Path, error: HeadraceError) -> None:
+def note_refusal(directory: Path, error: Exception) -> None:
     """For a simulation's job that fails before its simulation ends. The training's would wait for it."""
-    run, allocation = Run.open(directory), Allocation()
+    if not (directory / "run.toml").exists():
+        return
+    run, allocation = Run(directory, Config(), b""), Allocation()  # that file may be what is wrong
     with claim_simulation(run.directory):
         before = (starts := StartsWriter(run)).before
         if before.job == allocation.id and before.failure is not None:
@@ -89,7 +92,7 @@ def note_refusal(directory: Path, error: HeadraceError) -> None:
             or before.failure is not None
             or allocation.has_left_queue(before.job)
         ):
-            starts.note(job=allocation.id, failure=gist(str(error)))
+            starts.note(job=allocation.id, failure=gist(str(error)) or repr(error))
 
 
 class SimulationJob(JobShell):
@@ -173,7 +176,7 @@ class SimulationJob(JobShell):
         # Trainers that have stopped early are not waited for, as they are not in a job that has both sides.
         training = last_launch(self._run) if status and not status["trainers"] else None
         self._has_trainers = bool(status.get("trainers") or (training and training.have_trainers_finished))
-        self.has_seen_trainers |= self._has_trainers
+        self.has_seen_trainers |= self._has_trainers and (training is None or training.has_trained)
         return status
 
     def _follow_keepers(self, is_open: bool) -> None:

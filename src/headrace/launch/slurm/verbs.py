@@ -6,13 +6,15 @@ import os
 import shlex
 import signal
 import sys
-from collections.abc import Callable
-from contextlib import suppress
+from argparse import ArgumentError, ArgumentParser
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from itertools import chain, count
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
-from typer import Argument, Option
+from typer import Argument, Exit, Option
+from typer.core import TyperCommand
 
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import drop_safe_path
@@ -69,6 +71,36 @@ options=(
 # Without exec, the time limit's signal would end this shell instead.
 exec "$python" -P -m headrace slurm "$0" "${{options[@]}}" "$@"
 """
+
+
+class SlurmCommand(TyperCommand):
+    """However a job that only simulates fails, if only by a misspelt option, the training's job must hear."""
+
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        self._words = [*args]
+        with self._noting_failure():
+            return super().parse_args(ctx, args)
+
+    def invoke(self, ctx: Any) -> Any:
+        with self._noting_failure():
+            return super().invoke(ctx)
+
+    @contextmanager
+    def _noting_failure(self) -> Iterator[None]:
+        try:
+            yield
+        except Exit:  # as after --help
+            raise
+        except Exception as error:
+            from headrace.launch.slurm.allocation import Allocation
+            from headrace.launch.slurm.simulation_job import note_refusal
+
+            parser = ArgumentParser(add_help=False, allow_abbrev=False, exit_on_error=False)
+            parser.add_argument("--only")
+            with suppress(HeadraceError, ArgumentError, OSError):
+                if parser.parse_known_args(self._words)[0].only == "simulation":
+                    note_refusal(directory_to_train(Path(self._words[0]), Allocation().script), error)
+            raise
 
 
 def slurm(
@@ -132,12 +164,12 @@ def slurm(
     ] = None,
 ) -> None:
     """Run everything on a Slurm job's nodes. The job.sbatch that `headrace init` writes calls this."""
-    from headrace.launch.children import command_of
+    from headrace.launch.children import command_of, words_of
     from headrace.launch.slurm.allocation import Allocation
     from headrace.launch.slurm.job import run_job
     from headrace.launch.slurm.joining_job import join_job
     from headrace.launch.slurm.shell import Options, time_limit_warnings
-    from headrace.launch.slurm.simulation_job import note_refusal, run_simulation_job
+    from headrace.launch.slurm.simulation_job import run_simulation_job
     from headrace.launch.team import team_command
 
     time_limit_warnings()  # or that signal would end a job that is slow to start
@@ -152,41 +184,35 @@ def slurm(
     start_logging("job", os.environ.get("SLURM_JOB_ID", ""))
     # Slurm sends it to every step as well, so there is nobody left to commit with.
     signal.signal(signal.SIGTERM, lambda number, frame: sys.exit(128 + number))
-    try:
-        if warn not in ("", "USR1", "USR2"):
-            raise HeadraceError("Give --warn as USR1 or USR2: srun passes on no other signal.")
-        if (trains and not training.strip()) or (simulates and not simulation.strip()):
-            raise HeadraceError("Give the commands to run, as --simulation and --training.")
-        run_dir = directory_to_train(run_dir, Allocation().script)
-        trainer = team_command(team, command_of(training))
-        if join:
-            return join_job(run_dir, trainer, trainers_per_node)
-        options = Options(
-            simulation=command_of(simulation) if simulates else [],
-            srun=shlex.split(srun),
-            training=trainer if trains else [],
-            ranks_per_node=ranks_per_node,
-            members=members if simulates else 0,
-            trainer_nodes=trainer_nodes,
-            trainers_per_node=trainers_per_node,
-            spare_nodes=spare_nodes,
-            min_simulation_nodes=min_simulation_nodes,
-            address=address,
-            warning=signal.Signals[f"SIG{warn}"] if warn else None,
-            drain_s=drain_s,
-            restarts=restarts,
-            requeues=requeues,
-            no_locks=no_locks,
-            only=only,
-            wait_s=wait_s,
-            attach=run_dir if attach_as else None,
-        )
-        (run_job if trains else run_simulation_job)(attach_as or run_dir, options)
-    except HeadraceError as error:
-        if not trains:
-            with suppress(HeadraceError):
-                note_refusal(directory_to_train(run_dir, Allocation().script), error)
-        raise
+    if warn not in ("", "USR1", "USR2"):
+        raise HeadraceError("Give --warn as USR1 or USR2: srun passes on no other signal.")
+    if (trains and not training.strip()) or (simulates and not simulation.strip()):
+        raise HeadraceError("Give the commands to run, as --simulation and --training.")
+    run_dir = directory_to_train(run_dir, Allocation().script)
+    trainer = team_command(team, command_of(training))
+    if join:
+        return join_job(run_dir, trainer, trainers_per_node)
+    options = Options(
+        simulation=command_of(simulation) if simulates else [],
+        srun=words_of(srun),
+        training=trainer if trains else [],
+        ranks_per_node=ranks_per_node,
+        members=members if simulates else 0,
+        trainer_nodes=trainer_nodes,
+        trainers_per_node=trainers_per_node,
+        spare_nodes=spare_nodes,
+        min_simulation_nodes=min_simulation_nodes,
+        address=address,
+        warning=signal.Signals[f"SIG{warn}"] if warn else None,
+        drain_s=drain_s,
+        restarts=restarts,
+        requeues=requeues,
+        no_locks=no_locks,
+        only=only,
+        wait_s=wait_s,
+        attach=run_dir if attach_as else None,
+    )
+    (run_job if trains else run_simulation_job)(attach_as or run_dir, options)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)  # a requeue sends it while the interpreter is exiting
 
 
