@@ -29,6 +29,7 @@ from headrace.core.messages import (
     Save,
     Slot,
 )
+from headrace.protocol.replica.session import NO_VERDICT
 from headrace.trainer.loop import signals
 from headrace.trainer.loop.ending import MISSED_THE_END
 from headrace.trainer.loop.parts import Parts
@@ -224,9 +225,9 @@ class StagerLink:
     def _own_dismissal(self) -> Dismiss:
         """The run has closed, and no stager is left to say so. The final version is in the checkpoint."""
         machine = self._driver.machine
-        if machine.awaits_verdict or not machine.has_version:
+        if not machine.has_version:
             raise HeadraceError(MISSED_THE_END)
-        return Dismiss(final=None)
+        return Dismiss(NO_VERDICT if machine.awaits_verdict else "", final=None)
 
     def _close_in_child(self) -> None:
         """A forked child's copy of the socket would hide this process's death from the stager."""
