@@ -32,4 +32,4 @@ bugs [3005](bugs/bug-3005-followers-end-at-a-requeue.md), [3006](bugs/bug-3006-a
 
 **Cost.** `exits.json` and `starts.json` have more fields, with defaults that read an earlier release's record as before.
 
-**Tests.** `tests/cli/test_outcome.py` has the stories, and checks invariants on every combination of the inputs. `python -m tests.slurm.draws` plays random events on a real Slurm.
+**Tests.** `tests/cli/test_outcome.py` has the stories, and checks invariants on every combination of the inputs. `python -m tests.slurm.draws` plays random events on a real Slurm. Of its first 50 draws, 49 ended truly. In the other, the test's own cluster had too few nodes left to start the requeued job.

@@ -110,7 +110,9 @@ def reap(
                     why := _why_stuck(child, processes, ranks)
                 ):
                     _end_idle(supervisor, child, why)
-                elif told.get(child.name) != (text := STILL_THERE if child.process else LEFT_BEHIND):
+                elif processes and told.get(child.name) != (
+                    text := STILL_THERE if child.process else LEFT_BEHIND
+                ):
                     told[child.name] = text
                     log.warning(text, child.name, " ".join(str(each.pid) for each in processes))
 
