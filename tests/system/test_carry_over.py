@@ -54,7 +54,10 @@ def test_two_jobs_leave_one_private_save_of_every_sample_which_opens_as_a_datase
     run, elsewhere = tmp_path / "run", tmp_path / "scratch"
     job(run, 0, nodes=2, carry_over_dir=str(elsewhere))
     status = job(run, 1, nodes=1, carry_over_dir=str(elsewhere))
-    assert status["held_out_steps"] == [[0, pytest.approx(2 * STEPS, abs=5)]]
+    by_step = headrace.Ledger.open(run).used_by_step()
+    held_out = [step for step in range(2 * STEPS) if not by_step[step][0]]
+    assert status["held_out_steps"] == [[held_out[0], held_out[-1]]]
+    assert headrace.SavedSamples(run, held_out=True).steps == ((held_out[0], held_out[-1]),)
     assert (status["forgotten"], status["carry_over_errors"]) == ({}, [])
     (file,) = files_with_samples(tmp_path)
     assert file.parents[1] == elsewhere
