@@ -154,7 +154,7 @@ def test_a_move_needs_no_port_that_it_leaves_or_else_changes_nothing(
     run = stopped(trio)
     with ExitStack() as strangers:
         for address in peer_addresses(run):
-            trio.until(lambda address=address: not own_network._is_taken(address))  # by its doorman
+            trio.until(lambda address=address: not own_network.is_taken(address))  # by its doorman
             strangers.enter_context(socket.create_server(address))
         if has_namespaces:
             assert restarted(run, new_cluster).pointer() == b"first"
