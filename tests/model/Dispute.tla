@@ -35,6 +35,9 @@ Repeat ==
     /\ peer = "dissenting" /\ UNCHANGED checked
     /\ peer' = IF Guard("disputes_on_one_computation", faulty = "ahead") THEN "disputing" ELSE "gone"
 
+(* A third node loads the latest state. That is no computation of the disputed step, so it outvotes nobody. *)
+Join == Guard("a_joiner_seconds", FALSE) /\ peer = "disputing" /\ peer' = "gone" /\ UNCHANGED checked
+
 Die == raised > 0 /\ peer' = "gone" /\ UNCHANGED checked
 
 Hear == peer = "disputing" /\ raised' = checked + 1 /\ UNCHANGED <<version, commit, restored>>
@@ -53,7 +56,7 @@ Restore ==
 
 Next ==
     /\ ~restored /\ UNCHANGED <<faulty, wrong>>
-    /\ \/ (Apply \/ Repeat \/ Die) /\ UNCHANGED <<version, commit, raised, restored>>
+    /\ \/ (Apply \/ Repeat \/ Join \/ Die) /\ UNCHANGED <<version, commit, raised, restored>>
        \/ (Decide \/ Hear \/ TakeOver \/ Commit \/ Restore) /\ UNCHANGED <<checked, peer>>
 
 -----------------------------------------------------------------------------

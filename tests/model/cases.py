@@ -191,6 +191,7 @@ BUGS = {
     "trusts_the_first_to_repeat": (a_split(), "I3_AFaultWinsOnlyUnopposed"),
     "commits_before_the_peer": (a_dispute(), "I3_NoCommitBuildsOnAWrongStep"),
     "commits_what_is_disputed": (a_dispute(), "I3_NoCommitBuildsOnAWrongStep"),
+    "a_joiner_seconds": (a_dispute(), "I3_NoCommitBuildsOnAWrongStep"),
     "disputes_on_one_computation": (a_dispute(), "I20_OneAccidentUndoesNothing"),
     "forgets_a_split": (a_split(), "I3_AFaultWinsOnlyUnopposed"),
     "skips_the_roll_call": (a_split(), "I3_AFaultWinsOnlyUnopposed"),

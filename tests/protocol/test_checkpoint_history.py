@@ -97,6 +97,24 @@ def test_every_keeper_ends_up_with_just_those_that_are_listed_whatever_it_missed
         assert is_on_every_disk(run) and len(files_of(run)) == MOST_KEPT
 
 
+def test_a_keeper_that_could_read_none_for_a_moment_at_the_close_does_not_keep_the_others(monkeypatch):
+    with story(homes=(0,), checkpoint_every_s=0.3) as run:
+        run.until("many are kept", lambda: len(run.pointer.history) > 10, 30)
+        post = run.site.posts[next(name for name in KEEPERS if name != run.leader)]
+        files = post.program._blobs.checkpoints
+
+        def fail_on_earlier_ones(file, done, keep=files.keep):
+            if file == run.pointer.commit.file:
+                return keep(file, done)
+            post.process.after(0, lambda: done(False, False, False))
+
+        with monkeypatch.context() as fault:
+            fault.setattr(files, "keep", fail_on_earlier_ones)
+            run.close_and_audit()
+            run.wait(2)
+        run.until("all have exited", lambda: all(run.site.posts[name].retired for name in KEEPERS), 6)
+
+
 def test_a_keeper_whose_disk_was_full_fetches_all_that_it_missed_once_one_of_them_fits():
     with story(checkpoint_every_s=0.3) as run:
         disk = run.standbys_disks[0]

@@ -6,7 +6,7 @@ each swap, these stories require that no commit builds on it.
 
 import pytest
 
-from headrace.core.messages import GoBack
+from headrace.core.messages import GoBack, Update
 from headrace.core.records import Phase
 from headrace.protocol.recovery.commits import PEERS_CHECK_S
 from tests.protocol.script import Run, story
@@ -163,17 +163,47 @@ def test_a_third_node_that_is_later_still_outvotes_the_dispute():
 
 
 @pytest.mark.parametrize("is_late", [False, True])
-def test_a_faulty_trainer_does_not_overturn_two_sound_ones_on_the_other_node(is_late):
+@pytest.mark.parametrize("faulty", [(2,), (0, 1)], ids=["the smaller", "the larger"])
+def test_of_two_nodes_the_faulty_one_does_not_win_however_many_trainers_it_has(faulty, is_late):
     with story(homes=(0, 0, 1), checkpoint_every_s=1.0, update_log_mb=1.0) as run:
         run.train(2)
-        replica, before = run.loop("trainer-2").replica, run.version
-        replica.bias = 0.5
+        swap, wrong = run.catch_decision(), run.version + 1
+        replicas = [run.loop(f"trainer-{each}").replica for each in faulty]
+        for replica in replicas:
+            replica.bias = 0.5
+        run.pause(*["trainer-2"] * is_late)
+        swap.release()
         if is_late:
-            run.pause("trainer-2")
             run.train(2)
             run.resume("trainer-2")
-        run.until("much is committed", lambda: run.pointer.commit.file.number > before + 40, 20)
-        assert run.errors == [] and run.restores == []
+        run.until("it is undone", lambda: run.restores, 15)
+        for replica in replicas:
+            replica.bias = 0.0
+        run.until("much is committed", lambda: run.committed > wrong + 40, 20)
+        assert run.errors == [] and run.restores == [wrong - 1]
+
+
+def test_a_joiner_that_loads_a_wrong_state_does_not_second_it():
+    with story(homes=(0, 1), stagers=3, update_log_mb=1.0) as run:
+        wrong = step_wrongly_without(run, "trainer-1")
+        joiner = run.add_trainer(2)
+        run.until("it takes part", lambda: joiner in run.contributors(run.version), 10)
+        run.train(3)
+        run.resume("trainer-1")
+        run.until("it is undone", lambda: run.restores == [wrong - 1], 15)
+
+
+def test_two_slow_nodes_outvote_a_fast_one_that_keeps_going_wrong():
+    with story(update_log_mb=1.0) as run:
+        slow = "trainer-1", "trainer-2"
+        run.loop("trainer-0").replica.bias = 0.5
+        for _ in range(80):
+            late = [run.hold(Update, to=name) for name in slow]
+            run.wait(0.3)
+            for hold in late:
+                hold.release()
+            run.wait(0.05)
+        assert run.errors == [] and len(run.restores) <= 1
 
 
 def test_a_paused_trainer_adds_no_weight_to_its_faulty_neighbour():

@@ -42,7 +42,8 @@ def count(*nodes: list[Ballot], vote: Vote | None = None, is_awaited: bool = Tru
         ([[twice(A)], [twice(B)], []], 0, False),
         ([[once(A)], [once(A)], [once(B)], [once(B)]], 0, True),
         ([[twice(B)], [once(A)], [once(A)]], A, False),
-        ([[twice(B)], [twice(A), once(A)]], A, False),
+        ([[twice(B)], [twice(A), once(A)]], 0, True),
+        ([[twice(B), once(A), once(A)]], A, False),
     ],
 )
 def test_two_computations_settle_it_unless_another_digest_has_as_many(nodes, state, is_stuck):

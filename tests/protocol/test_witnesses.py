@@ -4,13 +4,14 @@ import copy
 
 import pytest
 
-from headrace.core.messages import Heartbeat, Unavailable
+from headrace.core.messages import Assignment, Heartbeat, Unavailable
 from headrace.core.messages import testimony as said
 from headrace.core.records import CommitPointer, FileRef
 from headrace.protocol.log import peers as events
 from headrace.protocol.log.election import StepDown
 from headrace.protocol.log.peers import HeartbeatHeard, Learn, Peers, PeersTicked, WriteNote
 from headrace.protocol.log.swap import CompareAndSwap, SwapEnded
+from headrace.protocol.replica.first_weights import ANOTHER_RUN
 from headrace.storage.etcd.process import HEARING_S
 from tests.protocol.script import KEEPERS, story
 from tests.protocol.test_election import LAST_HEARD, TICK, Standby
@@ -62,6 +63,34 @@ def test_a_leader_steps_down_for_a_witness_that_only_a_standby_has_heard():
     assert StepDown in leader.step(TICK, 1.0)
     assert CompareAndSwap not in leader.read(leader.peers.pointer)
     assert leader.election.error.startswith("Stager far was told of commit 7")
+
+
+@pytest.mark.parametrize("sleeper", ["stager-1", "feeder-0"])
+def test_one_that_slept_through_an_earlier_run_stops_nothing(sleeper, monkeypatch):
+    def of_the_earlier_run(witness, *extent, founding=0, of=said.Testimony.of, **named):
+        if founding and is_awake and (sleeper in witness or sleeper.split("-")[0] == "feeder" in witness):
+            return of(witness, 900, 900, 900, founding=founding ^ 1)
+        return of(witness, *extent, founding=founding, **named)
+
+    is_awake = False
+    monkeypatch.setattr(said.Testimony, "of", of_the_earlier_run)
+    with story(homes=(0,), stagers=2) as run:
+        term, process, is_awake = run.pointer.term, run.site.posts[sleeper].process, True
+        run.hold(Assignment, to=sleeper)
+        run.break_links(sleeper)
+        run.wait(10)
+        assert process.alive == (sleeper == "feeder-0")
+        assert run.pointer.term == term and run.site.posts[run.leader].program.leader
+
+
+def test_a_trainer_of_an_earlier_run_is_dismissed_by_the_new_runs_stager():
+    with story(homes=(0, 1)) as run:
+        term, departure = run.pointer.term, run.loop("trainer-1").driver.machine.departure
+        departure.founding, departure.committed = departure.founding ^ 1, 900
+        run.restart("stager-1")
+        run.until("it is dismissed", lambda: run.errors, 10)
+        run.train(30, 20)
+        assert run.errors.pop() == ANOTHER_RUN and run.pointer.term == term
 
 
 def test_numbers_that_no_witness_gave_stop_nothing():

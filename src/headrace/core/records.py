@@ -626,6 +626,8 @@ class CommitPointer(Struct, frozen=True):
     last_start: int = 0  # the highest HEADRACE_START since the run was last opened
     history: tuple[KeptCheckpoint, ...] = ()  # oldest first. The last is `commit`.
     closes: int = 0  # how often the run has closed, so the number of its latest close
+    # Tells apart runs that were begun from one run.toml: the first segment's digest, or 1 in an older run.
+    founding: int = 0
     format: int = FORMAT
 
     def is_of(self, run_id: int) -> bool:

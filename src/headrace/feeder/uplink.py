@@ -273,7 +273,8 @@ class FeederUplink(Receiver):
 
     def _dial(self, address: str) -> Link:
         link = self._host.dial(address, self)
-        told = Testimony.of(f"The feeder at {self.address}", segment=self._news.segment if self._news else 0)
+        segment, founding = (self._news.segment, self._news.founding) if self._news else (0, 0)
+        told = Testimony.of(f"The feeder at {self.address}", segment=segment, founding=founding)
         link.send(FeederJoin(self._event_buffer.writer, self.address, self._lost_s, told))
         return link
 

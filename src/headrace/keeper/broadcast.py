@@ -241,6 +241,7 @@ class Broadcaster(Receiver):
                     restore=self._restore,
                     is_final=trains_no_more and commit_log.pointer.is_saved,
                     has_replica=has_replica,
+                    founding=commit_log.pointer.founding,
                     update_donors={
                         s.stager: d
                         for s in heard

@@ -9,6 +9,7 @@ from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import (
     Ask,
     Collect,
+    Dismiss,
     FeederJoin,
     FileChunk,
     Heartbeat,
@@ -19,6 +20,7 @@ from headrace.core.messages import (
     ReportScores,
     StagerJoin,
     Stop,
+    Unavailable,
     WantChunk,
     WantDonor,
     WantFile,
@@ -138,7 +140,13 @@ class Keeper(Receiver):
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if isinstance(message, StagerJoin | FeederJoin | WantDonor):
-            self._peers.step(Testified(message.testimony))
+            if not message.testimony.is_of_another_run(self.pointer.founding, bool(self.pointer.commit)):
+                self._peers.step(Testified(message.testimony))
+            elif not isinstance(message, StagerJoin) or message.term:  # or only a trainer of it is that old
+                # It has slept through the close of an earlier run with our run.toml.
+                is_dismissed = isinstance(message, StagerJoin) and self._peers.confirmed
+                link.send(Dismiss() if is_dismissed else Unavailable())
+                return link.finish()
         match message:
             case Heartbeat():
                 link.receiver = self._peers

@@ -304,6 +304,7 @@ class Stager(Receiver):
         candidates = trainers.candidates()
         model, weights = trainers.offer(active)
         attached = [session.replica for session in trainers.sessions.values() if not session.dismissed]
+        foremost = max(attached, key=lambda each: (each.checked, -each.computed_from), default=None)
         # These are not handed over, so a drain waits for them only if a batch can be made of them here.
         undone = buffer.undone.samples if active and buffer.seen > 1 else 0
         self._statuses += 1
@@ -324,7 +325,8 @@ class Stager(Receiver):
                 leavers=tuple(replica.leaver for replica in attached if replica.leaver),
                 ballots=cast_ballots(trainers.sessions.values(), active, view.facts),
                 yet_to_vote=count_yet_to_vote(active, view.facts),
-                checked=max((replica.checked for replica in attached), default=0),
+                checked=foremost.checked if foremost else 0,
+                computed_from=foremost.computed_from if foremost else 0,
                 disputes=min(filter(None, (replica.disputes for replica in attached)), default=0),
             ),
             offer=OfferStatus(model=model, weights=weights, has_served_model=trainers.has_served_model()),

@@ -69,13 +69,23 @@ class View:
         self.trainers_know = Testimony()  # from before they attached to this stager
 
     def testimony(self, name: str) -> Testimony:
-        term = self.assignment.term if self.assignment else 0
-        own = Testimony.of(f"Stager {name}", self.facts.committed, self.version, term=term)
-        return own.joined(self.trainers_know)
+        term, founding = (
+            (self.assignment.term, self.assignment.recovery.founding) if self.assignment else (0, 0)
+        )
+        own = Testimony.of(f"Stager {name}", self.facts.committed, self.version, term=term, founding=founding)
+        return own.joined(self._trainers_word(self.assignment))
+
+    def _trainers_word(self, assignment: Assignment | None) -> Testimony:
+        run = assignment.recovery if assignment else None
+        if run and self.trainers_know.is_of_another_run(run.founding, run.committed >= 0):
+            self.trainers_know = Testimony()  # that trainer is dismissed
+        return self.trainers_know
 
     def is_behind_a_trainer(self, assignment: Assignment) -> bool:
         """If so, its leader may have begun from old disks, and must hear the testimony."""
-        return self.trainers_know.version > (assignment.decision.version if assignment.decision else -1)
+        return self._trainers_word(assignment).version > (
+            assignment.decision.version if assignment.decision else -1
+        )
 
     @property
     def patience_s(self) -> float:

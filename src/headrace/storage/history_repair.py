@@ -13,6 +13,8 @@ from headrace.storage.repair import CHECKPOINT_TICK_S, SCRUB_BYTES_PER_S, SCRUB_
 
 log = logging.getLogger(__name__)
 
+RETRY_S = 1.0  # for one that could be neither read nor fetched, which may have been a passing fault
+
 
 class HistoryRepair:
     def __init__(self, host: Host, disk: Disk, peers: PeerView, blobs: BlobStore) -> None:
@@ -21,6 +23,7 @@ class HistoryRepair:
         self._failed: dict[FileRef, bool] = {}  # those that we could not get, and whether a peer had each
         self.ruined: set[FileRef] = set()  # those of which every keeper has said that it has no good copy
         self._is_reading, self._scrub_at = False, host.now() + SCRUB_S
+        self._retry_at = 0.0
         self._disk_has_hung = False  # since a file was last tried again for that
         self._asked: dict[FileRef, set[int]] = {}  # the keepers that were in reach when each of those failed
         self._scrubbed = -1  # the version whose turn it last was
@@ -66,6 +69,11 @@ class HistoryRepair:
             self._scrubbed = file.number
             self._scrub_at = self._host.now() + max(SCRUB_S, file.nbytes / SCRUB_BYTES_PER_S)
             self._read(file)
+        elif self._host.now() >= self._retry_at and (
+            unreached := [file for file, found in self._failed.items() if not (found or file in self.ruined)]
+        ):
+            self._retry_at = self._host.now() + max(RETRY_S, unreached[0].nbytes / SCRUB_BYTES_PER_S)
+            self._read(unreached[0])
 
     def _read(self, file: FileRef) -> None:
         asked = {*self._asked.get(file, ()), *self._peers.fresh()}
@@ -78,11 +86,12 @@ class HistoryRepair:
                 log.error("No keeper has a good copy of the earlier checkpoint %s", file.name)
             if denied:
                 self.ruined.add(file)
+            had_failed = self._failed.pop(file, None) is not None  # so it goes to the back of the line
             if not stored:
                 self._failed[file], self._asked[file] = found, asked
-            elif self._failed.pop(file, False):  # our disk works again, so the rest need not await their turn
-                self._unchecked |= {each for each, was_found in self._failed.items() if was_found}
-                self._failed = {each: was_found for each, was_found in self._failed.items() if not was_found}
+            elif had_failed:  # the fault is over, so the rest need not await their turn
+                self._unchecked |= self._failed.keys() - self.ruined
+                self._failed = {each: False for each in self._failed if each in self.ruined}
             self._read_next()
 
         if not self._blobs.checkpoints.is_collecting(file):

@@ -46,6 +46,10 @@ class VoteTerms(Struct, frozen=True, array_like=True):
     wants_repeats: bool = False  # no second digest has come, so any that has a copy repeats
     is_abandoned: bool = False  # they put their copies back
     beyond_dispute: int = 0  # the latest version of which that is so: see protocol/round/disputes.py
+    lone_steps: tuple[tuple[int, int], ...] = ()  # earlier ones of which it is not so, as (first, end)
+
+    def may_dispute(self, version: int) -> bool:
+        return version > self.beyond_dispute or any(first <= version < end for first, end in self.lone_steps)
 
 
 class RecoveryOrders(Struct, array_like=True):
@@ -59,6 +63,7 @@ class RecoveryOrders(Struct, array_like=True):
     update_donors: dict[int, int] = {}  # 0 if nobody has the update that the member lacks
     snapshot_donors: dict[int, int] = {}  # 0 means the checkpoint
     leave_answers: dict[int, LeaveAnswer] = {}  # by trainer
+    founding: int = 0  # as in CommitPointer
 
 
 class RunWeights(Struct, frozen=True, array_like=True):

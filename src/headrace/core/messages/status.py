@@ -49,6 +49,7 @@ class NodeStatus(Struct, array_like=True, gc=False):
     yet_to_vote: Natural = 0  # active replicas that are on their way to this version, by updates
     checked: Natural = 0  # the latest version at which a replica was seen to have the digest on record
     disputes: Natural = 0  # a version for which a replica has twice got another than that
+    computed_from: Natural = 0  # the replica of `checked` has itself computed every step after this version
 
 
 class OfferStatus(Struct, array_like=True, gc=False):

@@ -6,6 +6,7 @@ process was told has been in etcd, so an etcd that lacks it has gone back in tim
 """
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from headrace.core.bounds import Name
 from headrace.core.columns import checksum
@@ -20,20 +21,32 @@ class Testimony(Struct, array_like=True, frozen=True):
     witness: Name = ""  # such as "Stager node-3"
     extent: Extent = NOTHING
     seal: int = 0  # one testimony can stop a run, so numbers that `of` did not give count for nothing
+    founding: int = 0  # as in CommitPointer, or 0 if it was not told
 
     @staticmethod
     def of(
-        witness: str, committed: int = -1, version: int = -1, segment: int = 0, term: int = 0
+        witness: str,
+        committed: int = -1,
+        version: int = -1,
+        segment: int = 0,
+        term: int = 0,
+        founding: int = 0,
     ) -> "Testimony":
         extent = committed, version, segment, term
-        return Testimony(witness[:200], extent, checksum(msgpack.encode(extent)))
+        return Testimony(witness[:200], extent, checksum(msgpack.encode(extent)), founding)
 
     def joined(self, other: "Testimony") -> "Testimony":
         """All that the two know, in the name of the one that knows the later commit."""
         extent = tuple(map(max, self.extent, other.extent))
         if extent == self.extent or other.seal != checksum(msgpack.encode(other.extent)):
             return self
-        return Testimony.of(max(self, other, key=lambda each: each.extent).witness, *extent)
+        further = max(self, other, key=lambda each: each.extent)
+        is_one_run = 0 in (self.founding, other.founding) or self.founding == other.founding
+        return replace(Testimony.of(further.witness, *extent), founding=further.founding * is_one_run)
+
+    def is_of_another_run(self, founding: int, has_commit: bool) -> bool:
+        """Until a run has a commit of its own, it may only be what is left of ours on emptied disks."""
+        return has_commit and 0 not in (self.founding, founding) and self.founding != founding
 
     @property
     def version(self) -> int:

@@ -488,4 +488,5 @@ def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:
         attendance=filing.attendance,
         last_start=filing.last_start,
         history=filing.history,
+        founding=pointer.founding or (1 if pointer.segment else filing.file.digest),
     )

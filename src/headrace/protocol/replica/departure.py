@@ -14,6 +14,7 @@ class Departure:
     def __init__(self) -> None:
         self.is_under_way = False
         self.version = self.committed = -1
+        self.founding = 0  # of the run that it first heard of
         self.state = 0  # its own digest of that version; 0 until it has applied that update
         self.fate: VersionFate | None = None  # the leader's answer
         self.restored_to = 0  # the checkpoint of the latest restore
@@ -56,6 +57,9 @@ class Departure:
         if isinstance(news, LeaveAnswer):
             if (news.version, news.state) == (self.version, self.state):
                 self.fate = news.fate
+            return
+        self.founding = self.founding or news.founding
+        if news.founding not in (0, self.founding):  # another run's commits save nothing of this trainer's
             return
         self.committed = max(self.committed, news.version)
         if news.version == self.version:

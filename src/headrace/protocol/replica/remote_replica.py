@@ -47,7 +47,7 @@ class RemoteReplica:
         # What it has not answered yet: an update, or None for any other message.
         self.owed: deque[ev.UpdateAtHand | None] = deque()
         self._applied: ev.UpdateAtHand | None = None  # the last, until its result is held against the record
-        self.checked = 0  # see NodeStatus
+        self.checked, self.computed_from = 0, max(0, attach.version)  # see NodeStatus
         self.dissent: Dissent | None = None
         self.skips_ahead = False  # it is sent no more updates, and is to load a snapshot: see UpdateLag
         self._loading: Buffer | None = None  # a snapshot that it may be reading
@@ -174,7 +174,7 @@ class RemoteReplica:
             self._check(update.decision.version - 1, update.decision.base_state)
 
     def _pursue(self, dissent: Dissent, run: RunFacts) -> Message | None:
-        if dissent.version > _vote_terms(run).beyond_dispute:
+        if _vote_terms(run).may_dispute(dissent.version):
             if self.disputes:
                 return None
             if self.is_repeated:
@@ -189,6 +189,7 @@ class RemoteReplica:
             self._applied = update if update and update.decision.version == reached.version else None
             is_load = update is None and reached.version >= 0
             if is_load:
+                self.computed_from = reached.version
                 self._speed.backlog.note_load(lag := run.version - reached.version)
                 self._speed.joining.note_load(lag > run.budget.backlog_updates, now)
             elif reached.version >= 0:
@@ -228,7 +229,8 @@ class RemoteReplica:
         if run.assignment and run.version == version > 0:
             state = run.assignment.state
         replacement = run.assignment.joining.weights.replacement if run.assignment else 0
-        self._told_committed = Committed(version, restore, state, replacement=replacement)
+        founding = run.assignment.recovery.founding if run.assignment and version >= 0 else 0
+        self._told_committed = Committed(version, restore, state, replacement, founding)
         return [] if self._told_committed == told else [self._told_committed]
 
 

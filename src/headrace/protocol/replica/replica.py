@@ -315,7 +315,9 @@ class ReplicaMachine:
             weights=event.weights,
             joins=event.joins,
             hears_means=self._hears_means,
-            testimony=Testimony.of(f"Trainer {self._name}", self.committed, self._held.furthest),
+            testimony=Testimony.of(
+                f"Trainer {self._name}", self.committed, self._held.furthest, founding=self.departure.founding
+            ),
         )
         return [attach, *self.departure.request(), *self._batches.ask_new_stager()]
 

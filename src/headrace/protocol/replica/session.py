@@ -49,7 +49,7 @@ from headrace.core.records import Phase, TrainerEvent, TrainerNews
 from headrace.core.retraining import CALLED_OFF
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica import session_events as ev
-from headrace.protocol.replica.first_weights import REPLACED, WRONG_MODEL, Choice, Newcomer
+from headrace.protocol.replica.first_weights import ANOTHER_RUN, REPLACED, WRONG_MODEL, Choice, Newcomer
 from headrace.protocol.replica.node import wanting_snapshot
 from headrace.protocol.replica.remote_replica import RemoteReplica
 from headrace.protocol.replica.session_events import Effects, RunFacts
@@ -86,7 +86,7 @@ class TrainerSession:
         self._is_probed = False  # until it is next heard
         self._longest_probe_s = 0.0  # that it has taken to answer one
         self._told_fate: LeaveAnswer | None = None
-        self.dismissed = False
+        self.dismissed, self._testimony = False, attach.testimony
         self.speed = Speed()
         self.replica, self.supply = RemoteReplica(attach, self.speed), Supply(random, mark)
         self.saving: ev.SaveWanted | None = None  # until it has answered
@@ -417,6 +417,8 @@ class TrainerSession:
         assignment = run.assignment
         if assignment is None or self.dismissed:
             return []
+        if self._testimony.is_of_another_run(assignment.recovery.founding, run.committed >= 0):
+            return self._dismiss(ANOTHER_RUN)
         # C6: a trainer of the old script never holds a retrain's version.
         if self._newcomer.is_replaced(run, max(self.replica.furthest, self.replica.sent)):
             return self._dismiss(REPLACED)

@@ -204,7 +204,11 @@ class Coordinator:
 
     @property
     def terms(self) -> VoteTerms:
-        return replace(self.vote.terms, beyond_dispute=self.disputes.beyond_dispute)
+        return replace(
+            self.vote.terms,
+            beyond_dispute=self.disputes.beyond_dispute,
+            lone_steps=self.disputes.lone_steps(),
+        )
 
     def last_statuses(self) -> list[Status]:
         """Of each member that has answered this leader, however old."""
@@ -410,7 +414,7 @@ class Coordinator:
             return
         voters = _voters(self._membership, self._commit_log, now)
         is_awaited = is_awaited or voters.have_gradients(self.version)
-        self.vote.count(voters, is_awaited, self._membership.patience_s, now)
+        self.vote.count(voters, is_awaited, self._membership.patience_s, now, self.disputes.is_wary)
         if self.vote.is_seconded:
             self.disputes.second(self.version)
 

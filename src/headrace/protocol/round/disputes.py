@@ -4,8 +4,8 @@ Rounds do not wait for a peer that is paused or slow (vote.py), and a faulty mac
 bits twice. So the peer's computation counts when it does come. If it gets another digest twice, it puts its
 copy back and *disputes* that version (protocol/replica/remote_replica.py).
 
-    beyond dispute  a second node has reached the record too, at that version or a later one, or it is
-                    committed. Whoever disputes it is outvoted.
+    beyond dispute  a second node has computed that very step and reached the record, or it is committed.
+                    Whoever disputes it is outvoted. A node that loads a state vouches for no step before it.
     upheld          that has not happened within a roll call. It is an even split: rounds stop, the copy is
                     committed, and a restore undoes all that was built on that version.
 
@@ -14,16 +14,25 @@ A commit cannot be undone, so it waits a little for a peer that is on its way (p
 
 from collections.abc import Container
 
+from msgspec.structs import replace
+from pyroaring import BitMap
+
 from headrace.core.messages import Status
+from headrace.core.messages.assignment import VoteTerms
 from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.round.vote import ROLL_CALL_S
+
+MOST_STRETCHES = 8  # of lone steps in an assignment. A late peer comes to the oldest first.
+WARY_VERSIONS = 1000
 
 
 class Disputes:
     def __init__(self, commit_log: CommitLog) -> None:
         """`commit_log` is only read."""
         self._commit_log = commit_log
-        self._seconded = 0
+        self._once, self._twice = BitMap(), BitMap()  # the uncommitted steps that so many nodes have computed
+        self._checked: dict[str, int] = {}  # by node, as far as those have it
+        self._wary_until = 0
         self._foremost = (0, "")  # the latest version that any node has checked, and that node
         self._raised_at: dict[int, float] = {}  # by version. A dispute outlives the trainer that raised it.
         self._upheld: list[int] = []
@@ -32,43 +41,80 @@ class Disputes:
         self._coming |= {member.node: commit_log.version for member in commit_log.log_state.layout.members()}
 
     @property
+    def _settled(self) -> int:
+        commit, (restored_at, _) = self._commit_log.pointer.commit, self._commit_log.log_state.restore
+        return max(restored_at, commit.file.number if commit else 0)
+
+    @property
     def beyond_dispute(self) -> int:
         """The latest such version."""
-        commit, (restored_at, _) = self._commit_log.pointer.commit, self._commit_log.log_state.restore
-        return max(self._seconded, restored_at, commit.file.number if commit else 0)
+        return max(self._twice.max() if self._twice else 0, self._settled)
+
+    def lone_steps(self) -> tuple[tuple[int, int], ...]:
+        """The earlier versions that are not, as (first, end)."""
+        lone = BitMap(range(self._settled + 1, self.beyond_dispute)) - self._twice
+        stretches: list[tuple[int, int]] = []
+        while lone and len(stretches) < MOST_STRETCHES:
+            stretches.append((lone.min(), self._twice.next_set_bit(lone.min())))
+            lone.remove_range(*stretches[-1])
+        return tuple(stretches)
+
+    def added_to(self, terms: VoteTerms) -> VoteTerms:
+        return replace(terms, beyond_dispute=self.beyond_dispute, lone_steps=self.lone_steps())
+
+    def _is_open(self, version: int) -> bool:
+        return version > self._settled and version not in self._twice
 
     @property
     def upheld(self) -> int:
         """The first version that is to be undone, or 0."""
-        return min((version for version in self._upheld if version > self.beyond_dispute), default=0)
+        return min(filter(self._is_open, self._upheld), default=0)
+
+    @property
+    def is_wary(self) -> bool:
+        """A dispute was upheld lately, so a faulty node may be the fastest."""
+        return self._commit_log.version < self._wary_until
 
     def second(self, version: int) -> None:
-        self._seconded = max(self._seconded, version)
+        self._twice.add(version)
 
     def hear(self, node: str, status: Status, now: float) -> None:
-        checked, (furthest, foremost) = status.node.checked, self._foremost
-        if node != foremost:
-            self.second(min(checked, furthest))
+        checked, furthest = min(status.node.checked, self._commit_log.version), self._foremost[0]
+        known = max(self._checked.get(node, 0), status.node.computed_from, self._settled)
+        if checked > known:
+            self._checked[node], steps = checked, BitMap(range(known + 1, checked + 1))
+            self._twice |= steps & self._once
+            self._once |= steps
         if checked > furthest:
             self._foremost = checked, node
         if status.node.replicas or status.node.yet_to_vote:
             self._coming[node] = status.node.holds
         elif not status.node.absent:
             self._coming.pop(node, None)
-        if status.node.disputes:
+        if 0 < status.node.disputes <= self._commit_log.version:
             self._raised_at.setdefault(status.node.disputes, now)
 
     def review(self, now: float) -> None:
-        self._raised_at = {each: at for each, at in self._raised_at.items() if each > self.beyond_dispute}
+        self._raised_at = {each: at for each, at in self._raised_at.items() if self._is_open(each)}
         self._upheld = [version for version, at in self._raised_at.items() if now - at >= ROLL_CALL_S]
+        if self._upheld:
+            self._wary_until = self._commit_log.version + WARY_VERSIONS
+        if self._once and self._once.min() <= (settled := self._settled):
+            self._checked = {node: each for node, each in self._checked.items() if each > settled}
+            self._once.remove_range(0, settled + 1)
+            self._twice.remove_range(0, settled + 1)
 
     def bear_on(self, version: int) -> bool:
         """Whether this version is disputed, or builds on one that is."""
-        return any(self.beyond_dispute < each <= version for each in self._raised_at)
+        return any(each <= version and self._is_open(each) for each in self._raised_at)
 
     def may_come(self, version: int, donors: Container[str]) -> bool:
         """Whether a replica on another node than the donors' is on its way to check this version."""
         settled, (furthest, foremost) = self.beyond_dispute, self._foremost
+        # Whoever has yet to compute a lone step is awaited, though others have loaded what was built on it.
+        lone = [range(first - 1, min(end - 1, version)) for first, end in self.lone_steps()]
+        if any(holds in bases for bases in lone for holds in self._coming.values()):
+            return True
         return version > settled and any(
             holds >= settled and node not in donors and (node != foremost or furthest < version)
             for node, holds in self._coming.items()

@@ -62,15 +62,19 @@ class _Computations:
     def weight(self) -> tuple[int, int]:
         return len(self.nodes), self.replicas
 
+    def rivals(self, other: "_Computations") -> bool:
+        """Replicas on one node may share its fault, so their number tells only within the same nodes."""
+        return self.weight >= (len(other.nodes), other.replicas if self.nodes == other.nodes else 0)
+
 
 class Vote:
     def __init__(self, version: int, turnout: Turnout | None = None) -> None:
         """A new leader does not know the turnout."""
         self.version, self._turnout = version, turnout
         self.state = 0  # the agreed digest, once there is one
-        self.is_seconded = False  # by two that check each other, or by more than could dispute it
+        self.is_seconded = False  # by two that check each other
         self.is_stuck = self.is_abandoned = False
-        self.is_split = False  # two digests have each been computed twice, by as many replicas
+        self.is_split = False  # two digests have each been computed twice, by as many nodes
         self.awaited_since: float | None = None  # something has been waiting for the digest since then
         self._wants_repeats = self._was_split = False
         self._cast: dict[str, Status] = {}  # by node. A new stager's silence takes no ballot back.
@@ -84,8 +88,13 @@ class Vote:
             is_abandoned=self.is_abandoned,
         )
 
-    def count(self, voters: Voters, is_awaited: bool, patience_s: float, now: float) -> None:
-        """`is_awaited` if a gradient or a snapshot is waiting for the digest."""
+    def count(
+        self, voters: Voters, is_awaited: bool, patience_s: float, now: float, is_wary: bool = False
+    ) -> None:
+        """`is_awaited` if a gradient or a snapshot is waiting for the digest.
+
+        While it `is_wary`, one node's word is not taken as long as a replica is on its way.
+        """
         if self.state:
             return
         if self.is_abandoned:  # I3: one side of a split does not win because the other has gone back first
@@ -102,20 +111,21 @@ class Vote:
             if state in by_two or tally.is_repeated  # I3: one computation of a step is never trusted
         ]
         best = max(twice, key=lambda state: tallies[state].weight, default=0)
-        rivals = [s for s in tallies if best and s != best and tallies[s].weight >= tallies[best].weight]
+        rivals = [s for s in tallies if best and s != best and tallies[s].rivals(tallies[best])]
         self.is_split = any(state in twice for state in rivals)
         self._was_split |= self.is_split
         is_alone = bool(best) and best not in by_two
         is_early = is_alone and self._turnout is None and voters.nodes > 1 and awaited_s < ROLL_CALL_S
+        may_grow = any(self._may_add_a_computation(status) for status in voters.answering)
         if best and not (
             self.is_split  # I3: neither side of an even split is trusted
             or any(tallies[state].may_be_repeated for state in rivals)  # I3: nor the first to repeat its step
             or (is_alone and self._was_split)  # I3: nor a side whose rival has merely gone
             or is_early  # I3: nor the first node that a new leader hears
             or (is_alone and self.awaited_since is None and self._is_a_peer_near(voters))
+            or (is_alone and is_wary and may_grow)
         ):
-            self.state, self.is_seconded = best, not is_alone or _cannot_be_beaten(tallies[best], voters)
-        may_grow = any(self._may_add_a_computation(status) for status in voters.answering)
+            self.state, self.is_seconded = best, not is_alone
         self.is_stuck = bool(tallies) and not (self.state or may_grow or is_early)
 
     def _tally(self, voters: Voters) -> dict[int, _Computations]:
@@ -144,12 +154,6 @@ class Vote:
         if status.version != self.version:
             return status.node.active > status.catch_up.blank
         return status.node.yet_to_vote > 0 or any(ballot.may_repeat for ballot in status.node.ballots)
-
-
-def _cannot_be_beaten(tally: _Computations, voters: Voters) -> bool:
-    """Whether one node's ballots outnumber all the trainers of the run's only other node."""
-    others = [status.node.trainers for node, status in voters.by_node.items() if node not in tally.nodes]
-    return voters.nodes == 2 and 0 < sum(others) < tally.replicas
 
 
 def _are_two(replicas: int, nodes: int, of_nodes: int) -> bool:

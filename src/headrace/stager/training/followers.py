@@ -148,7 +148,9 @@ class FollowerLinks(Receiver):
         standing = None
         if view.assignment and now < min(self._current_at + SILENT_S, self._assigned_at + OUT_OF_TOUCH_S):
             recovery = view.assignment.recovery
-            standing = Standing(recovery.committed, recovery.restore, view.assignment.phase is Phase.CLOSED)
+            standing = Standing(
+                recovery.committed, recovery.restore, view.assignment.phase is Phase.CLOSED, recovery.founding
+            )
         for feed in self._feeds.values():
             feed.branch.stand(standing if feed.fits else None)
             self._confirm(feed)

@@ -70,6 +70,10 @@ class Custody:
         note = self._read()
         return None if note is None else (note.keeper, note.member_id) == (self.index, log.member_id)
 
+    def noted_extent(self) -> LogExtent | None:
+        note = self._read()
+        return note.extent if note else None
+
     def is_unbroken(self, log: LogPosition) -> bool:
         with contextlib.suppress(OSError):
             if not (note := self._read()) or not (counterfoils := _read_counterfoils(note.seat)):

@@ -55,6 +55,7 @@ from headrace.storage.etcd.settings import (
     settings_file,
     write_credentials,
 )
+from headrace.storage.etcd.strays import set_aside_strays
 from headrace.storage.etcd.wal import LogPosition
 from headrace.storage.identity import signs_of_founding
 
@@ -333,6 +334,9 @@ class EtcdSupervisor:
         while not self._stopping.is_set():
             began = time.monotonic()
             try:
+                data = self._home / self._data.name
+                if noted := Custody(data, self._index).noted_extent():
+                    set_aside_strays(data, noted)
                 self._look_at_disk()
                 roll_call = RollCall(self._run, self._index, self._state, self._on_gone)
                 with contextlib.closing(roll_call):
