@@ -6,9 +6,11 @@
 
 **Cause.** The fast node's word went on record before the others had theirs. So each time was a dispute, and counted as an even split.
 
-**Fix.** For 1,000 versions after a dispute is upheld, the vote takes one node's word only if no replica is on its way. The faulty node is then outvoted in time, at no cost in versions.
-Counting the nodes that dispute would have ended the false message, but a node that is always wrong would then cause a restore at every step.
+**Fix.** With more than two nodes, a dispute does not count as a split. A node that is always wrong would then cause a restore at every step.
+So after a dispute within two versions of a restore, 1,000 votes take one node's word only if no replica is on its way, and the faulty node is outvoted in time.
+
+The first try was so wary after every dispute. In the bug's own case, one passing fault then held the run to the slow nodes' 3 s a version.
 
 **Cost.** For those versions the second fastest node sets the pace. A new leader begins without that caution.
 
-**Test.** `test_two_slow_nodes_outvote_a_fast_one_that_keeps_going_wrong` in `tests/protocol/test_disputes.py`.
+**Test.** `test_two_slow_nodes_outvote_a_fast_one_that_keeps_going_wrong`, and the next, in `tests/protocol/test_disputes.py`.

@@ -203,7 +203,16 @@ def test_two_slow_nodes_outvote_a_fast_one_that_keeps_going_wrong():
             for hold in late:
                 hold.release()
             run.wait(0.05)
-        assert run.errors == [] and len(run.restores) <= 1
+        assert run.errors == [] and len(run.restores) <= 2
+
+
+def test_disputes_that_a_third_node_could_have_settled_dismiss_nobody():
+    with story(update_log_mb=1.0) as run:
+        for _ in range(4):
+            wrong = step_wrongly_without(run, "trainer-1", "trainer-2")
+            run.resume("trainer-1", "trainer-2")
+            run.until("it is undone", lambda wrong=wrong: wrong - 1 in run.restores, 10)
+            run.until("all take part", lambda: len(run.contributors(run.version)) == 3, 10)
 
 
 def test_a_paused_trainer_adds_no_weight_to_its_faulty_neighbour():

@@ -86,7 +86,7 @@ def test_one_that_slept_through_an_earlier_run_stops_nothing(sleeper, monkeypatc
 def test_a_trainer_of_an_earlier_run_is_dismissed_by_the_new_runs_stager():
     with story(homes=(0, 1)) as run:
         term, departure = run.pointer.term, run.loop("trainer-1").driver.machine.departure
-        departure.founding, departure.committed = departure.founding ^ 1, 900
+        departure.founding ^= 1
         run.restart("stager-1")
         run.until("it is dismissed", lambda: run.errors, 10)
         run.train(30, 20)

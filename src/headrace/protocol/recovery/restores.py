@@ -248,6 +248,8 @@ class Restores:
         why, first = "Nobody can confirm" if rounds.is_stuck else "No trainer holds", rounds.disputes.upheld
         if rounds.vote.is_split or first:
             why = "A machine may be faulty, as trainers got two results for"
+        # With a third node, a dispute is only a vote that was closed too soon.
+        if rounds.vote.is_split or (first and sum(bool(each.node.trainers) for each in statuses) <= 2):
             self._splits = [*(each for each in self._splits if each > version - WITHIN_VERSIONS), version]
         notices = [Notice(logging.WARNING, f"{why} version {first or version}; going back to {checkpoint}")]
         if len(self._splits) >= MOST_SPLITS:  # I18: they would only split again, and waste every sample

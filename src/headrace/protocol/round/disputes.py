@@ -23,7 +23,7 @@ from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.round.vote import ROLL_CALL_S
 
 MOST_STRETCHES = 8  # of lone steps in an assignment. A late peer comes to the oldest first.
-WARY_VERSIONS = 1000
+NO_HEADWAY, WARY_VERSIONS = 2, 1000
 
 
 class Disputes:
@@ -72,7 +72,7 @@ class Disputes:
 
     @property
     def is_wary(self) -> bool:
-        """A dispute was upheld lately, so a faulty node may be the fastest."""
+        """A dispute lately came just after a restore, so the fastest node may always be wrong."""
         return self._commit_log.version < self._wary_until
 
     def second(self, version: int) -> None:
@@ -97,7 +97,7 @@ class Disputes:
     def review(self, now: float) -> None:
         self._raised_at = {each: at for each, at in self._raised_at.items() if self._is_open(each)}
         self._upheld = [version for version, at in self._raised_at.items() if now - at >= ROLL_CALL_S]
-        if self._upheld:
+        if self._upheld and min(self._upheld) <= self._commit_log.log_state.restore[0] + NO_HEADWAY:
             self._wary_until = self._commit_log.version + WARY_VERSIONS
         if self._once and self._once.min() <= (settled := self._settled):
             self._checked = {node: each for node, each in self._checked.items() if each > settled}
