@@ -12,4 +12,6 @@
 | The closing checkpoint has no score, so it cannot be the best. | That stays: nothing is left to score it. `export --best` says so. | |
 | After a retrain from scratch, `export` spoke of "the only checkpoint". | It says "the last", and points to the list. | |
 
+At first a checkpoint that was marked as damaged lost its protection as the best. A second tester showed that one passing read error then got it thinned out. It now keeps its place, and is marked only after two failures.
+
 **Cost.** Two more fields in each kept checkpoint's record.

@@ -69,6 +69,8 @@ def test_all_but_the_best_give_way_to_a_save():
 def test_a_disk_that_stays_full_whatever_is_deleted_loses_them_slowly_and_never_the_best(monkeypatch):
     monkeypatch.setattr("headrace.keeper.room.RECORDS_BYTES", 1)
     (keeper := LoneKeeper()).lacks("records", 1, PATIENCE_S - 1)
+    assert len(keeper.files) == 6
+    keeper.lacks("records", 1, PATIENCE_S - 1)
     assert len(keeper.files) == 5
     keeper.lacks("records", 1, 600)
     assert [file.number for file in keeper.files] == [BEST, 6]

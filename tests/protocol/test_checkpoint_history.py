@@ -252,6 +252,15 @@ def test_a_misspelt_best_by_does_not_lose_the_checkpoint_with_the_best_loss():
     assert 400 in [each.version for each in history.kept()] and not best_first(history.kept())
 
 
+def test_the_best_stays_while_it_seems_damaged():
+    history = new_history(checkpoint_history_mb=2)
+    for version in range(100, 2000, 100):
+        history.add(commit_of(version), 0)
+        history.note_score(Evaluated(version, 8, abs(version - 300)))
+        history.note_rooms({0: DiskRoom(damaged=(300,) * (400 < version < 1900))}, 0)
+    assert best_first(history.kept())[0].version == 300
+
+
 def test_the_log_says_once_that_a_small_disk_costs_checkpoints():
     history = new_history()
     history.note_rooms({2: DiskRoom(DiskSpace(5 * MB, 128 * MB))}, 0)

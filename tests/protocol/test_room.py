@@ -6,6 +6,7 @@ import pytest
 
 from headrace.core.checkpoints import best_first
 from headrace.core.messages import Answer, WantSnapshot
+from headrace.keeper.room import PATIENCE_S
 from tests.protocol.script import KEEPERS, story
 from tests.protocol.test_checkpoint_history import files_of, is_on_every_disk
 
@@ -55,9 +56,21 @@ def test_commits_go_on_when_other_files_fill_most_disks(full, left, is_quota):
     with with_history(8) as run:
         for disk in (run.site.platters[index] for index in full):
             disk.room, disk.is_quota = disk.taken + left, is_quota
-        commit(run, 4, within_s=8)
+        commit(run, 4, within_s=8 + PATIENCE_S * (left < 0))
         assert len(files_of(run)) >= 5
         run.close_and_audit()
+
+
+def test_disks_that_are_full_for_a_moment_cost_no_checkpoint():
+    with with_history(8) as run:
+        before = files_of(run)
+        for disk in run.site.platters:
+            disk.room = disk.taken - 1
+        run.wait(3)
+        for disk in run.site.platters:
+            disk.room = 0
+        commit(run, 2)
+        assert before < files_of(run)
 
 
 def test_one_full_disk_costs_no_checkpoint():

@@ -3,6 +3,8 @@
 from collections.abc import Iterator, Sequence
 from typing import Any, Literal
 
+from msgspec.structs import replace
+
 from headrace.core.errors import HeadraceError
 from headrace.core.measures import has_blown_up
 from headrace.core.records import CommitPointer, KeptCheckpoint
@@ -41,8 +43,12 @@ def best_first(history: Sequence[KeptCheckpoint], best_by: str | None = None) ->
 
 
 def _best_few(history: Sequence[KeptCheckpoint]) -> list[KeptCheckpoint]:
-    """If `best_by` is misspelt, or nobody gives that score, the held-out loss still keeps its best."""
-    return (best_first(history) or best_first(history, ""))[:BEST_FEW]
+    """If `best_by` is misspelt, or nobody gives that score, the held-out loss still keeps its best.
+
+    One that seems damaged keeps its place, since a read may fail only for a while, or a copy come back.
+    """
+    sound = [replace(each, is_damaged=False) for each in history]
+    return [history[sound.index(each)] for each in (best_first(sound) or best_first(sound, ""))[:BEST_FEW]]
 
 
 def is_for_going_back(kept: KeptCheckpoint, history: Sequence[KeptCheckpoint]) -> bool:

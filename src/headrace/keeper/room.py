@@ -4,7 +4,7 @@ The leader sizes the history by the room that the keepers' heartbeats tell of. T
 files, a larger model, the stagers' saves or a quota. So a keeper whose disk refuses a write also names the
 checkpoints that it can best do without. The leader takes those off the list, and every keeper deletes them.
 
-That takes a segment. A disk that has no room even for one deletes its own copies first, and tells afterwards.
+That takes a segment. A disk that long has no room for one deletes its own copies first, and tells afterwards.
 A minority of full disks holds up no commit, and so costs no checkpoint.
 """
 
@@ -15,7 +15,7 @@ from collections.abc import Iterable
 from headrace.core.checkpoints import in_order_of_going, precious
 from headrace.core.config import MB
 from headrace.core.files import transfer_time_s
-from headrace.core.messages import DiskRoom
+from headrace.core.messages import DiskRoom, DiskSpace
 from headrace.core.records import FileRef, KeptCheckpoint, Phase
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.log.peers import RoomMeasured
@@ -35,7 +35,8 @@ class RoomMaker:
         self._refused: FileRef | None = None  # a checkpoint, until one fits or none is tried any more
         self._refused_since = self._refused_at = 0.0
         self._is_stuck = False  # the disk has no room even for records
-        self._freed_at = -math.inf  # while it was
+        self._stuck_since = 0.0  # or since the last deletion for that
+        self._space: DiskSpace | None = None  # as we tell it
         self._given_up: list[KeptCheckpoint] = []  # until they are off the list, and off our disk
         self._ruined: tuple[int, ...] = ()
 
@@ -44,19 +45,21 @@ class RoomMaker:
         peers, now = self._peers, self._peers.clock()
         if now < self._looked_at + LOOK_EVERY_S:
             return
-        self._looked_at, shortfalls = now, self._disk.take_shortfalls()
+        self._looked_at, space, shortfalls = now, self._disk.space(), self._disk.take_shortfalls()
         self._ruined = tuple(sorted(file.number for file in ruined))
         committed = peers.pointer.commit.file.number if peers.pointer.commit else -1
         refused = [each for each in shortfalls if isinstance(each, FileRef) and each.number >= committed]
         self._note_refusal(refused[-1] if refused else None, now)
         self._is_stuck = self._disk.is_failing() and (self._is_stuck or "records" in shortfalls)
         if not self._is_stuck:
-            self._freed_at = -math.inf
+            self._stuck_since = now
+        if self._given_up or not self._refused or now >= self._refused_since + PATIENCE_S:
+            self._space = space  # and not that of a quota which was met only for a moment
         self._tell()
         if shortfalls and self._remove_unlisted(committed):
             pass  # that may be enough
         elif self._is_stuck:
-            if peers.machine.lacking_room(now) and now >= self._freed_at + PATIENCE_S:
+            if peers.machine.lacking_room(now) and now >= self._stuck_since + PATIENCE_S:
                 self._free_at_once(now)
         elif self._given_up:
             pass  # a refusal from before they went says nothing
@@ -83,7 +86,7 @@ class RoomMaker:
     def _tell(self) -> None:
         versions = tuple(each.version for each in self._given_up)
         is_full = self._is_stuck or self._refused is not None
-        self._peers.step(RoomMeasured(DiskRoom(self._disk.space(), is_full, versions, self._ruined)))
+        self._peers.step(RoomMeasured(DiskRoom(self._space, is_full, versions, self._ruined)))
 
     def _last_resorts(self) -> set[str]:
         """Whoever had a committed checkpoint still has one, and the one that its own commit pointer names."""
@@ -104,8 +107,9 @@ class RoomMaker:
         """The least worthy of those on our disk, up to so many bytes."""
         history = self._peers.pointer.history
         ours = {each.name for each in self._disk.checkpoints()} - self._last_resorts()
-        staying, spare = [] if with_precious else precious(history), list[KeptCheckpoint]()
-        for each in in_order_of_going(history):
+        order, spare = list(in_order_of_going(history)), list[KeptCheckpoint]()
+        staying = [] if with_precious else [*precious(history), *order[-1:]]  # always one to go back to
+        for each in order:
             if each.commit.file.name in ours and each not in staying and _bytes_of(spare) < nbytes:
                 spare.append(each)
         return spare
@@ -117,7 +121,7 @@ class RoomMaker:
 
     def _free_at_once(self, now: float) -> None:
         """Seldom, and never the best: a user who is far beyond a quota gains nothing by it."""
-        self._freed_at = now
+        self._stuck_since = now
         for each in self._spare(RECORDS_BYTES):
             log.warning(
                 "This keeper's disk is full, so it deletes the checkpoint of version %d", each.version

@@ -84,7 +84,7 @@ class HistoryRepair:
             self._unchecked.discard(file)
             if denied and file in self._listed() and file not in self._failed:
                 log.error("No keeper has a good copy of the earlier checkpoint %s", file.name)
-            if denied:
+            if denied and file in self._failed:  # twice, since a read may fail by chance
                 self.ruined.add(file)
             had_failed = self._failed.pop(file, None) is not None  # so it goes to the back of the line
             if not stored:

@@ -17,8 +17,6 @@ from enum import Enum, auto
 from itertools import count
 from random import Random
 
-from msgspec.structs import replace
-
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import Plan, Status
@@ -204,11 +202,7 @@ class Coordinator:
 
     @property
     def terms(self) -> VoteTerms:
-        return replace(
-            self.vote.terms,
-            beyond_dispute=self.disputes.beyond_dispute,
-            lone_steps=self.disputes.lone_steps(),
-        )
+        return self.disputes.added_to(self.vote.terms)
 
     def last_statuses(self) -> list[Status]:
         """Of each member that has answered this leader, however old."""

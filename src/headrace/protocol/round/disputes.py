@@ -23,7 +23,7 @@ from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.round.vote import ROLL_CALL_S
 
 MOST_STRETCHES = 8  # of lone steps in an assignment. A late peer comes to the oldest first.
-NO_HEADWAY, WARY_VERSIONS = 2, 1000
+NO_HEADWAY, WARY_VERSIONS = 5, 1000
 
 
 class Disputes:
