@@ -12,6 +12,6 @@ So after a dispute within five versions of a restore, 1,000 votes take one node'
 The first try was so wary after every dispute. In the bug's own case, one passing fault then held the run to the slow nodes' 3 s a version.
 The second allowed two versions after a restore, and the test's faulty node was disputed after three, again and again.
 
-**Cost.** For those versions the second fastest node sets the pace. A new leader begins without that caution.
+**Cost.** For those versions the second fastest node sets the pace, and a pause of all nodes but one is a pause of the run. A new leader begins without that caution.
 
 **Test.** `test_two_slow_nodes_outvote_a_fast_one_that_keeps_going_wrong`, and the next, in `tests/protocol/test_disputes.py`.

@@ -49,7 +49,7 @@ LARGER = FileRef("checkpoint", 7, 7, 20 * MB)
 
 @pytest.mark.parametrize(
     ("lacking_mb", "seconds", "left"),
-    [(3, 1, {1, BEST}), (4, 1, {BEST}), (5, 1, {1, 2, 3, 4, 5}), (5, 15, set()), (6, 60, {1, 2, 3, 4, 5})],
+    [(3, 2, {1, BEST}), (4, 2, {BEST}), (5, 2, {1, 2, 3, 4, 5}), (5, 15, set()), (6, 60, {1, 2, 3, 4, 5})],
     ids=["enough", "one being scored", "not the best at once", "the best at last", "none in vain"],
 )
 def test_only_what_a_checkpoint_needs_is_given_up(lacking_mb, seconds, left):

@@ -209,6 +209,7 @@ def test_two_slow_nodes_outvote_a_fast_one_that_keeps_going_wrong():
 def test_disputes_that_a_third_node_could_have_settled_dismiss_nobody():
     with story(update_log_mb=1.0) as run:
         for _ in range(4):
+            run.train(10)
             wrong = step_wrongly_without(run, "trainer-1", "trainer-2")
             run.resume("trainer-1", "trainer-2")
             run.until("it is undone", lambda wrong=wrong: wrong - 1 in run.restores, 10)

@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 0.1
 PATIENCE_S = 10.0  # a disk may be full only for a moment
+SETTLING_S = 1.0  # for it to show whether a disk that refuses a checkpoint takes anything at all
 RECORDS_BYTES = 8 * MB  # that are freed for segments, the commit pointer and etcd
 
 
@@ -63,7 +64,7 @@ class RoomMaker:
                 self._free_at_once(now)
         elif self._given_up:
             pass  # a refusal from before they went says nothing
-        elif refused and peers.machine.lacking_room(now):
+        elif refused and now >= self._refused_since + SETTLING_S and peers.machine.lacking_room(now):
             self._make_room_for(shortfalls[refused[-1]], has_lasted=now >= self._refused_since + PATIENCE_S)
         elif "save" in shortfalls and peers.pointer.phase is Phase.CLOSING:
             self._given_up = self._spare(shortfalls["save"])
