@@ -9,9 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.core.config import MB
+from headrace.core.messages import DiskRoom, DiskSpace, Heartbeat
 from headrace.core.records import CommitPointer, Evaluated, FileRef, KeptCheckpoint, Phase
 from headrace.keeper.room import PATIENCE_S, RoomMaker
-from headrace.protocol.log.peers import Peers
+from headrace.protocol.log.peers import HeartbeatHeard, Peers
 from headrace.storage import space
 from tests.protocol.test_checkpoint_history import commit_of
 
@@ -56,6 +57,19 @@ def test_only_what_a_checkpoint_needs_is_given_up(lacking_mb, seconds, left):
     keeper = LoneKeeper()
     assert {1, 2, 3, 4, 5} - keeper.lacks(LARGER, lacking_mb * MB, seconds) == left
     assert len(keeper.files) == 6  # they are still listed
+
+
+@pytest.mark.parametrize(("size_mb", "has_next", "count"), [(5, False, 2), (20, False, 0), (20, True, 1)])
+def test_keepers_on_one_disk_make_room_for_two_copies_or_none(size_mb, has_next, count):
+    keeper, shared = LoneKeeper(), DiskSpace(6 * MB, 0, 7)
+    keeper.machine, keeper.space = Peers(3, 0, keeper.pointer), lambda: shared
+    keeper.lacks("save", 1)
+    for _ in range(15):
+        for other, has in (1, False), (2, has_next):
+            beat = Heartbeat(other, False, keeper.pointer, 0, room=DiskRoom(shared, not has, has_next=has))
+            keeper.machine.step(HeartbeatHeard(beat, False), keeper.now + 1)
+        given_up = keeper.lacks(replace(LARGER, nbytes=size_mb * MB), MB)
+    assert len(given_up) == count and keeper.machine.collectors(keeper.now) == [0, 1 + has_next]
 
 
 def test_nothing_gives_way_to_an_earlier_checkpoint():

@@ -402,7 +402,7 @@ class Leader:
         if self.commit_log.log_state.phase in (Phase.RUNNING, Phase.DRAINING):
             outlook = Outlook(
                 statuses=self._membership.answering(now.awake),
-                keepers=[self._peers.index, *self._peers.fresh()],
+                keepers=self._peers.machine.collectors(self._peers.clock()),
                 ruined=self._repair.ruined,
                 missing=self._repair.missing,
                 frozen=shutdown.frozen,

@@ -39,6 +39,7 @@ class RoomMaker:
         self._stuck_since = 0.0  # or since the last deletion for that
         self._space: DiskSpace | None = None  # as we tell it
         self._given_up: list[KeptCheckpoint] = []  # until they are off the list, and off our disk
+        self._has_next = False
         self._ruined: tuple[int, ...] = ()
 
     def tick(self, ruined: Iterable[FileRef] = ()) -> None:
@@ -52,10 +53,14 @@ class RoomMaker:
         refused = [each for each in shortfalls if isinstance(each, FileRef) and each.number >= committed]
         self._note_refusal(refused[-1] if refused else None, now)
         self._is_stuck = self._disk.is_failing() and (self._is_stuck or "records" in shortfalls)
-        if not self._is_stuck:
+        if self._is_stuck:
+            self._refused_since = now  # that says nothing of the checkpoint's size
+        else:
             self._stuck_since = now
-        if self._given_up or not self._refused or now >= self._refused_since + PATIENCE_S:
-            self._space = space  # and not that of a quota which was met only for a moment
+        self._has_next = any(each.number > committed for each in self._disk.checkpoints())
+        is_passing = self._refused and not self._given_up and now < self._refused_since + PATIENCE_S
+        if not (is_passing or self._has_next):  # which may never be committed
+            self._space = space
         self._tell()
         if shortfalls and self._remove_unlisted(committed):
             pass  # that may be enough
@@ -65,7 +70,8 @@ class RoomMaker:
         elif self._given_up:
             pass  # a refusal from before they went says nothing
         elif refused and now >= self._refused_since + SETTLING_S and peers.machine.lacking_room(now):
-            self._make_room_for(shortfalls[refused[-1]], has_lasted=now >= self._refused_since + PATIENCE_S)
+            nbytes = self._share_of(shortfalls[refused[-1]], refused[-1], now)
+            self._make_room_for(nbytes, has_lasted=now >= self._refused_since + PATIENCE_S)
         elif "save" in shortfalls and peers.pointer.phase is Phase.CLOSING:
             self._given_up = self._spare(shortfalls["save"])
         present = {*self._disk.checkpoints(), *(each.commit.file for each in peers.pointer.history)}
@@ -87,7 +93,7 @@ class RoomMaker:
     def _tell(self) -> None:
         versions = tuple(each.version for each in self._given_up)
         is_full = self._is_stuck or self._refused is not None
-        self._peers.step(RoomMeasured(DiskRoom(self._space, is_full, versions, self._ruined)))
+        self._peers.step(RoomMeasured(DiskRoom(self._space, is_full, versions, self._ruined, self._has_next)))
 
     def _last_resorts(self) -> set[str]:
         """Whoever had a committed checkpoint still has one, and the one that its own commit pointer names."""
@@ -114,6 +120,14 @@ class RoomMaker:
             if each.commit.file.name in ours and each not in staying and _bytes_of(spare) < nbytes:
                 spare.append(each)
         return spare
+
+    def _share_of(self, shortfall: int, file: FileRef, now: float) -> int:
+        """What each keeper on our file system must free, for all the copies that a commit needs there."""
+        machine = self._peers.machine
+        rooms, sharers = machine.rooms(now), machine.sharers(machine.index, now)
+        settled = sum(room.has_next if each in sharers else not room.is_full for each, room in rooms.items())
+        further_copies = max(0, min(machine.copies - settled, len(sharers)) - 1)
+        return max(1, math.ceil((shortfall + further_copies * file.nbytes) / len(sharers)))
 
     def _make_room_for(self, nbytes: int, has_lasted: bool) -> None:
         """Nothing goes for a checkpoint that would not fit even then."""

@@ -12,8 +12,10 @@ The directory is reached through a descriptor, so one that is moved to its path 
 """
 
 import contextlib
+import errno
 import itertools
 import logging
+import math
 import os
 import re
 import time
@@ -33,7 +35,7 @@ from headrace.core.columns import Bytes, checksum
 from headrace.core.messages import DiskSpace
 from headrace.core.records import CommitPointer, FileRef
 from headrace.storage.interfaces import LedgerKind, Mark, Want
-from headrace.storage.space import NO_ROOM, SpaceGauge, check_room, lacked_by_save
+from headrace.storage.space import NO_ROOM, SpaceGauge, free_bytes, lacked_by_save
 from headrace.transport.host import RealHost
 
 log = logging.getLogger(__name__)
@@ -310,7 +312,7 @@ class FileWriter:
         gauge: SpaceGauge,
         on_stored: Callable[[], None],
     ) -> None:
-        self._damaged, self._gauge = damaged, gauge
+        self._damaged, self._gauge, self._free_before = damaged, gauge, math.inf
         self._path, self._file, self._queue, self._on_stored = path, file, queue, on_stored
         self._temporary = path.with_name(f"{path.name}.{next(self._numbers)}{TEMPORARY}")
         self._stream: BinaryIO | None = None
@@ -337,7 +339,7 @@ class FileWriter:
                 work(*arguments)
         except OSError as error:
             log.error("Cannot write %s: %s", os.path.realpath(self._path), error.strerror)
-            self._gauge.note_error(self._file, self._file.nbytes - self._nbytes, error)
+            self._gauge.note_error(self._file, self._file.nbytes - self._nbytes, error, self._free_before)
             self._discard()
             if error.errno in NO_ROOM:
                 self._damaged.give_way()
@@ -346,7 +348,9 @@ class FileWriter:
     def _append(self, chunk: Bytes) -> None:
         if self._stream is None:
             _remake_directory(self._path.parent)
-            check_room(self._path.parent, self._file.nbytes)
+            self._free_before = free_bytes(self._path.parent)
+            if self._free_before < self._file.nbytes:  # each try would take the last bytes from etcd
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             self._stream = self._temporary.open("wb")
         is_large = self._file.nbytes > LARGE_BYTES
         if self._unsynced >= self._most_unsynced:

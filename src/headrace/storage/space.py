@@ -5,6 +5,7 @@ A file system's own figures leave out quotas. So a refused write counts too, wha
 
 import errno
 import io
+import math
 import os
 import tempfile
 import time
@@ -14,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 from headrace.core.messages import DiskSpace
+from headrace.core.records import FileRef
 from headrace.storage.interfaces import Want
 
 NO_ROOM = errno.ENOSPC, errno.EDQUOT
@@ -40,12 +42,20 @@ class SpaceGauge:
                     taken, min(free, 1 << 62), (figures.f_fsid or figures.f_blocks) % (1 << 62)
                 )
 
-    def note_error(self, want: Want, unwritten_bytes: int, error: OSError) -> None:
+    def note_error(
+        self, want: Want, unwritten_bytes: int, error: OSError, free_before: float = math.inf
+    ) -> None:
+        """If others took the room while it was written, its own shortfall is less than none."""
         if error.errno in NO_ROOM:
             if error.errno == errno.EDQUOT and want != "records":
                 self.measure(is_at_quota=True)
-            free = free_bytes(self._checkpoints)
-            self.note_shortfall(want, max(1, unwritten_bytes - int(free if free < unwritten_bytes else 0)))
+            if (
+                isinstance(want, FileRef)
+                and free_bytes(self._checkpoints) < unwritten_bytes
+                and free_before < math.inf
+            ):
+                unwritten_bytes = want.nbytes - int(free_before)
+            self.note_shortfall(want, unwritten_bytes or 1)
 
     def note_shortfall(self, want: Want, nbytes: int) -> None:
         self._shortfalls.append((want, nbytes))
@@ -61,12 +71,6 @@ def free_bytes(directory: Path) -> float:
         if (figures := os.statvfs(directory)).f_blocks:
             return (figures.f_bavail if os.geteuid() else figures.f_bfree) * figures.f_frsize
     return float("inf")
-
-
-def check_room(directory: Path, nbytes: int) -> None:
-    """A file that cannot fit is not begun. It would take the last bytes from etcd, time after time."""
-    if free_bytes(directory) < nbytes:
-        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
 
 def lacked_by_save(saves: Path, directory: Path) -> int:

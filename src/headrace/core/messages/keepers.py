@@ -40,6 +40,7 @@ class DiskRoom(Struct, array_like=True, frozen=True):
     is_full: bool = False  # it is refusing what a commit needs
     gives_up: tuple[Natural, ...] = ()  # the versions of earlier checkpoints
     damaged: tuple[Natural, ...] = ()  # those of which every keeper has said that it has no good copy
+    has_next: bool = False  # a checkpoint that is yet to be committed
 
 
 class Heartbeat(Message):

@@ -203,6 +203,23 @@ class Peers:
         full = sorted(keeper for keeper, room in rooms.items() if room.is_full)
         return full if len(rooms) - len(full) < self.copies <= len(rooms) else []
 
+    def sharers(self, keeper: int, now: float) -> list[int]:
+        """The keepers on that one's file system, with it."""
+        places = {each: room.space and room.space.file_system for each, room in self.rooms(now).items()}
+        return sorted(each for each, at in places.items() if each == keeper or (at and at == places[keeper]))
+
+    def collectors(self, now: float) -> list[int]:
+        """Who is asked to store a checkpoint. On one full disk, more copies would crowd each other out."""
+        rooms = self.rooms(now)
+
+        def is_spare(keeper: int) -> bool:
+            sharers = sorted(self.sharers(keeper, now), key=lambda each: not rooms[each].has_next)
+            return keeper in sharers[self.copies :] and any(
+                rooms[each].is_full for each in sharers[: self.copies]
+            )
+
+        return [keeper for keeper in rooms if not is_spare(keeper)]
+
     def slow(self, now: float) -> int | None:
         """The keeper that we find slow, if a majority do."""
         others = sum(self._heard[keeper][0].accused == self._accused for keeper in self.fresh(now))
