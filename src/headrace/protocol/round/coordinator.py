@@ -320,7 +320,8 @@ class Coordinator:
                 case Broadcast():
                     effects.append(effect)
                 case Wake(at) if at < self._wake_at:
-                    at += 0.0 if isinstance(event, Surveyed) else self._gathering_s()
+                    if not isinstance(event, Surveyed):
+                        at += _gathering_s(self.round, self._rows, self._membership, self.version)
                     if at < self._wake_at:
                         self._wake_at = at
                         effects.append(Wake(at))
@@ -334,25 +335,9 @@ class Coordinator:
                 case Propose(decision, partials):
                     self.phase = CoordinatorPhase.UPDATING
                     self._turnout = Turnout.of(partials, _count_nodes(self._membership, self._commit_log))
-                    effects.append(Propose(*self._annotated(decision, partials)))
+                    sources = self._membership, self._commit_log, self._config
+                    effects.append(Propose(*_annotated(self, *sources, decision, partials)))
         return effects
-
-    def _gathering_s(self) -> float:
-        """A survey passes over every gradient. So a large grid's news waits for more, if any is due."""
-        if not self._membership.is_large or self.round.phase is RoundPhase.SUMMING:
-            return 0.0
-        is_last = self._rows.are_all_in(self.version, sealed=self.round.planned is not None)
-        return 0.0 if is_last else GATHERING_S_A_STAGER * len(self._membership.seen)
-
-    def _annotated(self, decision: Decision, partials: list[PartialSum]) -> tuple[Decision, list[PartialSum]]:
-        previous = self._commit_log.pointer.decision
-        assert previous is not None and self.layout.model is not None
-        sidelined, seen = self.sidelined(), self._membership.seen
-        statuses = (each.status for stager, each in seen.items() if each.status and stager not in sidelined)
-        settings = self._config.simulation
-        ensemble_ranks = settings.ranks if settings.ranks_per_member else 0
-        model, log_state = self.layout.model, self._commit_log.log_state
-        return annotate(decision, partials, previous, model, log_state, statuses, ensemble_ranks)
 
     def _survey(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
         commit_log, membership = self._commit_log, self._membership
@@ -372,6 +357,10 @@ class Coordinator:
             return []
         if self.round.planned is None and self._waiting.holds_back(membership.answering(now), now):
             return []
+        if self.round.planned is None and self._quarantined - self._quarantine.at(
+            now, self.version, membership
+        ):
+            return []  # the next review takes it back: a plan made now would leave it behind again
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
         left_out = self.suspected | (membership.silent(now) - self._awaited(now))
         rows, sidelined = self._sum_up(left_out)
@@ -513,7 +502,14 @@ class Coordinator:
 
     def _reroute(self, now: float) -> list[CoordinatorEffect]:
         membership, layout = self._membership, self._newer_layout()
-        self._quarantined = self._quarantine.at(now, self.version, membership)
+        # New routes have every slice sent again, on the very links that those who catch up are waiting for.
+        is_held = (
+            self._quarantined
+            and not self.round.planned
+            and self._waiting.holds_back(membership.answering(now), now)
+        )
+        kept_out = self._quarantined & membership.seen.keys() if is_held else set()
+        self._quarantined = self._quarantine.at(now, self.version, membership) | kept_out
         suspected = membership.suspected(now) | self._quarantined
         relieved = self.slow_nodes.relieved | self.slow_nodes.catching_up
         if layout is None and (suspected, relieved) == (self.suspected, self.relieved):
@@ -598,3 +594,29 @@ def _trace(current: Round, phase: RoundPhase, before: Planned | None, why: str) 
     if current.phase is not phase:
         effects.append(TracePhase(current.phase.name))
     return effects
+
+
+def _annotated(
+    rounds: Coordinator,
+    membership: Membership,
+    commit_log: CommitLog,
+    config: Config,
+    decision: Decision,
+    partials: list[PartialSum],
+) -> tuple[Decision, list[PartialSum]]:
+    previous = commit_log.pointer.decision
+    assert previous is not None and rounds.layout.model is not None
+    sidelined, seen = rounds.sidelined(), membership.seen
+    statuses = (each.status for stager, each in seen.items() if each.status and stager not in sidelined)
+    settings = config.simulation
+    ensemble_ranks = settings.ranks if settings.ranks_per_member else 0
+    model, log_state = rounds.layout.model, commit_log.log_state
+    return annotate(decision, partials, previous, model, log_state, statuses, ensemble_ranks)
+
+
+def _gathering_s(round: Round, rows: Rows, membership: Membership, version: int) -> float:
+    """A survey passes over every gradient. So a large grid's news waits for more, if any is due."""
+    if not membership.is_large or round.phase is RoundPhase.SUMMING:
+        return 0.0
+    is_last = rows.are_all_in(version, sealed=round.planned is not None)
+    return 0.0 if is_last else GATHERING_S_A_STAGER * len(membership.seen)
