@@ -79,7 +79,7 @@ def test_one_that_slept_through_an_earlier_run_stops_nothing(sleeper, monkeypatc
         run.hold(Assignment, to=sleeper)
         run.break_links(sleeper)
         run.wait(10)
-        assert process.alive == (sleeper == "feeder-0")
+        assert process.alive
         assert run.pointer.term == term and run.site.posts[run.leader].program.leader
 
 

@@ -116,6 +116,17 @@ def test_weights_that_follow_a_leap_in_the_targets_have_not_surged(leap, rate):
         assert not watch.onset
 
 
+@pytest.mark.parametrize("rate", [0.003, 0.01, 0.03, 0.1])
+def test_a_weight_that_changes_its_sign_has_not_surged(rate):
+    watch, weight = LossWatch(), 1.0
+    for version, noise in enumerate([*LEARNING, *[0.01] * 900]):
+        target = -1.0 if version >= 200 else 1.0
+        loss = float(noise + (target - weight) ** 2)
+        watch.enter(Decision(version, loss=loss, weight_size=abs(weight) * (version % 8 == 0)))
+        weight += rate * (target - weight)
+        assert not watch.onset
+
+
 def test_the_size_of_the_weights_is_their_root_mean_square():
     import torch
 

@@ -30,6 +30,8 @@ OUTGROWN = 4.0  # weights that are so many times as large as is explained
 WEIGHTS_DRIFT = 1.005  # what is explained follows them by at most this factor in a version,
 FREE_VERSIONS = 64  # but at once in the first versions, as they may begin at 0
 SURGE, SURGE_SIZES = 3.0, 5  # by this factor among so many sizes in a row, which is 32 versions
+REGAINED = 1.5  # weights that pass through 0 may come back to so many times their former size
+STEADY, IF_STEADY = 1.05, 3.0  # with weights that have grown by no more, the ceiling is so much higher
 HUGE = 1e150  # stands for a loss that is not finite
 
 
@@ -51,6 +53,7 @@ class LossWatch(Struct):
     onset: Onset | None = None  # while the training diverges
     weight_size: float = 0.0  # the latest
     explained_size: float = 0.0
+    former_size: float = 0.0  # the largest that they have had, as far as that was explained
     sized_for: int = 0  # versions
     sizes: list[float] = field(default_factory=list)  # the latest
     # Of the samples' values, from one size to the next. They go twice as far back, since the weights lag.
@@ -78,7 +81,7 @@ class LossWatch(Struct):
     @property
     def _largest_size(self) -> float:
         surged = SURGE * min(self.sizes, default=HUGE) * math.prod(self.growths)
-        return min(OUTGROWN * self.explained_size, surged)
+        return max(min(OUTGROWN * self.explained_size, surged), REGAINED * self.former_size)
 
     def _is_too_high(self, loss: float) -> bool:
         return loss > self._ceiling > 0
@@ -92,7 +95,7 @@ class LossWatch(Struct):
         if self.onset and (decision.continues or -1) > self.last_good:
             return  # a retrain from weights that have blown up
         if decision.is_first_weights:  # perhaps of another model, with another loss
-            self.sized_for = 0
+            self.sized_for, self.former_size = 0, 0.0
             self.recent, self.worst, self.last_good, self.onset = [], 0.0, decision.version, None
         elif decision.restores <= self.last_good:
             self.recent, self.last_good, self.onset = [], decision.version, None
@@ -109,6 +112,7 @@ class LossWatch(Struct):
         elif size and not self.onset:
             least, most = self.explained_size / WEIGHTS_DRIFT, self.explained_size * WEIGHTS_DRIFT
             self.explained_size = min(HUGE, min(max(size, least), most) * widening)
+            self.former_size = max(self.former_size, min(size, self.explained_size, *self.sizes))
 
     def _allow_for(self, decision: Decision) -> float:
         """Returns by what factor the samples' values have grown."""
@@ -140,7 +144,10 @@ class LossWatch(Struct):
             self.last_good, self.onset = max(self.last_good, version - WINDOW), None
         if self.onset:
             return
-        if self._is_too_high(level) or (not is_good and self.weight_size > self._largest_size):
+        has_not_grown = 0 < self.weight_size <= STEADY * self.former_size
+        if self._is_too_high(level / (IF_STEADY if has_not_grown else 1)) or (
+            not is_good and self.weight_size > self._largest_size
+        ):
             self.onset = Onset(self.last_good, self.usual)
             return
         unfaded = self.allowance / FADING**WINDOW if self.allowances else 1  # the level lags behind the loss

@@ -9,7 +9,6 @@ from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import (
     Ask,
     Collect,
-    Dismiss,
     FeederJoin,
     FileChunk,
     Heartbeat,
@@ -143,9 +142,9 @@ class Keeper(Receiver):
             if not message.testimony.is_of_another_run(self.pointer.founding, bool(self.pointer.commit)):
                 self._peers.step(Testified(message.testimony))
             elif not isinstance(message, StagerJoin) or message.term:  # or only a trainer of it is that old
-                # It has slept through the close of an earlier run with our run.toml.
-                is_dismissed = isinstance(message, StagerJoin) and self._peers.confirmed
-                link.send(Dismiss() if is_dismissed else Unavailable())
+                # It has slept through an earlier run's close, or through the loss of all our disks.
+                # So it may hold the only copy of a model, and is left waiting.
+                link.send(Unavailable())
                 return link.finish()
         match message:
             case Heartbeat():

@@ -39,7 +39,7 @@ STILL_HELD = (
     "replace_weights cannot take effect while other trainers hold the run's weights: end all of them and "
     "then start this script, or use `headrace retrain`."
 )
-ANOTHER_RUN = "This trainer's run has ended, and another has begun in its place: start the trainer again."
+ANOTHER_RUN = "The run has begun anew, without this trainer's training: start the trainer again to join it."
 REPLACED = "This trainer has been replaced by `headrace retrain`: do not start its script again."
 
 
