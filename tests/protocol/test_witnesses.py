@@ -1,6 +1,7 @@
 """Every keeper's disk is put back from a backup, so that only live processes know better (I1)."""
 
 import copy
+import re
 
 import pytest
 
@@ -65,21 +66,22 @@ def test_a_leader_steps_down_for_a_witness_that_only_a_standby_has_heard():
     assert leader.election.error.startswith("Stager far was told of commit 7")
 
 
-@pytest.mark.parametrize("sleeper", ["stager-1", "feeder-0"])
-def test_one_that_slept_through_an_earlier_run_stops_nothing(sleeper, monkeypatch):
+@pytest.mark.parametrize(("sleeper", "name"), [("stager-1", "Stager .*1"), ("feeder-0", "The feeder")])
+def test_one_that_slept_through_an_earlier_run_stops_nothing(sleeper, name, monkeypatch):
     def of_the_earlier_run(witness, *extent, founding=0, of=said.Testimony.of, **named):
-        if founding and is_awake and (sleeper in witness or sleeper.split("-")[0] == "feeder" in witness):
+        if founding and is_awake and re.match(name, witness):
+            calls.append(witness)
             return of(witness, 900, 900, 900, founding=founding ^ 1)
         return of(witness, *extent, founding=founding, **named)
 
-    is_awake = False
+    is_awake, calls = False, []
     monkeypatch.setattr(said.Testimony, "of", of_the_earlier_run)
     with story(homes=(0,), stagers=2) as run:
         term, process, is_awake = run.pointer.term, run.site.posts[sleeper].process, True
         run.hold(Assignment, to=sleeper)
         run.break_links(sleeper)
         run.wait(10)
-        assert process.alive
+        assert calls and process.alive
         assert run.pointer.term == term and run.site.posts[run.leader].program.leader
 
 
