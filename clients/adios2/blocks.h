@@ -6,6 +6,7 @@
 #pragma once
 #include <map>
 #include <memory>
+#include <set>
 
 #include "turns.h"
 
@@ -73,12 +74,17 @@ class Buffers {
     ~Buffers() { give_back(); }
 
   private:
-    using BySize = std::multimap<int64_t, std::unique_ptr<char[]>>;
+    // A large one is a mapping of our own. `fill` may map a file over it, which no allocator must get back.
+    struct Release {
+        size_t mapped_bytes;
+        void operator()(char *memory) const;
+    };
+    using BySize = std::multimap<int64_t, std::unique_ptr<char, Release>>;
     static BySize &idle();
     BySize taken;
 };
 
-// Repeats a value all over a buffer. What there is no time for gets pages that are filled as they are first written.
+// Repeats a value all over one of those. What there is no time for gets pages that are filled as they are first written.
 void fill(char *buffer, size_t bytes, const void *value, size_t value_bytes, double stop_at);
 
 // A variable's Puts in a step.
@@ -102,6 +108,7 @@ struct Written {
 class Blocks {
   public:
     std::map<std::string, Written> by_variable;
+    std::set<std::string> values; // the names of the step's single values, taken or not
     Buffers buffers;
     double stop_at = 0; // when copying must stop, by hr_own_now_s
     double may_buy_s = 0; // the time of which halving buys a part
