@@ -9,9 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.core.config import MB
+from headrace.core.messages import DiskRoom, DiskSpace, Heartbeat
 from headrace.core.records import CommitPointer, Evaluated, FileRef, KeptCheckpoint, Phase
 from headrace.keeper.room import PATIENCE_S, RoomMaker
-from headrace.protocol.log.peers import Peers
+from headrace.protocol.log.peers import HeartbeatHeard, Peers
 from headrace.storage import space
 from tests.protocol.test_checkpoint_history import commit_of
 
@@ -49,13 +50,26 @@ LARGER = FileRef("checkpoint", 7, 7, 20 * MB)
 
 @pytest.mark.parametrize(
     ("lacking_mb", "seconds", "left"),
-    [(3, 1, {1, BEST}), (4, 1, {BEST}), (5, 1, {1, 2, 3, 4, 5}), (5, 15, set()), (6, 60, {1, 2, 3, 4, 5})],
+    [(3, 2, {1, BEST}), (4, 2, {BEST}), (5, 2, {1, 2, 3, 4, 5}), (5, 15, set()), (6, 60, {1, 2, 3, 4, 5})],
     ids=["enough", "one being scored", "not the best at once", "the best at last", "none in vain"],
 )
 def test_only_what_a_checkpoint_needs_is_given_up(lacking_mb, seconds, left):
     keeper = LoneKeeper()
     assert {1, 2, 3, 4, 5} - keeper.lacks(LARGER, lacking_mb * MB, seconds) == left
     assert len(keeper.files) == 6  # they are still listed
+
+
+@pytest.mark.parametrize(("size_mb", "has_next", "count"), [(5, False, 2), (20, False, 0), (20, True, 1)])
+def test_keepers_on_one_disk_make_room_for_two_copies_or_none(size_mb, has_next, count):
+    keeper, shared = LoneKeeper(), DiskSpace(6 * MB, 0, 7)
+    keeper.machine, keeper.space = Peers(3, 0, keeper.pointer), lambda: shared
+    keeper.lacks("save", 1)
+    for _ in range(15):
+        for other, has in (1, False), (2, has_next):
+            beat = Heartbeat(other, False, keeper.pointer, 0, room=DiskRoom(shared, not has, has_next=has))
+            keeper.machine.step(HeartbeatHeard(beat, False), keeper.now + 1)
+        given_up = keeper.lacks(replace(LARGER, nbytes=size_mb * MB), MB)
+    assert len(given_up) == count and keeper.machine.collectors(keeper.now) == [0, 1 + has_next]
 
 
 def test_nothing_gives_way_to_an_earlier_checkpoint():
@@ -69,6 +83,8 @@ def test_all_but_the_best_give_way_to_a_save():
 def test_a_disk_that_stays_full_whatever_is_deleted_loses_them_slowly_and_never_the_best(monkeypatch):
     monkeypatch.setattr("headrace.keeper.room.RECORDS_BYTES", 1)
     (keeper := LoneKeeper()).lacks("records", 1, PATIENCE_S - 1)
+    assert len(keeper.files) == 6
+    keeper.lacks("records", 1, PATIENCE_S - 1)
     assert len(keeper.files) == 5
     keeper.lacks("records", 1, 600)
     assert [file.number for file in keeper.files] == [BEST, 6]

@@ -19,6 +19,7 @@ from headrace.core.messages import (
     ReportScores,
     StagerJoin,
     Stop,
+    Unavailable,
     WantChunk,
     WantDonor,
     WantFile,
@@ -138,7 +139,13 @@ class Keeper(Receiver):
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if isinstance(message, StagerJoin | FeederJoin | WantDonor):
-            self._peers.step(Testified(message.testimony))
+            if not message.testimony.is_of_another_run(self.pointer.founding, bool(self.pointer.commit)):
+                self._peers.step(Testified(message.testimony))
+            elif not isinstance(message, StagerJoin) or message.term:  # or only a trainer of it is that old
+                # It has slept through an earlier run's close, or through the loss of all our disks.
+                # So it may hold the only copy of a model, and is left waiting.
+                link.send(Unavailable())
+                return link.finish()
         match message:
             case Heartbeat():
                 link.receiver = self._peers

@@ -4,7 +4,7 @@ The leader sizes the history by the room that the keepers' heartbeats tell of. T
 files, a larger model, the stagers' saves or a quota. So a keeper whose disk refuses a write also names the
 checkpoints that it can best do without. The leader takes those off the list, and every keeper deletes them.
 
-That takes a segment. A disk that has no room even for one deletes its own copies first, and tells afterwards.
+That takes a segment. A disk that long has no room for one deletes its own copies first, and tells afterwards.
 A minority of full disks holds up no commit, and so costs no checkpoint.
 """
 
@@ -15,7 +15,7 @@ from collections.abc import Iterable
 from headrace.core.checkpoints import in_order_of_going, precious
 from headrace.core.config import MB
 from headrace.core.files import transfer_time_s
-from headrace.core.messages import DiskRoom
+from headrace.core.messages import DiskRoom, DiskSpace
 from headrace.core.records import FileRef, KeptCheckpoint, Phase
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.log.peers import RoomMeasured
@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 0.1
 PATIENCE_S = 10.0  # a disk may be full only for a moment
+SETTLING_S = 1.0  # for it to show whether a disk that refuses a checkpoint takes anything at all
 RECORDS_BYTES = 8 * MB  # that are freed for segments, the commit pointer and etcd
 
 
@@ -35,8 +36,10 @@ class RoomMaker:
         self._refused: FileRef | None = None  # a checkpoint, until one fits or none is tried any more
         self._refused_since = self._refused_at = 0.0
         self._is_stuck = False  # the disk has no room even for records
-        self._freed_at = -math.inf  # while it was
+        self._stuck_since = 0.0  # or since the last deletion for that
+        self._space: DiskSpace | None = None  # as we tell it
         self._given_up: list[KeptCheckpoint] = []  # until they are off the list, and off our disk
+        self._has_next = False
         self._ruined: tuple[int, ...] = ()
 
     def tick(self, ruined: Iterable[FileRef] = ()) -> None:
@@ -44,24 +47,31 @@ class RoomMaker:
         peers, now = self._peers, self._peers.clock()
         if now < self._looked_at + LOOK_EVERY_S:
             return
-        self._looked_at, shortfalls = now, self._disk.take_shortfalls()
+        self._looked_at, space, shortfalls = now, self._disk.space(), self._disk.take_shortfalls()
         self._ruined = tuple(sorted(file.number for file in ruined))
         committed = peers.pointer.commit.file.number if peers.pointer.commit else -1
         refused = [each for each in shortfalls if isinstance(each, FileRef) and each.number >= committed]
         self._note_refusal(refused[-1] if refused else None, now)
         self._is_stuck = self._disk.is_failing() and (self._is_stuck or "records" in shortfalls)
-        if not self._is_stuck:
-            self._freed_at = -math.inf
+        if self._is_stuck:
+            self._refused_since = now  # that says nothing of the checkpoint's size
+        else:
+            self._stuck_since = now
+        self._has_next = any(each.number > committed for each in self._disk.checkpoints())
+        is_passing = self._refused and not self._given_up and now < self._refused_since + PATIENCE_S
+        if not (is_passing or self._has_next):  # which may never be committed
+            self._space = space
         self._tell()
         if shortfalls and self._remove_unlisted(committed):
             pass  # that may be enough
         elif self._is_stuck:
-            if peers.machine.lacking_room(now) and now >= self._freed_at + PATIENCE_S:
+            if peers.machine.lacking_room(now) and now >= self._stuck_since + PATIENCE_S:
                 self._free_at_once(now)
         elif self._given_up:
             pass  # a refusal from before they went says nothing
-        elif refused and peers.machine.lacking_room(now):
-            self._make_room_for(shortfalls[refused[-1]], has_lasted=now >= self._refused_since + PATIENCE_S)
+        elif refused and now >= self._refused_since + SETTLING_S and peers.machine.lacking_room(now):
+            nbytes = self._share_of(shortfalls[refused[-1]], refused[-1], now)
+            self._make_room_for(nbytes, has_lasted=now >= self._refused_since + PATIENCE_S)
         elif "save" in shortfalls and peers.pointer.phase is Phase.CLOSING:
             self._given_up = self._spare(shortfalls["save"])
         present = {*self._disk.checkpoints(), *(each.commit.file for each in peers.pointer.history)}
@@ -83,7 +93,7 @@ class RoomMaker:
     def _tell(self) -> None:
         versions = tuple(each.version for each in self._given_up)
         is_full = self._is_stuck or self._refused is not None
-        self._peers.step(RoomMeasured(DiskRoom(self._disk.space(), is_full, versions, self._ruined)))
+        self._peers.step(RoomMeasured(DiskRoom(self._space, is_full, versions, self._ruined, self._has_next)))
 
     def _last_resorts(self) -> set[str]:
         """Whoever had a committed checkpoint still has one, and the one that its own commit pointer names."""
@@ -104,11 +114,20 @@ class RoomMaker:
         """The least worthy of those on our disk, up to so many bytes."""
         history = self._peers.pointer.history
         ours = {each.name for each in self._disk.checkpoints()} - self._last_resorts()
-        staying, spare = [] if with_precious else precious(history), list[KeptCheckpoint]()
-        for each in in_order_of_going(history):
+        order, spare = list(in_order_of_going(history)), list[KeptCheckpoint]()
+        staying = [] if with_precious else [*precious(history), *order[-1:]]  # always one to go back to
+        for each in order:
             if each.commit.file.name in ours and each not in staying and _bytes_of(spare) < nbytes:
                 spare.append(each)
         return spare
+
+    def _share_of(self, shortfall: int, file: FileRef, now: float) -> int:
+        """What each keeper on our file system must free, for all the copies that a commit needs there."""
+        machine = self._peers.machine
+        rooms, sharers = machine.rooms(now), machine.sharers(machine.index, now)
+        settled = sum(room.has_next if each in sharers else not room.is_full for each, room in rooms.items())
+        further_copies = max(0, min(machine.copies - settled, len(sharers)) - 1)
+        return max(1, math.ceil((shortfall + further_copies * file.nbytes) / len(sharers)))
 
     def _make_room_for(self, nbytes: int, has_lasted: bool) -> None:
         """Nothing goes for a checkpoint that would not fit even then."""
@@ -117,7 +136,7 @@ class RoomMaker:
 
     def _free_at_once(self, now: float) -> None:
         """Seldom, and never the best: a user who is far beyond a quota gains nothing by it."""
-        self._freed_at = now
+        self._stuck_since = now
         for each in self._spare(RECORDS_BYTES):
             log.warning(
                 "This keeper's disk is full, so it deletes the checkpoint of version %d", each.version

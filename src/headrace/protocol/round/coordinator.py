@@ -17,8 +17,6 @@ from enum import Enum, auto
 from itertools import count
 from random import Random
 
-from msgspec.structs import replace
-
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import Plan, Status
@@ -204,7 +202,7 @@ class Coordinator:
 
     @property
     def terms(self) -> VoteTerms:
-        return replace(self.vote.terms, beyond_dispute=self.disputes.beyond_dispute)
+        return self.disputes.added_to(self.vote.terms)
 
     def last_statuses(self) -> list[Status]:
         """Of each member that has answered this leader, however old."""
@@ -399,7 +397,7 @@ class Coordinator:
             return
         voters = _voters(self._membership, self._commit_log, now)
         is_awaited = is_awaited or voters.have_gradients(self.version)
-        self.vote.count(voters, is_awaited, self._membership.patience_s, now)
+        self.vote.count(voters, is_awaited, self._membership.patience_s, now, self.disputes.is_wary)
         if self.vote.is_seconded:
             self.disputes.second(self.version)
 
