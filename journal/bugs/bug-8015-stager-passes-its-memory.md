@@ -6,7 +6,7 @@
 
 **Cause.** Every link could send one block of any size at once. Nothing bounded the pages in the holes between blocks. And a block was charged 1 kB for objects that take about 2.7.
 
-**Fix.** A link that announces a block of over 2 MB is not read until the memory for transit has room (`Gate.admit`). A block that comes at under 50 MB/s stops counting, so that a paused feeder holds up no other. Once the arena reaches beyond its share of the setting, it gives back the pages of its smallest holes at once (`Arena._sweep`). And `Budget.room_for` charges 2 kB more for each block. The three scripts now give 487, 502 and 122 MB.
+**Fix.** A link that announces a block of over 2 MB is not read until the memory for transit has room (`Gate.admit`). A block that comes at under 50 MB/s stops counting, so that a paused feeder holds up no other. Once the arena reaches beyond its share of the setting, it gives back the pages of its smallest holes at once (`Arena._sweep`). And `room_for` charges 2 kB more for each block. The three scripts now give 487, 502 and 122 MB.
 
 Several slow or paused senders can still each have part of a large block here, and a stager beside a CUDA trainer gives back no page.
 

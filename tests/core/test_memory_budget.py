@@ -11,7 +11,9 @@ from headrace.core.memory_budget import (
     batch_room_bytes,
     divide_trainer_node,
     fits_followers,
+    headroom,
     ring_bytes,
+    room_for,
 )
 
 GB = 1024 * MB
@@ -94,11 +96,11 @@ def test_followers_fit_the_setting_and_cost_no_batch_and_no_trainer(memory_mb, u
 @pytest.mark.parametrize("unseen_mb", [0, 90])
 @pytest.mark.parametrize("data_bytes", [64, 4096, MB])
 def test_a_full_buffers_blocks_fit_in_the_node_with_their_objects(data_bytes, unseen_mb):
-    staging = StagingSettings(memory_mb=200, unseen_mb=unseen_mb)
-    budget = divide_trainer_node(
-        Config(staging=staging, training=TrainingSettings(replay_share=0)), GB, Models()
+    config = Config(
+        staging=StagingSettings(memory_mb=200, unseen_mb=unseen_mb), training=TrainingSettings(replay_share=0)
     )
-    blocks, charged = 0, data_bytes + 1024
-    while blocks * charged < budget.room_for(budget.unseen_bytes, unseen_mb > 0, blocks * charged, blocks):
+    size_bytes = divide_trainer_node(config, GB, Models()).unseen_bytes
+    blocks, charged, times = 0, data_bytes + 1024, headroom(config, GB, Models()) if unseen_mb else 1
+    while blocks * charged < room_for(size_bytes, times, blocks * charged, blocks):
         blocks += 1
     assert 80 * MB < blocks * (data_bytes + 2700) < 200 * MB - PROCESS_BYTES

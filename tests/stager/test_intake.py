@@ -32,3 +32,11 @@ def test_pauses_that_recur_are_a_part_of_the_pace(train_s, pause_s):
 def test_other_pauses_are_not(stretches):
     meter = measured(stretches)
     assert meter.rate == pytest.approx(100, rel=0.1) and not meter.pauses.usual_s
+
+
+def test_waiting_with_less_than_a_batch_is_no_pause():
+    meter, used = IntakeMeter(), 0.0
+    for tick in range(300):
+        used += 10 * (is_fed := tick % 30 < 20)
+        meter.tick(tick / 10, 1, used, 1e6 if is_fed else 5)
+    assert meter.rate == pytest.approx(100) and not meter.pauses.usual_s

@@ -64,12 +64,6 @@ class Budget(NamedTuple):
     log_updates: int
     backlog_updates: int  # the most that are held for one trainer that is paused or joining
     error: str  # why these models do not fit
-    headroom: float = 1.0  # the node has room for so many times the buffers whose sizes run.toml sets
-
-    def room_for(self, size_bytes: float, is_set: bool, held_bytes: int, blocks: int) -> float:
-        """What a buffer of this size may hold. Tiny blocks take far more in objects than in bytes."""
-        room, objects = size_bytes * (self.headroom if is_set else 1), BLOCK_OBJECTS_BYTES * blocks
-        return min(size_bytes, max(room - objects, room * held_bytes / max(1, held_bytes + objects)))
 
     @property
     def transit_bytes(self) -> float:
@@ -99,13 +93,24 @@ def shared_bytes(config: Config, node_bytes: float, models: Models) -> float:
     return most if config.staging.memory_mb else max(most, settled + 2 * models.nbytes)
 
 
+def headroom(config: Config, node_bytes: float, models: Models) -> float:
+    """The node has room for so many times the buffers whose sizes run.toml sets."""
+    return _divide(config, node_bytes, models)[3]
+
+
+def room_for(size_bytes: float, times: float, held_bytes: int, blocks: int) -> float:
+    """What a buffer of this size may hold, if it may take so many times that with its blocks' objects."""
+    room, objects = size_bytes * times, BLOCK_OBJECTS_BYTES * blocks
+    return min(size_bytes, max(room - objects, room * held_bytes / max(1, held_bytes + objects)))
+
+
 def fits_followers(config: Config, node_bytes: float, models: Models) -> bool:
     """Whether `Models.followed_bytes` leaves the buffers their least share, and the batches whole."""
     return models.followed_bytes <= _divide(config, node_bytes, models)[2] or not config.staging.memory_mb
 
 
-def _divide(config: Config, node_bytes: float, models: Models) -> tuple[Budget, float, float]:
-    """With the room for batches, and for followers."""
+def _divide(config: Config, node_bytes: float, models: Models) -> tuple[Budget, float, float, float]:
+    """With the room for batches, that for followers, and the `headroom`."""
     staging, vector = config.staging, max(1, models.vector_bytes)
     limit = staging.memory_mb * MB or node_bytes
     aim = staging.memory_mb * MB or TRAINER_NODE_SHARE * node_bytes
@@ -133,8 +138,8 @@ def _divide(config: Config, node_bytes: float, models: Models) -> tuple[Budget, 
     left = max(min(left, kept), min(beside_followers, beside_batches))
     each = max(LEAST_SAMPLE_BYTES, left / SAMPLE_OVERHEAD) / max(1, open_buffers)
     error = _too_large(config, least, limit, models) if least > limit else ""
-    headroom = 1 + max(0.0, min(beside_followers, beside_batches)) / max(1.0, settled)
-    return Budget(unseen or each, reservoir or each, held_out, log, backlog, error, headroom), *rooms
+    times = 1 + max(0.0, min(beside_followers, beside_batches)) / max(1.0, settled)
+    return Budget(unseen or each, reservoir or each, held_out, log, backlog, error), *rooms, times
 
 
 def batch_copies(outstanding: int) -> int:

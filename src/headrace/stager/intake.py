@@ -89,10 +89,11 @@ class IntakeMeter:
         self._usual_gap_s = gap_s if self._batches else self._usual_gap_s
         if now - self._measured_at > longest_s + max(FORGET_S, FORGET_BATCHES * gap_s):
             self._forget()
-        if waiting_bytes or not trainers:  # a stager hands its samples on while they count as gone
+        is_short = waiting_bytes <= (self._bytes / self._batches if self._batches else 0.0)
+        if not (is_short and trainers):  # a stager hands its samples on while they count as gone
             self._waited_s += now - self._ticked_at
         self._ticked_at = now
-        if waiting_bytes <= (self._bytes / self._batches if self._batches else 0.0):
+        if is_short:
             self._supplied_for = 0
         if used_bytes == self._used_bytes:
             return

@@ -18,6 +18,7 @@ from headrace.core.memory_budget import (
     batch_room_bytes,
     divide_trainer_node,
     fits_followers,
+    headroom,
     shared_bytes,
 )
 from headrace.core.messages import Assignment, Hello, Lane
@@ -126,6 +127,7 @@ class View:
     def _divide_memory(self, models: Models) -> None:
         self._models = models
         self.budget = divide_trainer_node(self.config, self._node_bytes, models)
+        self.headroom = headroom(self.config, self._node_bytes, models)
         self.shared_bytes = shared_bytes(self.config, self._node_bytes, models)
         self._batch_room_bytes = batch_room_bytes(self.config, self._node_bytes, models)
 

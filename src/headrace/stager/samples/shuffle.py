@@ -22,6 +22,7 @@ from headrace.core.bounds import LEAST_CHANCE
 from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.config import MB
 from headrace.core.host import Link, Receiver
+from headrace.core.memory_budget import room_for
 from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Hello, Message, Stocking, Taken
 from headrace.core.records import Doubted, Held, Phase, Reason
 from headrace.core.samples import MAX_COUNT, Span
@@ -289,12 +290,16 @@ class Shuffler:
         """Gives each buffer its share of the node's memory."""
         budget, staging, buffer = self._view.budget, self._view.config.staging, self.buffer
         seen, held_out = buffer.reservoir, self.eval_buffer.reservoir
+
+        def room(size_bytes: float, set_mb: float, held_bytes: int, blocks: int) -> float:
+            return room_for(size_bytes, self._view.headroom if set_mb else 1, held_bytes, blocks)
+
         buffer.resize(
-            budget.room_for(budget.unseen_bytes, staging.unseen_mb > 0, buffer.unseen_bytes, buffer.blocks),
-            budget.room_for(budget.reservoir_bytes, staging.reservoir_mb > 0, seen.nbytes, seen.nblocks),
+            room(budget.unseen_bytes, staging.unseen_mb, buffer.unseen_bytes, buffer.blocks),
+            room(budget.reservoir_bytes, staging.reservoir_mb, seen.nbytes, seen.nblocks),
         )
-        held_out.capacity = budget.room_for(
-            budget.held_out_bytes, staging.held_out_mb > 0, held_out.nbytes, held_out.nblocks
+        held_out.capacity = room(
+            budget.held_out_bytes, staging.held_out_mb, held_out.nbytes, held_out.nblocks
         )
 
     def tick(self, idle: bool, pause_s: float = 0.0) -> None:
