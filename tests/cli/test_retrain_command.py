@@ -34,6 +34,7 @@ def retrain(monkeypatch, failure, lands, landed=1):
     monkeypatch.setattr(command, "MOST_IDS", 2)
     monkeypatch.setattr(command, "note_called_off", Mock())
     monkeypatch.setattr(command, "Run", Mock())
+    monkeypatch.setattr(command, "refuse_successor", Mock())
     monkeypatch.setattr(command, "has_launcher", lambda _: True)
     monkeypatch.setattr(command, "withdraw_orphan", lambda *_: False)
     monkeypatch.setattr(command, "order_training", lambda *_: nullcontext(SimpleNamespace(failure=failure)))

@@ -8,6 +8,7 @@ import sys
 import threading
 import weakref
 from contextlib import ExitStack
+from types import MappingProxyType
 
 import msgspec
 import pytest
@@ -71,11 +72,14 @@ class Keeper(Receiver):
             if isinstance(message, Stop):
                 self.on_stop(message)
             pointer = msgspec.structs.replace(self.book.pointer(), term=self.term)
-            link.send(Answer(pointer, {"phase": self.book.phase, "keeper": 1, "samples": {"dropped": {}}}))
+            status = {"phase": self.book.phase, "keeper": 1, "samples": {"dropped": {}}}
+            link.send(Answer(pointer, status | self.more_status))
         else:
             link.send(Unavailable())
             self.declines_left -= 1
             self.active = self.active or self.declines_left == 0
+
+    more_status = MappingProxyType({})
 
     def on_stop(self, stop):
         self.stops.append(stop.patience_s)
@@ -154,6 +158,7 @@ def test_stop_repeats_its_patience_to_a_keeper_that_takes_over_a_draining_run(ru
         second.book.turn(Phase.CLOSED)
 
     second.book.turn(Phase.DRAINING)
+    first.more_status = {"stop_pending": True}  # or the next would have the patience from the record
     first.on_stop, second.on_stop, second.term, second.declines_left = drain_and_lose_charge, close, 2, 2
     headrace.stop(run.directory, patience_s=7)
     assert second.stops == [7]

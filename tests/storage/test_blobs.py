@@ -11,7 +11,7 @@ from headrace.storage.blobs import BlobStore
 def test_a_stored_file_is_let_go_without_the_cycle_collector():
     due, stored = [], []
     host = SimpleNamespace(after=lambda delay_s, action: due.append(action))
-    disk = SimpleNamespace(write=lambda file, data, done: due.append(lambda: done(True)))
+    disk = SimpleNamespace(write=lambda file, data, done: due.append(lambda: done(True)), remove=None)
     blobs = BlobStore(host, disk, SimpleNamespace(index=0, copies=1, fresh=dict))
     data = np.zeros(8, np.uint8)
     held = weakref.ref(data)
@@ -29,7 +29,7 @@ def test_a_stored_file_is_let_go_without_the_cycle_collector():
 
 def test_reading_a_file_leaves_nothing_for_the_cycle_collector():
     got = []
-    disk = SimpleNamespace(read=lambda file, done: done(None))
+    disk = SimpleNamespace(read=lambda file, done: done(None), remove=None)
     blobs = BlobStore(None, disk, SimpleNamespace(others={}, fresh=dict))
 
     def done(data, denied):
