@@ -17,3 +17,5 @@
 **What is left.** If the rank sheds the second attempt whole, the feeder never sees its ids.
 
 **Test.** `test_particles_of_a_step_that_is_done_again_are_paired_only_from_its_last_attempt`, for Python and C.
+
+**What the first fix broke,** as independent testing found. Its 16 probes were evenly spaced, and in a lattice of 64 by 64 all fell in the ghost column. So a sound box was dropped in every step. They now lie at random, and 512 must confirm them.

@@ -88,7 +88,7 @@ def test_a_copy_that_is_no_longer_needed_is_given_up_though_it_moves(host):
     """Or each checkpoint would stay in memory, queued behind the last, for as long as one keeper is slow."""
     slow, stored = SlowTaker(host), []
     keepers = {1: host.listen(ANY_PORT, slow, limit=4)}
-    disk = SimpleNamespace(write=lambda file, data, done: host.after(0, lambda: done(True)))
+    disk = SimpleNamespace(write=lambda file, data, done: host.after(0, lambda: done(True)), remove=None)
     blobs = BlobStore(host, disk, SimpleNamespace(index=0, copies=1, fresh=lambda: keepers))
     blobs.put(FILE, DATA, lambda: stored.append(True), lambda: False)
     until(host, lambda: slow.hung_up)

@@ -11,14 +11,20 @@ import numpy as np
 
 from headrace.core.columns import Array
 
-PROBES = 16  # of each put
+PROBES, TO_CONFIRM = 16, 512  # of each put
 SIEVE, AT_ONCE = 1 << 16, 1 << 18
 
 
 def thrown_away(ids: Sequence[Array]) -> int:
     """How many of a step's first puts were. Each has a row or more, and all have one dtype."""
+    return _by_probes(ids, PROBES) and _by_probes(ids, TO_CONFIRM)
+
+
+def _by_probes(ids: Sequence[Array], count: int) -> int:
+    """They lie at random, since evenly spaced ones can all be in a lattice's ghost layer."""
     ids = [each.view(f"u{each.itemsize}") for each in ids]
-    probes = [each[:: -(-len(each) // PROBES)] for each in ids]
+    points = np.random.default_rng(count).random(count)
+    probes = [each if len(each) <= count else each[(points * len(each)).astype(np.int64)] for each in ids]
     sought, sieve = np.unique(np.concatenate(probes)), np.zeros(SIEVE, bool)
     sieve[sought.astype(np.uint16)] = True
     found, shares = np.zeros(len(sought), np.int64), np.zeros(len(ids))
