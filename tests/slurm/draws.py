@@ -6,6 +6,7 @@ python -m tests.slurm.draws 0 40 --jobs 3
 import shlex
 import sys
 import tempfile
+import time
 from argparse import ArgumentParser
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, nullcontext
@@ -125,6 +126,7 @@ class Play:
         return self.field(job, "State")
 
     def status(self, run, *keys):
+        time.sleep(0.5)  # it is polled, and each look starts a Python
         exists = (self.site.directory / run / "run.toml").exists()
         return self.site.run(sys.executable, "-c", STATUS, run, *keys) if exists else ""
 
