@@ -212,7 +212,8 @@ def test_a_stop_ends_a_driver_that_goes_on_to_a_member_that_nobody_declared(tmp_
         assert run.exit_codes()["rank-0"] == -signal.SIGKILL
 
 
-def test_a_stop_ends_a_driver_that_repeats_an_earlier_launchs_members(tmp_path):
+def test_a_stop_ends_a_driver_that_repeats_an_earlier_launchs_members(tmp_path, monkeypatch):
+    monkeypatch.setattr("headrace.launch.reaper.IDLE_S", PATIENCE_S)  # it is not for idling that it is ended
     member = "import headrace, time; headrace.Producer(member={}).close()\n".format
     options = {"settings": {"simulation": {"ranks": 2, "ranks_per_member": 1}}, "stagers": 0}
     with headrace.LocalRun(
