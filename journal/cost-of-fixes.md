@@ -56,3 +56,5 @@ The layered workload is about 4% slower, and its ranges do not overlap. Its long
 | Eight trainers' processor time for it, ms | 1,978, 1,930, 1,949 | 2,551, 2,607, 2,567 |
 
 A usual version takes about 7% longer, and trainers work about a third more. We take the causes to be the copy of the state, which is now kept at every size, and the check that reads the moments again. They were not timed apart.
+
+At 3d6bd041, which also has the fixes to the history, the stagers' draws and the vote, the same comparison gave medians of 623, 620 and 621 ms against 657, 662 and 661. So those added nothing that shows. Puts and goodput were not timed.

@@ -40,7 +40,9 @@ def test_those_frozen_while_the_run_closes_end_by_themselves(rig):
         assert "closed while this process was out of touch" in run.log_tail("feeder-1")
         # It can read the final version, but not what became of a gradient that its stager had taken.
         refusals = [note.error for note in rig.notes.read("refusal")]
-        assert refusals == [NO_VERDICT] or (refusals, run.exit_codes()["trainer-1"]) == ([], 0)
+        ends = [note.version for note in rig.notes.read("end") if note.name == "trainer-1"]
+        outcome = refusals, run.exit_codes()["trainer-1"], ends
+        assert refusals == [NO_VERDICT] or outcome == ([], 0, [run.status()["committed"]])
 
 
 @pytest.mark.parametrize("then", [signal.SIGCONT, signal.SIGKILL])
