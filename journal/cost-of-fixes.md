@@ -57,4 +57,11 @@ The layered workload is about 4% slower, and its ranges do not overlap. Its long
 
 A usual version takes about 7% longer, and trainers work about a third more. We take the causes to be the copy of the state, which is now kept at every size, and the check that reads the moments again. They were not timed apart.
 
-At 3d6bd041, which also has the fixes to the history, the stagers' draws and the vote, the same comparison gave medians of 623, 620 and 621 ms against 657, 662 and 661. So those added nothing that shows. Puts and goodput were not timed.
+At 3d6bd041, which also has the fixes to the history, the stagers' draws and the vote, the same comparison gave medians of 623, 620 and 621 ms against 657, 662 and 661. So those added nothing that shows.
+
+| `goodput --no-peer --seconds 20`, three runs each, in turn | cc3b1b97 | cf8ca18e |
+|---|---|---|
+| MB/s | 600, 665, 635 | 635, 615, 611 |
+| Longest block, ms | 434, 89, 126 | 117, 137, 137 |
+
+The median is 3% lower, within the earlier commit's range. The promises held in all runs. Steps of many small puts were not timed.

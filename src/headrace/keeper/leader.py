@@ -212,7 +212,7 @@ class Leader:
             commit_log, membership, rounds, self._checkpoints.absences, config, now.awake
         )
 
-        self._recorder = Recorder(host.now, lambda: commit_log.version)
+        self._recorder = Recorder(host.now, lambda: rounds.round.base)
         self._tracer = TraceCollector(host, rounds, self._recorder)
         self._serving = False  # from when the commit pointer that began the term is published
         self._serving_clock = ServingClock(
