@@ -2,7 +2,7 @@
 
 Between d9f578cf and cc3b1b97, judges and tests gained 14 excuses. A reviewer who wrote none of them held each against the words of
 [its promise](../docs/reference/guarantees.md), by reading its commit and the judge at 46a42a2a. A sentence that came with an excuse does not count for it.
-Only 10 and 12 were run again. No judge was changed.
+Only 10 and 12 were run again. Each "No" is followed by what the product must do, or has done since.
 
 | | Excuse | Where it is now | The words | Allowed? | What the product must do instead |
 |---|---|---|---|---|---|
@@ -13,7 +13,7 @@ Only 10 and 12 were run again. No judge was changed.
 | 5 | A step in which a rank died is no target for particles (8fcef75b) | `check/judge/reasons.py`, `died_in` | "Bytes, dtype, shape and grouping arrive exact." Particles may be in any put of a step, so a part of one is no true target, and the drop is reported. The manual's sentence on it came in the same commit, and was not relied on. | Yes | |
 | 6 | A rank's own open range stands for a start with no record (2ed406c2) | `check/judge/ledger.py`, `_complete` | P1 allows a range for "records that never left their node", which is meant for a node that died, or closed while cut off. The form is right, but D2 asks for no cause, and D8 is content with the death of any feeder anywhere. | **No,** not so widely | Count every sample of a start whose node neither died nor was cut off, also if no feeder listened yet (bug 2024). The judge should ask for a fault on that rank's node. |
 | 7 | A keeper exits with 3, if its node was struck within 5 s of the others' exit (described in c23b85a0) | `check/judge/processes.py`, `_missed_the_close` | R6: "A keeper whose copy is not whole exits with 3." One that was cut off at the close cannot know that its copy is whole, and P4 prefers a loud stop. Only a cut's smaller side is excused. | Yes | |
-| 8 | Any error of a team in which a trainer was killed (957ddc19) | `check/judge/processes.py`, `_exit` | T15: "If one teammate dies, the others end within 30 s." That allows any error after the kill. The judge compares no times, so it also excuses one from before. | **No,** not before the kill | Raise nothing in a team until a teammate has died. No such error is known: it is the judge that should compare the times. |
+| 8 | Any error of a team in which a trainer was killed (957ddc19) | `check/judge/processes.py`, `_exit` | T15: "If one teammate dies, the others end within 30 s." That allows any error after the kill. The judge compares no times, so it also excuses one from before. | **No,** not before the kill | Raise nothing in a team until a teammate has died. No such error is known, and the judge now compares the times. |
 | 9 | The time to exit counts from when a slow disk's queue has emptied (f75bdab4) | `tests/simulator/story.py`, `_play` | R6: "Each role exits with 0 once the run has closed". It names no time, and a keeper must read its copy to call it whole. The wait is still bounded. | Yes. But seed 175727, which fc017ab0 took off the list, was its test. | |
 | 10 | Replays may stray by 0.08, for 0.04, and the first half of the run is not judged (b46aaad0) | `tests/stager/test_shortlist.py` | "What is kept, and each trainer's mix of it, match what was offered: by region, time, size and kind." The measure is what was offered, not what was used, and no start is exempt. | **No** | Replay each size within 0.04 of its offered share, over the whole run. Judged so, two cases still fail: 0.584 and 0.675, for 0.625. |
 | 11 | The cost of replays is summed over six seeds (95df5ba3) | `tests/simulator/test_replay.py` | The test's own claim, that under overload replays take no time from fresh samples, is of a mean. The bound of 0.97 stayed, the seeds are the first six, and one alone varies by 6%. | Yes | |

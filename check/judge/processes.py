@@ -40,10 +40,9 @@ def _exit(ev: Evidence, e: Event) -> None:
     ending = _is_ending(ev, life, error["t"] if error else e["t"])  # a trainer takes a while to exit
     refusing = any(x["began"] < e["t"] < x["t"] for x in ev.events["may refuse"])
     is_replaced = any(life in x["lives"] for x in ev.events["retrained"])
-    is_killed = any(life in x["lives"] and x["signal"] == "SIGKILL" for x in ev.events["signal"])
-    if error and not (
-        ev.mix.get("team") and is_killed
-    ):  # then its teammates must fail, in one way or another
+    kills = (x["began"] for x in ev.events["signal"] if life in x["lives"] and x["signal"] == "SIGKILL")
+    # Once a trainer has been killed, its teammates must fail, in one way or another.
+    if error and not (ev.mix.get("team") and any(began <= error["t"] for began in kills)):
         excused = error["ours"] and (
             any(deed in did and words in error["what"] for deed, words in RAISED_FOR.items())
             or (is_replaced and "replaced by `headrace retrain`" in error["what"])

@@ -8,7 +8,7 @@
 
 **Fix.** An update no longer touches that generator. `optimizer/draws.py` sends what hooks, a scheduler or a foreign optimizer draw to a generator of the replica's, through a dispatch mode, which PyTorch keeps for each thread.
 The numbers are those of before. `torch.manual_seed` and `fork_rng` inside a hook reach that generator too. Waiting for the Loader's threads, as was already done with hooks, would have left a script's own threads out.
-At first the whole step ran under that mode. A second tester found that `_foreach_` steps then raised no `_version`, `torch.cond` raised, and `svdvals` gave other bits. Now only calls that may draw do. A draw inside TorchScript or an extension is not seen, and is refused as not reproducible.
+At first the whole step ran under that mode. A second tester found that `_foreach_` steps then raised no `_version`, `torch.cond` raised, and `svdvals` gave other bits. Now only calls that may draw do. That missed TorchScript: see [bug 8029](bug-8029-scripted-noise-in-a-hook.md).
 
 An evaluation cannot be treated so: Python and NumPy have no such mode, and a compiled model would run uncompiled. It waits for the Loader's transforms, and puts the states back only if no other thread has used processor time meanwhile.
 If one has, a generator goes on if drawing alone leads from its old state to its new, and otherwise gets a seed that follows from the old state.

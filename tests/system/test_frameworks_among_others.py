@@ -18,6 +18,7 @@ from torchmetrics import SumMetric
 import headrace
 from headrace import HeadraceError
 from headrace.core import retraining
+from headrace.core.run import Run
 from headrace.trainer.frameworks import origin, turns
 from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
 from tests.system.test_frameworks_as_alone import VALIDATION, Validated, prepared
@@ -222,6 +223,35 @@ def test_after_a_break_from_an_iterator_that_is_still_held_a_trainer_has_the_fil
     accelerator.wait_for_everyone()
     assert torch.load(tmp_path / "file") == 9
     accelerator.trainer.close()
+
+
+def test_outside_the_loop_a_file_is_left_to_the_main_trainer_once_that_has_saved_it(run, tmp_path):
+    def accelerator_of(trainer_id):
+        accelerator = headrace.Accelerator(trainer_options=run.options)
+        accelerator.trainer = SimpleNamespace(
+            _decision=decision, _leaving=SimpleNamespace(has_final_version=False)
+        )
+        accelerator._progress = turns.BarrierCount(Run.open(run.options["run"]), trainer_id)
+        return accelerator
+
+    def after_save(accelerator, value):
+        accelerator.save(value, tmp_path / "best")
+        return torch.load(tmp_path / "best")
+
+    decision = SimpleNamespace(main=1)
+    first, second, newcomer = map(accelerator_of, (1, 2, 3))
+    torch.save("an earlier job's", tmp_path / "best")
+    assert [after_save(second, 1), after_save(first, 2), after_save(newcomer, 3)] == [1, 2, 2]
+    decision.main = 2
+    assert [after_save(newcomer, 4), after_save(second, 5)] == [2, 5]
+    second._progress.close()
+    assert after_save(newcomer, 6) == 6
+
+
+@pytest.mark.parametrize("seed", [lambda i: 42 + i, lambda i: i + 42, lambda i: 42 + 1000 * i])
+def test_a_seed_from_the_process_index_is_refused(seed):
+    with pytest.raises(HeadraceError, match="device_specific=True"):
+        seed(headrace.Accelerator().process_index)
 
 
 def test_a_main_trainer_that_leaps_over_a_step_to_save_at_saves_at_its_next(run, tmp_path):

@@ -114,6 +114,23 @@ def test_a_schedule_that_reads_lightnings_counters_goes_on_after_a_resume(run):
     assert second.moves[:5] == expected[7:]
 
 
+def test_schedulers_are_stepped_in_lightnings_order_however_they_are_listed(run):
+    class Noting(Module):
+        def training_step(self, batch):
+            self.moves.append(self.optimizers().param_groups[0]["lr"])
+            return super().training_step(batch)
+
+    def both(_, optimizer):
+        by_epoch, warm_up = (
+            schedules.StepLR(optimizer, 1),
+            schedules.LambdaLR(optimizer, lambda n: (n + 1) / 20),
+        )
+        return [{"scheduler": by_epoch, "interval": "epoch"}, {"scheduler": warm_up, "interval": "step"}]
+
+    run.fitter(limit_train_batches=3).fit(module := Noting(both), headrace.Loader(4))
+    assert module.moves[:BATCHES] == alone(Noting(both), limit_train_batches=3).moves
+
+
 def test_the_epoch_never_goes_back_though_batches_are_passed_over(run):
     epochs = []
 

@@ -23,7 +23,25 @@ def seeded_twice():
         return torch.stack([torch.manual_seed(3) and torch.randn(3) for _ in range(2)])
 
 
+def noisy(x):
+    return x + 0.1 * torch.randn_like(x) * torch.rand_like(x)
+
+
+@torch.library.custom_op("tests::noisy", mutates_args=())
+def noisy_operator(x: torch.Tensor) -> torch.Tensor:
+    return noisy(x)
+
+
+def until_optimized(function):
+    return lambda: torch.stack([function(X) for _ in range(4)])
+
+
 DRAWS = {
+    "TorchScript": until_optimized(torch.jit.script(noisy)),
+    "a scripted module": until_optimized(torch.jit.script(nn.Dropout())),
+    "traced meanwhile": lambda: torch.jit.trace(noisy, X, check_trace=False)(X),
+    "compiled": until_optimized(torch.compile(noisy, backend="aot_eager", fullgraph=True)),
+    "an extension's operator": lambda: torch.ops.tests.noisy(X) + noisy_operator(X),
     "randn": lambda: torch.randn(30),
     "randn into": lambda: torch.randn(3, out=torch.empty(3)),
     "randn_like": lambda: torch.randn_like(X),

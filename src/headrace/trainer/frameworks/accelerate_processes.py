@@ -47,6 +47,18 @@ class _ProcessIndex(int):
     __radd__ = __add__
 
 
+class _MainOrNot(int):
+    """What a script gets as `process_index`. A seed or a port that was made from it would not differ."""
+
+    def __add__(self, _: int) -> NoReturn:
+        raise HeadraceError(
+            "Trainers join and leave, so accelerator.process_index only tells the main one from the others: "
+            "to seed them apart, call set_seed(seed, device_specific=True)."
+        )
+
+    __radd__ = __mul__ = __rmul__ = __rsub__ = __xor__ = __rxor__ = __lshift__ = __add__
+
+
 class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
     clip_grad_norm_ = _refused("clip_grad_norm_", 'clip the mean, by trainer_options={"clip_norm": 1.0}')
     clip_grad_value_ = _refused("clip_grad_value_", 'clip the mean, in trainer_options={"before_step": clip}')
@@ -88,7 +100,7 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
 
     @property
     def process_index(self) -> int:
-        return 0 if is_called_by("accelerate") else int(not self.is_main_process)
+        return 0 if is_called_by("accelerate") else _MainOrNot(not self.is_main_process)
 
     @property
     def local_process_index(self) -> int:
@@ -139,11 +151,12 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
 
     local_main_process_first = main_process_first
 
-    def save(self, *arguments: Any, **options: Any) -> None:
-        self._write("writing", partial(super().save, *arguments, **options))
+    def save(self, obj: Any, f: Any, *arguments: Any, **options: Any) -> None:
+        self._write("writing", f, partial(super().save, obj, f, *arguments, **options))
 
-    def save_model(self, *arguments: Any, **options: Any) -> None:
-        self._write("saving", partial(super().save_model, *arguments, **options))
+    def save_model(self, model: Any, save_directory: Any, *arguments: Any, **options: Any) -> None:
+        write = partial(super().save_model, model, save_directory, *arguments, **options)
+        self._write("saving", save_directory, write)
 
     def init_trackers(self, *arguments: Any, **options: Any) -> None:
         """Put off until this trainer has something to log, or every trainer would open a run of its own."""
@@ -162,8 +175,13 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
         if self.is_main_process:
             super().print(*arguments, **options)
 
-    def _write(self, turn: str, write: Callable[[], None]) -> None:
-        if self._writes_files():
+    def _write(self, turn: str, place: Any, write: Callable[[], None]) -> None:
+        if self.trainer and not (self._loops or self._is_over):
+            with self._taking_turns(turn):  # after a `break`, or between epochs
+                is_mains = self._progress and self._progress.note_file(place, self.trainer._decision.main)
+                if not is_mains or self.project_configuration.save_on_each_node:
+                    write()
+        elif self._writes_files():
             self._write_in_turn(turn, write)
         elif self._loops:
             self._left_saves.append(partial(self._write_in_turn, turn, write))
@@ -173,8 +191,8 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
             write()
 
     def _writes_files(self) -> bool:
-        """All do after a `break`, where none can wait for the main one, and if the version names none."""
-        if not (self.trainer and (self._loops or self._is_over) and self.trainer._decision.main):
+        """All do if the version names no main trainer."""
+        if not (self.trainer and self.trainer._decision.main):
             return True
         on_each_node = self.project_configuration.save_on_each_node
         return self.is_local_main_process if on_each_node else self.is_main_process

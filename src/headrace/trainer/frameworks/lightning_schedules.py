@@ -49,6 +49,7 @@ class Schedules:
         for config in configs:
             config.frequency = sys.maxsize  # Lightning still monitors and saves it, but never steps it
         timed = list(zip(configs, self._intervals, strict=True))
+        timed.sort(key=lambda each: (each[0].reduce_on_plateau, each[0].interval == "epoch"))  # as Lightning
         # A plateau that steps with every version watches that version's own batches, and need not wait.
         self._late = [(c, interval) for c, interval in timed if c.reduce_on_plateau and interval > 1]
         self._prompt = [(c, interval) for c, interval in timed if not c.reduce_on_plateau or interval == 1]

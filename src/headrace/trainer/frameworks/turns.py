@@ -6,6 +6,7 @@ No other user can open that directory, and so none can hold a lock.
 
 import fcntl
 import logging
+import math
 import os
 import threading
 import time
@@ -60,10 +61,32 @@ class BarrierCount:
             if not _wait(lambda: not self._is_behind(path) or gives_up(), patience_s):
                 log.warning("Going on without the main trainer, whose files may not be whole.")
 
-    def _is_behind(self, path: Path) -> bool:
-        with suppress(OSError), path.open("rb") as lock:
-            return not _takes(lock, writes=False) and os.fstat(lock.fileno()).st_size < self._passed
+    def note_file(self, place: object, main_id: int) -> bool:
+        """Records that the script saves there outside its loop. True if that file is the main trainer's.
+
+        It is once that one, still at work, has done the same. Until then nothing shows that it ever will.
+        """
+        if not isinstance(place, str | os.PathLike):
+            return False
+        entry = b"\0%b\0" % os.fsencode(os.path.realpath(place))
+        with suppress(OSError):
+            with _lock_file(self._run, str(self._id)).with_suffix(".files").open("ab") as own:
+                own.write(entry)
+            main = _lock_file(self._run, str(main_id))
+            if main_id != self._id and _barriers_of(main) < math.inf and os.path.exists(place):
+                return entry in main.with_suffix(".files").read_bytes()
         return False
+
+    def _is_behind(self, path: Path) -> bool:
+        return _barriers_of(path) < self._passed
+
+
+def _barriers_of(path: Path) -> float:
+    """A trainer that has ended has passed them all."""
+    with suppress(OSError), path.open("rb") as lock:
+        if not _takes(lock, writes=False):
+            return os.fstat(lock.fileno()).st_size
+    return math.inf
 
 
 def _lock_file(run: Run, name: str) -> Path:
@@ -73,6 +96,7 @@ def _lock_file(run: Run, name: str) -> Path:
 
 def _release(lock: int, path: Path) -> None:
     path.unlink(missing_ok=True)
+    path.with_suffix(".files").unlink(missing_ok=True)
     os.close(lock)
 
 

@@ -5,7 +5,8 @@ process, and any other thread may be drawing from it. Seeding it for the update,
 give that thread the same numbers twice. So it is never touched: the update's draws are sent elsewhere.
 
 That takes a dispatch mode, under which PyTorch rounds some results otherwise, and does not count some writes.
-So only the calls that may draw are made under it.
+So it is lifted for each call that is known not to draw. What is not seen as a call, as TorchScript and
+extensions are not, stays under it.
 """
 
 import re
@@ -18,7 +19,13 @@ from typing import Any
 import torch
 from torch._subclasses import FakeTensor
 from torch.overrides import TorchFunctionMode
-from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._python_dispatch import (
+    TorchDispatchMode,
+    _get_current_dispatch_mode,
+    _pop_mode,
+    _pop_mode_temporarily,
+    _push_mode,
+)
 
 from headrace.core.columns import checksum
 from headrace.trainer.team.tensors import is_distributed
@@ -29,6 +36,8 @@ _DEFAULT: Any = torch.default_generator
 _DRAWING = re.compile(
     "rand|normal_|uniform|dropout|rrelu|gumbel|attention|fractional|orthogonal_|lowrank|lobpcg"
 )
+# The modules of operators that are not PyTorch's own, and so may draw with no tag.
+_EXTENSIONS = re.compile(r"torch\._ops\.(?!(aten|prims?|profiler|inductor|_dtensor|.*c10d.*)$).+")
 _by_thread: dict[int, torch.Generator] = {}
 _lock = threading.RLock()
 
@@ -42,7 +51,7 @@ def drawing_from(generator: torch.Generator) -> Iterator[None]:
             vars(torch.random)["default_generator"] = _ThreadsGenerator()
             for module, (_, kind) in _MODULE_KINDS.items():
                 module.__class__ = kind
-        with _DrawingCalls(generator):
+        with _Redirection(generator), _PlainCalls():
             yield
     finally:
         with _lock:
@@ -71,19 +80,22 @@ class _ThreadsGenerator:
         return getattr(_threads_generator(self), name)
 
 
-class _DrawingCalls(TorchFunctionMode):
-    def __init__(self, generator: torch.Generator) -> None:
-        self._generator = generator
-
+class _PlainCalls(TorchFunctionMode):
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if torch.compiler.is_compiling() or not _may_draw(getattr(function, "__name__", "")):
+        if (
+            torch.compiler.is_compiling()
+            or not isinstance(_get_current_dispatch_mode(), _Redirection)
+            or _may_draw(getattr(function, "__module__", None) or "", getattr(function, "__name__", ""))
+        ):
             return function(*args, **kwargs or {})
-        with _Redirection(self._generator):
+        with _pop_mode_temporarily():
             return function(*args, **kwargs or {})
 
 
 @cache
-def _may_draw(name: str) -> bool:
+def _may_draw(module: str, name: str) -> bool:
+    if _EXTENSIONS.fullmatch(module):
+        return True
     operator = getattr(torch.ops.aten, name.partition(".")[0], None)
     overloads = [getattr(operator, each) for each in getattr(operator, "overloads", list)()]
     return any(torch.Tag.nondeterministic_seeded in each.tags for each in overloads) or bool(
@@ -94,13 +106,28 @@ def _may_draw(name: str) -> bool:
 class _Redirection(TorchDispatchMode):
     """PyTorch keeps such a mode for each thread apart."""
 
+    supports_higher_order_operators = True
+
     def __init__(self, generator: torch.Generator, is_for_a_shard: bool = False) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._generator, self._is_for_a_shard = generator, is_for_a_shard
 
+    def __enter__(self) -> None:
+        _push_mode(self)  # PyTorch's own way also sets flags, which are the whole process's
+
+    def __exit__(self, *_: object) -> None:
+        _pop_mode()
+
+    @classmethod
+    def ignore_compile_internals(cls) -> bool:
+        return True
+
     def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
-        if torch.Tag.nondeterministic_seeded not in operator.tags or not _is_on_cpu(args, kwargs):
+        if operator is torch.ops.aten._local_scalar_dense.default and not torch.is_tensor(args[0]):
+            return args[0]  # `jit.trace` reads a constant, which PyTorch has made a number already
+        is_tagged = torch.Tag.nondeterministic_seeded in getattr(operator, "tags", ())
+        if not (is_tagged or _EXTENSIONS.fullmatch(operator.__module__)) or not _is_on_cpu(args, kwargs):
             return operator(*args, **kwargs)
         if not self._is_for_a_shard and (sharded := [*filter(is_distributed, args)]):
             with _Redirection(self._generator_for(sharded[0]), is_for_a_shard=True):

@@ -49,6 +49,6 @@ def why_not_reproducible(optimizer: Optimizer) -> str:
     return (
         f"An update is not reproducible: it gave two results from the same state. {undeclared * bool(hooks)}"
         "The optimizer, the scheduler, before_step and after_step must keep what they count or remember in a "
-        "state_dict or a buffer, and draw random numbers from PyTorch's CPU generator alone, and outside "
-        "TorchScript. If they do, this machine is faulty."
+        "state_dict or a buffer, and draw random numbers from PyTorch's CPU generator alone. "
+        "If they do, this machine is faulty."
     )
