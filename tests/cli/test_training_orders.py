@@ -1,5 +1,6 @@
 """A launcher's trainers follow the orders of `headrace retrain`. Shells stand in for the training scripts."""
 
+import errno
 import os
 import signal
 from contextlib import closing, suppress
@@ -116,3 +117,19 @@ def test_a_new_trainer_that_outlives_its_order_does_not_take_over(machine, monke
         placed.fail("Another exited.")
     with pytest.raises(HeadraceError, match="called off"):
         refuse_called_off(machine.run)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_an_order_ends_though_the_disk_is_full(machine, monkeypatch, is_interrupted):
+    def write_nothing(path, *_, **__):
+        path.touch()
+        raise full
+
+    full = OSError(errno.ENOSPC, "No space left on device")
+    with suppress(KeyboardInterrupt), order_training(machine.run, 1, NEW, {}) as placed:
+        monkeypatch.setattr("pathlib.Path.write_text", write_nothing)
+        monkeypatch.setattr("headrace.client.training_order.try_to_write", lambda *_: full)
+        if is_interrupted:
+            raise KeyboardInterrupt
+        placed.fail("It exited.")
+    assert "disk was full" in placed.failure() and machine.first.may_restart()

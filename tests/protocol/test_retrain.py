@@ -352,3 +352,16 @@ def test_a_saved_copy_knows_which_of_its_samples_were_used_before_a_checkpoint()
         for block in blocks:
             for version, lo, hi in uses_in(block):
                 assert {used_in[block.span.put, block.span.lo + at] for at in range(lo, hi)} == {version}
+
+
+@pytest.mark.parametrize("source", ["latest", "scratch"])
+def test_replace_weights_takes_the_scripts_own_though_its_trainer_was_started_for_a_retrain(source):
+    with trained() as run:
+        until_training(run, trainers := begin(run, source))
+        run.site.truth.replacement = 1
+        for post in (run.site.posts[name] for name in trainers):
+            post.process.exit()
+            run.site.restart(post)
+        until_training(run, trainers)
+        replaced = next(p for p in run.site.truth.pointers if p.commit and p.commit.first_weights.replacement)
+        assert replaced.state in run.site.truth.initial and NO_SOURCE not in run.errors

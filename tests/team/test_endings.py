@@ -3,8 +3,10 @@
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import torch
 import torch.distributed as dist
 
 import headrace
@@ -41,6 +43,25 @@ def transform_the_same_rows(script):
     note(script.folder, ended=True)
 
 
+def evaluate_beside_one_trainers_thread(script):
+    def evaluate(batch):
+        evaluated.append(other.submit(float).result() if script.is_last else 0)
+        return torch.rand(())
+
+    evaluated, other, script.loss = [], ThreadPoolExecutor(1), evaluate
+    trainer = script.join()
+    del script.loss
+    torch.manual_seed(0)
+    for batch in trainer.batches(2):
+        script.step(batch)
+        if evaluated:
+            break
+    dist.all_gather_object(drawn := [None, None], torch.rand(()).item())
+    trainer.close()
+    assert evaluated and drawn[0] == drawn[1]
+    note(script.folder, ended=True)
+
+
 def close_as_a_batch_begins(script):
     trainer = script.join()
     for count, batch in enumerate(trainer.batches(2)):
@@ -52,7 +73,12 @@ def close_as_a_batch_begins(script):
 
 
 @pytest.mark.parametrize(
-    ("layout", "main"), [("tp2", transform_the_same_rows), ("ddp2", close_as_a_batch_begins)]
+    ("layout", "main"),
+    [
+        ("tp2", transform_the_same_rows),
+        ("tp2", evaluate_beside_one_trainers_thread),
+        ("ddp2", close_as_a_batch_begins),
+    ],
 )
 def test_both_loops_end_with_no_error(tmp_path, layout, main):
     rig = Rig(tmp_path, Mix())

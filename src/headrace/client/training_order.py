@@ -22,6 +22,7 @@ from headrace.core.run import Run, is_held, locked
 
 ORDERS_DIRECTORY = "retraining"
 ORDER_VARIABLE = "HEADRACE_ORDER"  # the id of the order that a trainer was started for
+UNEXPLAINED = "A new trainer failed while the run's disk was full: see its log, make room, and retrain again."
 
 
 class TrainingOrder(msgspec.Struct, frozen=True):
@@ -41,16 +42,20 @@ class PlacedOrder:
     def failure(self) -> str:
         """How one of its trainers failed to start, with the end of its log. Empty if none has."""
         with suppress(OSError):
-            return self._path.read_text(errors="replace")
+            return self._path.read_text(errors="replace") or UNEXPLAINED
         with suppress(HeadraceError):  # the file system may be away for a while
             if all(each.id != self._id for each in read_orders(self._run)):
                 return "The run was launched again meanwhile, with its own command: retrain once more."
         return ""
 
     def fail(self, why: str) -> None:
-        """Of several nodes' reasons, the first is kept."""
-        with suppress(OSError), self._path.open("x") as file:
-            file.write(why)
+        """Of several nodes' reasons, the first is kept. A full disk may take only an empty file."""
+        draft = self._path.with_name(f"{os.urandom(8).hex()}.failed")
+        with suppress(OSError):
+            if not self._path.exists():
+                with suppress(OSError):
+                    draft.write_text(why, errors="replace")
+                draft.rename(self._path)
 
 
 def has_launcher(run: Run) -> bool:
@@ -67,7 +72,7 @@ def withdraw_orphan(run: Run, number: int) -> bool:
         orders = read_orders(run)
         if not orders or orders[-1].number != number or orders[-1].is_withdrawn:
             return False
-        try_to_write(_path(run), [*orders[:-1], replace(orders[-1], is_withdrawn=True)])
+        _withdraw(run, orders[:-1], orders[-1])
         return True
 
 
@@ -98,8 +103,13 @@ def order_training(
         try:
             yield PlacedOrder(run, order)
         except BaseException:
-            try_to_write(_path(run), [*kept, replace(order, is_withdrawn=True)])
+            _withdraw(run, kept, order)
             raise
+
+
+def _withdraw(run: Run, kept: list[TrainingOrder], order: TrainingOrder) -> None:
+    if try_to_write(_path(run), [*kept, replace(order, is_withdrawn=True)]):
+        PlacedOrder(run, order).fail(CALLED_OFF)
 
 
 def read_orders(run: Run) -> list[TrainingOrder]:

@@ -7,7 +7,7 @@ that its writer could not finish is read too.
 
 A copy of a run has the original's record, which names the original's files. It may read those, but a run
 deletes only what lies in its own directory, or what it wrote itself. No path tells a copy from the original,
-since either may be renamed, so the writer is known by the inode of its directory.
+since either may be renamed, so the writer is known by the inode of its directory, and its file system.
 """
 
 import io
@@ -83,6 +83,13 @@ class Piece(NamedTuple):
     parts: list[Bytes]
 
 
+def _identity(directory: Path) -> str:
+    """A volume's snapshot has the same inodes, and its clone the same id too, but is mounted elsewhere."""
+    path = directory.resolve()
+    mount = next(each for each in (path, *path.parents) if each.is_mount())
+    return f"{path.stat().st_ino}/{os.statvfs(path).f_fsid}/{os.fsencode(mount).hex()}"
+
+
 class Folder:
     """Where a run's files lie, as this machine sees it. Any call may block, or raise OSError."""
 
@@ -93,7 +100,7 @@ class Folder:
         is_inside = self.path.is_relative_to(self._home) and ".." not in Path(elsewhere).parts
         self.place = SavePlace(
             os.fsencode(self.path.relative_to(self._home) if is_inside else self.path),
-            int.from_bytes(run.key(f"saved samples/{self._home.stat().st_ino}")[:7]),
+            int.from_bytes(run.key(f"saved samples/{_identity(self._home)}")[:7]),
         )
 
     def folders(self, save: SampleSave) -> list[Path]:

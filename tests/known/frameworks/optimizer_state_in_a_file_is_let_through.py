@@ -28,8 +28,8 @@ model = torch.nn.Linear(4, 1)
 try:
     headrace.Trainer(model, Counting(model.parameters()))
     note(refused=False)
-except headrace.HeadraceError:
-    note(refused=True)
+except headrace.HeadraceError as error:
+    note(refused=str(error))
 signal.pause()
 """
 

@@ -227,6 +227,7 @@ class Save(Message):
     source: FileRef | None = None  # the checkpoint that a new trainer is to make its first weights of
     weights: WeightsKind | None = None  # for followers: only these, in place of the whole state
     may_stream: bool = False  # see SavedSoFar
+    is_retrain: bool = False  # the run has yet to make the retrain that this trainer was started for
 
 
 class Saved(Message):

@@ -205,7 +205,7 @@ class TrainerSession:
                 return [load, self._record_load(load)] if load else []
             case ev.SaveWanted(request):
                 self.saving = event
-                return [request]
+                return [replace(request, is_retrain=self._newcomer.takes_over(run))]
             case ev.NoBatchLeft():
                 self.supply.wants = False
                 return [Exhausted()]

@@ -13,9 +13,9 @@ import torch
 from headrace.core.config import TrainingSettings
 from headrace.core.measures import Means
 from headrace.trainer.batch import Batch
-from headrace.trainer.loop import random_states
 from headrace.trainer.loop.driver import Evaluator
 from headrace.trainer.loop.metrics import named_numbers
+from headrace.trainer.loop.random_states import RandomStates
 from headrace.trainer.state import unsaved_buffers
 from headrace.trainer.team.tensors import number_in
 
@@ -39,11 +39,13 @@ def evaluator_for(
 
 def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> tuple[float, Means]:
     modes = [(module, module.training) for _, module in model.named_modules(remove_duplicate=False)]
+    random_states = RandomStates(model)
     try:
         model.eval()
-        with torch.no_grad(), random_states.put_back(model), unsaved_buffers.put_back(model):
+        with torch.no_grad(), unsaved_buffers.put_back(model):
             loss = evaluate(batch)
     finally:
+        random_states.put_back()
         for module, training in modes:  # parents first, so a layer that was left in eval mode stays so
             if module.training != training:
                 module.train(training)

@@ -4,13 +4,15 @@ They belong to the whole process, so winding them back would give that thread th
 cannot be seen, but a thread that has used no processor time has not. If one has, a generator that was only
 drawn from goes on, as in plain PyTorch. One that may have been seeded cannot be left so, or every trainer
 would repeat that seed's numbers. It moves to a new stream, which follows from its state before.
+
+Teammates that were seeded alike must stay so. If any of them cannot go back, all move to new streams.
 """
 
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -28,27 +30,24 @@ class _GlobalGenerator(NamedTuple):
     seed: Callable[[int], object]
 
 
-@contextmanager
-def put_back(model: torch.nn.Module) -> Iterator[None]:
-    gpus = {parameter.device.index for parameter in model.parameters() if parameter.is_cuda}
-    others = _times_of_other_threads()
-    generators = [
-        _GlobalGenerator(random.getstate, random.setstate, random.seed),
-        _GlobalGenerator(partial(np.random.get_state, legacy=False), np.random.set_state, np.random.seed),
-        *(
-            _GlobalGenerator(each.get_state, each.set_state, each.manual_seed)
-            for each in (torch.default_generator, *(torch.cuda.default_generators[index] for index in gpus))
-        ),
-    ]
-    states = [each.get() for each in generators]
-    try:
-        yield
-    finally:
-        is_safe = _times_of_other_threads() == others
-        for generator, state in zip(generators, states, strict=True):
+class RandomStates:
+    def __init__(self, model: torch.nn.Module) -> None:
+        gpus = {parameter.device.index for parameter in model.parameters() if parameter.is_cuda}
+        self._others = _times_of_other_threads()
+        torchs = torch.default_generator, *(torch.cuda.default_generators[index] for index in gpus)
+        generators = [
+            _GlobalGenerator(random.getstate, random.setstate, random.seed),
+            _GlobalGenerator(partial(np.random.get_state, legacy=False), np.random.set_state, np.random.seed),
+            *(_GlobalGenerator(each.get_state, each.set_state, each.manual_seed) for each in torchs),
+        ]
+        self._states = [(each, each.get()) for each in generators]
+
+    def put_back(self, in_any_teammate: Callable[[bool], bool] | None = None) -> None:
+        is_safe = not (in_any_teammate or bool)(_times_of_other_threads() != self._others)
+        for generator, state in self._states:
             if is_safe:
                 generator.set(state)
-            elif not _leads_to(state, generator.get()):
+            elif in_any_teammate or not _leads_to(state, generator.get()):
                 generator.seed(snapshot.digest(state) % (1 << 32))
 
 

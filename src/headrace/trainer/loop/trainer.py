@@ -34,6 +34,7 @@ from headrace.trainer.loop.modes import outside_modes
 from headrace.trainer.loop.outstanding import Outstanding
 from headrace.trainer.loop.own_weights import OwnWeights
 from headrace.trainer.loop.parts import Parts
+from headrace.trainer.loop.random_states import RandomStates
 from headrace.trainer.loop.supply import BatchSupply, batch_limits
 from headrace.trainer.loop.tracing import Tracer, with_spans
 from headrace.trainer.state.step_hooks import StepHook, StepHooks
@@ -154,7 +155,7 @@ class Trainer:
             team.now,
             lambda ref, memory: team.batch(ref, memory, config, placement()),
             on_version and functools.partial(self._call_on_version, on_version),
-            evaluator and Evaluator(evaluator.every, functools.partial(self._score, evaluator)),
+            evaluator and Evaluator(evaluator.every, functools.partial(self._score, model, evaluator)),
             self._poll,
         )
         self._access, self._outstanding = team.access, Outstanding(replica, driver, scaling)
@@ -367,9 +368,12 @@ class Trainer:
         if not (is_mid_gradient or self._access.is_closed):  # another update may follow at once
             self._replica.refuse_unshared_change()
 
-    def _score(self, evaluator: Evaluator[Batch], batch: Batch) -> tuple[float, Means]:
+    def _score(self, model: Any, evaluator: Evaluator[Batch], batch: Batch) -> tuple[float, Means]:
+        random_states = RandomStates(model)
         with self._access.giving_way():
             loss, scores = evaluator.score(batch)
+        if self._team.shares_rows:
+            random_states.put_back(self._team.any)
         batch._require_mask()
         loss, pooled = self._team.mean(batch, loss, Measures(scores))
         return loss, pooled.metrics if pooled else ()
