@@ -77,3 +77,8 @@ def test_with_no_launcher_an_interruption_is_told_to_the_leader_and_left_on_disk
 def test_another_commands_takeover_from_the_same_source_is_not_its_own(monkeypatch):
     with pytest.raises(HeadraceError, match="Another retrain came first"):
         retrain(monkeypatch, lambda: "", lands=True, landed=2)
+
+
+def test_latest_is_that_of_the_takeover_though_there_is_no_commit_yet():
+    request, _ = command._request(SimpleNamespace(retrains=0, commit=None), "latest", "")
+    assert request.source == "latest"

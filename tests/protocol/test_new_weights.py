@@ -105,3 +105,11 @@ def test_no_round_is_planned_while_first_weights_are_on_their_way_into_the_point
     assert leader.at(5.0)[1] is None
     leader.commit_log.is_starting_afresh = False
     assert leader.at(5.0) == ("SUMMING", [1, 2])
+
+
+@pytest.mark.parametrize(("version", "main", "is_told"), [(8, 9, True), (8, 3, False), (7, 9, False)])
+def test_a_main_trainer_that_catches_up_by_a_snapshot_is_told_that_it_still_is(version, main, is_told):
+    run = run_with(decision := Decision(8, main=main), RunWeights())
+    at_hand = SnapshotAtHand(Snapshot(FileRef("checkpoint", version, 1, 4), version, STATE), "bytes", 0, 4)
+    load = RemoteReplica(new_trainer(FirstWeights(11)), Speed()).load(at_hand, run)
+    assert load.decision == (decision if is_told else None)

@@ -139,7 +139,7 @@ class TrainingLoop(Receiver):
             platter.files[source] for platter in self._truth.platters if source and platter.holds(source)
         ]:
             self.replica.load(copies[0])
-        elif request and request.is_of_a_checkpoint:
+        elif request and isinstance(request.source, int):
             raise HeadraceError(NO_SOURCE)
 
     def _hang_up(self) -> None:

@@ -102,8 +102,8 @@ def _request(
         return RetrainRequest(number, choose(pointer, int(source)).version), None
     if source == "best":
         return RetrainRequest(number, choose(pointer, "best", best_by).version), None
-    if source in ("latest", "scratch"):  # with no commit, every trainer has failed before it joined
-        return RetrainRequest(number, "latest" if source == "latest" and pointer.commit else "scratch"), None
+    if source in ("latest", "scratch"):
+        return RetrainRequest(number, "latest" if source == "latest" else "scratch"), None
     if not (file := Path(source).absolute()).is_file():
         raise HeadraceError(
             f"There is no file {file}: begin from a version, best, latest, scratch or a file."

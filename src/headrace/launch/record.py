@@ -54,6 +54,7 @@ class Launch:
                 after_segment=earlier.after_segment,
                 members=earlier.members,
             )
+        self.inherited_failure = exits.simulation or ""
         self.starts = StartsWriter(run)
         self.record = ExitsWriter(
             run, replace(exits, cluster=job and os.environ.get("SLURM_CLUSTER_NAME", ""))

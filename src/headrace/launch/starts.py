@@ -6,6 +6,7 @@ Slurm job that only simulates also says here how it has ended, for the job that 
 
 import os
 import threading
+import time
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 from typing import Any
@@ -78,6 +79,7 @@ class StartsWriter:
         self.before = read_starts(run)
         self._starts = replace(self.before, job="", failure=None, members=0, ranks=0)
         self._first = 0
+        self._unwritten: OSError | None = None  # why the file is behind, if it is
 
     def number(self, restarts: int) -> dict[str, str]:
         """The variable for a simulation, or a rank, that this launch has started so many times before."""
@@ -108,7 +110,15 @@ class StartsWriter:
     def note(self, **news: Any) -> OSError | None:
         with self._changing:
             self._starts = replace(self._starts, **news)
-            return try_to_write(self._path, self._starts)
+            self._unwritten = try_to_write(self._path, self._starts)
+            return self._unwritten
+
+    def catch_up(self, patience_s: float) -> OSError | None:
+        """Wait for a disk that has refused the latest note."""
+        give_up_at = time.monotonic() + patience_s
+        while self._unwritten and self.note() and time.monotonic() < give_up_at:
+            time.sleep(1)
+        return self._unwritten
 
     def show_life(self) -> None:
         """The file's time says until when its job was there."""

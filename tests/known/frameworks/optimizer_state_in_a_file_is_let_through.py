@@ -9,12 +9,12 @@ Cause: the trial sees only Python's objects, and the results of its own few step
 from _team import CONTROL, main
 
 TRAINING = """
-calls = 0
+calls = [0]
 
 def count():
-    global calls
     if sys.argv[1] == "True":
-        return (calls := calls + 1)
+        calls[0] += 1
+        return calls[0]
     with open("count", "a") as file:
         return file.write(".") and file.tell()
 

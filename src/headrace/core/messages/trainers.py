@@ -254,6 +254,7 @@ class Load(Message):
     offset: int
     nbytes: int
     is_own: bool = False  # nobody else will read it, so the trainer is to give its pages back
+    decision: Decision | None = None  # the version's, if it names this trainer as the main one
 
 
 class Keep(Message):

@@ -83,7 +83,7 @@ def run_job(directory: Path, options: Options) -> None:
             with claim_directory(directory):
                 create_run(directory, settings_like(first, {}))
         run = Run.open(directory)
-        if allocation.requeues and handed_on(run).jobs.get(allocation.id):
+        if _was_stopped_in_queue(run, allocation):
             return log.info("The run was stopped while this job was in the queue")
         for claim in [claim_directory] if options.only else [claim_directory, claim_simulation]:
             exits.enter_context(claim(run.directory, LOCKS_S if allocation.requeues else 0))
@@ -115,6 +115,13 @@ def run_job(directory: Path, options: Options) -> None:
                 return _check_succeeded(launch.run, launch.record.exits)
             log.info("That was the end of an earlier job; going on")
             launch = Launch(run := Run.open(directory), allocation.id)
+
+
+def _was_stopped_in_queue(run: Run, allocation: Allocation) -> bool:
+    if allocation.requeues and allocation.id in (jobs := handed_on(run).jobs):
+        return jobs[allocation.id]
+    is_stopped = is_stop_asked(run.directory) and phase_on_disk(run) is Phase.CLOSED
+    return is_stopped and is_stop_asked(run.directory, allocation.submitted_at())
 
 
 def _first_launch(run: Run, allocation: Allocation, options: Options) -> Launch:
@@ -296,7 +303,7 @@ class SlurmJob(JobShell, Launcher):
     def program_failures(self) -> tuple[str | None, str]:
         if self.attachment:
             return self.shared_failure(self.attachment), self._training_failure
-        failure = next(iter(self.lifecycle.failures.values()), "")
+        failure = next(iter(self.lifecycle.failures.values()), self.launch.inherited_failure)
         return failure if self.lifecycle.has_simulated or self._options.only else None, self._training_failure
 
     def note_exits(self) -> None:

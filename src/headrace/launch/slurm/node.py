@@ -131,7 +131,10 @@ class NodeNotes:
     def conclude(self, child: Child) -> None:
         self.update(child)
         if (child.finished or not child.is_role) and (how := child.failure()):
-            self._leave(child.name + EXITED, f"{how}\n{child.tail()}")
+            try:
+                self._leave(child.name + EXITED, f"{how}\n{child.tail()}")
+            except OSError:  # a full disk still takes an empty file
+                (self._directory / (child.name + EXITED)).touch()
 
     def _leave(self, name: str, text: str) -> None:
         """With no text, take it back."""

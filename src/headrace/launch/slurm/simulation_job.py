@@ -63,6 +63,8 @@ def run_simulation_job(directory: Path, options: Options) -> None:
             failure = failure or next(iter(job.lifecycle.failures.values()), unheard_ranks(job.nodes.failed))
             starts.note(failure=gist(failure), members=0 if is_stopped else options.members)
         is_handed_over = job.hand_over()
+        if not is_pause and (error := starts.catch_up(options.wait_s)):
+            log.warning("Cannot tell the training's job how the simulation ended (%s)", error.strerror)
         if is_pause:
             return requeue(allocation, options.requeues)
         if failure:

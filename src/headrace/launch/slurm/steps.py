@@ -175,7 +175,7 @@ class Nodes(JobStep):
         notes = {}
         for note in sorted(self._directory.glob(f"*{suffix}")):
             with suppress(FileNotFoundError):  # it has just been taken back
-                notes[note.stem] = note.read_text()
+                notes[note.stem] = note.read_text() or f"{note.stem} failed while the run's disk was full"
         return notes
 
 

@@ -106,6 +106,8 @@ class Moves:
         if isinstance(message, Load) and state != message.state:  # C2: what was loaded is the version's
             return [ev.RaiseError(CHANGED_ON_LOADING)]
         if state == message.state:
+            if isinstance(message, Load) and message.decision:
+                self.decision = message.decision
             return self._reach(message.version, state, "load")
         if self._held.integrity is Integrity.UNVERIFIED and state != self._held.state:
             return self.put_back("changed")

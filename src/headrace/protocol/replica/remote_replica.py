@@ -38,7 +38,7 @@ class Dissent(NamedTuple):
 
 class RemoteReplica:
     def __init__(self, attach: Attach, speed: Speed) -> None:
-        self._speed = speed
+        self._speed, self._trainer = speed, attach.trainer
         self.version, self.state = attach.version, attach.state  # as it last said; version -1 for nothing
         self.sent = attach.version  # what it will hold once it has read its messages
         self.furthest = attach.furthest  # the latest version that it has ever held
@@ -137,7 +137,9 @@ class RemoteReplica:
         if version <= self.sent:
             return None
         self._loading, self.skips_ahead = at_hand.data, False
-        return self._move(version, Load(version, state, at_hand.offset, at_hand.nbytes, at_hand.is_own))
+        latest = run.assignment.decision if run.assignment else None
+        own = latest if latest and (latest.version, latest.main) == (version, self._trainer) else None
+        return self._move(version, Load(version, state, at_hand.offset, at_hand.nbytes, at_hand.is_own, own))
 
     def reconcile(self, run: RunFacts) -> Message | None:
         """Holds what the trainer has against what the run has."""

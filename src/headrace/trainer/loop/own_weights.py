@@ -61,7 +61,8 @@ class OwnWeights:
             )
             sources.load_checkpoint(self._replica, data, source.number)
             self._loaded = source
-        elif not source and request and request.is_of_a_checkpoint:
+        # A run with no latest checkpoint takes the script's own weights, as its first.
+        elif not source and request and isinstance(request.source, int):
             raise HeadraceError(
                 f"The run keeps no checkpoint {request.source}: choose one from `headrace checkpoints`."
             )

@@ -1,0 +1,58 @@
+"""What a job must tell another, or its own next start, outlasts a full disk and a requeue."""
+
+import errno
+from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from headrace.client.exits import STOP_FILE, Exits, ExitsWriter, try_to_write
+from headrace.core.records import Phase
+from headrace.core.run import Run
+from headrace.launch import record, starts
+from headrace.launch.rundir import create_run
+from headrace.launch.slurm import job
+from headrace.launch.slurm.node import EXITED, NodeNotes
+from headrace.launch.slurm.steps import Nodes
+
+FULL = OSError(errno.ENOSPC, "No space left on device")
+
+
+@pytest.fixture
+def run(tmp_path):
+    create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
+    return Run.open(tmp_path)
+
+
+def test_a_trainers_failure_is_noted_on_a_full_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(Path, "write_text", Mock(side_effect=FULL))
+    (child := Mock(starts=1, is_role=False, keeps_failing=False)).name = "trainer-0"
+    NodeNotes(tmp_path, lambda: None).conclude(child)
+    assert "trainer-0 failed" in Nodes._notes(SimpleNamespace(_directory=tmp_path), EXITED)["trainer-0"]
+
+
+def test_a_simulations_end_is_noted_once_the_disk_has_room(run, monkeypatch):
+    monkeypatch.setattr(starts, "try_to_write", lambda *_: FULL)
+    (writer := starts.StartsWriter(run)).note(failure="")
+    assert writer.catch_up(0) is FULL
+    monkeypatch.setattr("time.sleep", lambda _: monkeypatch.setattr(starts, "try_to_write", try_to_write))
+    assert writer.catch_up(60) is None and starts.read_starts(run).failure == ""
+
+
+def test_a_job_that_is_requeued_in_its_drain_keeps_the_simulations_failure(run, monkeypatch):
+    ExitsWriter(run, Exits(job="1", simulation="it exited with 3"))
+    monkeypatch.setattr(record, "latest_pointer", lambda _: Mock(phase=Phase.DRAINING, segment=None))
+    again = Mock(launch=record.Launch(run, "1"), attachment=None, lifecycle=Mock(failures={}))
+    assert job.SlurmJob.program_failures(again)[0] == "it exited with 3"
+
+
+@pytest.mark.parametrize(
+    ("later_s", "phase", "ends"),
+    [(-5, Phase.CLOSED, True), (5, Phase.CLOSED, False), (-5, Phase.RUNNING, False)],
+)
+def test_a_stop_holds_for_a_job_that_had_yet_to_start(run, monkeypatch, later_s, phase, ends):
+    (mark := run.directory / STOP_FILE).touch()
+    monkeypatch.setattr(job, "phase_on_disk", lambda _: phase)
+    allocation = Mock(requeues=0, submitted_at=lambda: mark.stat().st_mtime + later_s)
+    assert job._was_stopped_in_queue(run, allocation) == ends
