@@ -68,7 +68,8 @@ The plan now comes before the gradients, and sitting out and shrinking work othe
 | A plan | a stager's slices | that stager is suspected, for as long as the round has wasted, or is quarantined. It is owed no slices itself then. |
 | A trainer with diverged weights | its verdict | the state goes on record, which the leader sees to if no partial sum can count |
 | A share | its version's digest | that is on record, as it is with the next version at the latest |
-| A joiner | a snapshot | its donor has no replica that can reach that version, and the leader names another |
+| A drain | samples behind a broken link | they have got no further for 30 s, while somebody could have taken them |
+| A joiner | a snapshot | its donor leaves it unanswered, or has no replica that can reach that version, and the leader names another |
 | A trainer that is leaving | a commit | at once if it is blank, or with the leader's answer, and otherwise after `leave_timeout_s`. It raises unless its version is saved. If all donors are leaving, they are asked for the version that they hold. |
 | One whose version is committed | `LeaveAnswer` | its stager is gone, or no leader has answered in 8 s and the time to read the file. If it has heard that the checkpoint is damaged, it waits as for a commit. |
 | A drain or the close | a stager that joins and cannot be called | it dies. Its successors are not waited for. |

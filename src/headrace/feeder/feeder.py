@@ -340,6 +340,7 @@ class Feeder:
             resumes=self._resumes,
             foreign_ranks=self.foreign_ranks,
             has_filed_all=self.has_filed_all,
+            unanswered_s=self._sender.unanswered_s,
         )
 
 

@@ -89,6 +89,11 @@ class Sender(Receiver):
     def drained(self) -> bool:
         return not self._backlog.load and not any(lane.unanswered for lane in self._lanes.values())
 
+    @property
+    def unanswered_s(self) -> float:
+        waits_s = [self._clock() - lane.heard_at for lane in self._lanes.values() if lane.unanswered]
+        return min([*waits_s, self._backlog.stuck_s] if self._backlog.load else waits_s, default=0.0)
+
     def steer(
         self,
         layout: Layout,

@@ -26,7 +26,7 @@ from headrace.core.messages import (
     WantTrace,
 )
 from headrace.core.records import CommitPointer, Phase
-from headrace.keeper.knocking import Knocker
+from headrace.keeper.knocking import JoinForwarder, Knocker
 from headrace.keeper.leader import TICK_S, Leader, turn_away
 from headrace.keeper.log_writer import SwapRunner
 from headrace.keeper.peers import PeerLinks
@@ -105,6 +105,7 @@ class Keeper(Receiver):
             config.training.wait_for_node_s,
         )
         self._knocker = Knocker(host.dial, self._peers, self._step)
+        self._forwarder = JoinForwarder(host.dial, self._peers)
         self.leader: Leader | None = None
         self.incomplete = False  # the run is over, and our copy of it could not be made whole
         self._exiting = False
@@ -171,6 +172,8 @@ class Keeper(Receiver):
                     if isinstance(message, StagerJoin):
                         self._step(HolderRefused(message.holds, message.member.node))
                     self._knocker.knock()
+                    if isinstance(message, StagerJoin) and self._forwarder.pass_on(link, message):
+                        return
                     error = self._store_error() or self._store.error or self._election.error
                     turn_away(link, message, error, self._store_waiting() or self._peers.trouble)
             case _:

@@ -1,4 +1,4 @@
-"""A standby's check that the leader still takes calls, made when callers come to the standby instead.
+"""What a standby does when callers come to it: it checks that the leader takes calls, and passes theirs on.
 
 A firewall may let old links live and refuse new ones. Heartbeats then say that all is well, while no stager
 can join and no `stop` gets through. The standby calls every other keeper, since the fault may be its own.
@@ -6,13 +6,16 @@ can join and no `stop` gets through. The standby calls every other keeper, since
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
-from headrace.core.messages import Knock, Message
+from headrace.core.messages import Knock, Message, StagerJoin
 from headrace.keeper.peers import PeerLinks
-from headrace.protocol.log.election import Knocked
+from headrace.protocol.log.election import SEARCHING_S, Knocked
 
 EVERY_S = 3.0
+MOST_PASSED_ON = 4  # at a time
 
 
 class Knocker(Receiver):
@@ -47,3 +50,26 @@ class Knocker(Receiver):
             self._result.unanswered.add(keeper)
         if not self._calls:
             self._on_done(self._result)
+
+
+class JoinForwarder(Receiver):
+    """A stager that cannot call the leader may yet be in its relays' reach, once it is a member."""
+
+    def __init__(self, dial: Callable[[str, Receiver], Link], peers: PeerLinks) -> None:
+        self._dial, self._peers = dial, peers
+        self._askers: dict[Link, Link] = {}  # by our link to the leader
+
+    def pass_on(self, asker: Link, join: StagerJoin) -> bool:
+        leader = self._peers.fresh().get(self._peers.pointer.keeper)
+        if not leader or join.searched_s <= SEARCHING_S or len(self._askers) >= MOST_PASSED_ON:
+            return False
+        link = self._dial(leader, self)
+        link.send(replace(join, searched_s=0.0))
+        self._askers[link], asker.receiver = asker, Receiver()
+        return True
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        self._askers[link].send(message)
+
+    def on_down(self, link: Link) -> None:
+        self._askers.pop(link).finish()

@@ -408,13 +408,14 @@ class Leader:
                 frozen=shutdown.frozen,
                 final=shutdown.needs_final_commit,
                 past_deadline=shutdown.may_undo(now),
+                relays=self._broadcaster.relays,
             )
             self._step_checkpoints(ConsiderCommit(outlook))
             self._step_checkpoints(ConsiderRestore(outlook))
             self._leavers.survey(outlook.statuses, self._checkpoints.commits.is_missing, now.monotonic)
         saved = self._checkpoints.commits.saved and self._has_checked_last_commit()
-        drained = admission.drained and not awaits_retrain(self._checkpoints.restores.ruin)
-        self._step_shutdown(ProgressChecked(admission.open_ranks, drained, saved, self._serving_clock()))
+        feeders = None if awaits_retrain(self._checkpoints.restores.ruin) else admission.undrained
+        self._step_shutdown(ProgressChecked(admission.open_ranks, feeders, saved, self._serving_clock()))
 
     def _has_checked_last_commit(self) -> bool:
         """One more look before the close, while trainers can still save a lost checkpoint again."""
@@ -557,7 +558,7 @@ class Leader:
                 self._config.staging.carry_over_s,
             )
 
-    def _answer(self, link: Link, with_history: bool) -> None:
+    def _answer(self, link: Link, history: bool) -> None:
         published = self.commit_log.published
         assert published is not None
         status = describe(
@@ -571,14 +572,13 @@ class Leader:
             "long_gaps": self._gaps.describe(),
         }
         wait = _wait_for_disks(self._checkpoints.restores.phase, self._blobs, self._peers)
-        status["waiting_for"] = wait or self._checkpoints.describe_wait() or None
+        status["waiting_for"] = wait or self._checkpoints.describe_wait(self._shutdown.waiting_for) or None
         # The leader knows only of the feeders that have reported to it, but the metrics history knows of all.
         status["max_block_ms"] = max(status["max_block_ms"], self._metrics.worst_block_ms)
         is_landing = self.commit_log.is_starting_afresh
         has_landed = self.commit_log.pointer.retrains > published.pointer.retrains
         is_retraining = bool(self._checkpoints.commits.takeover) or is_landing or has_landed
-        history = self._metrics.pack() if with_history else b""
-        link.send(Answer(published.pointer, status, history, is_retraining))
+        link.send(Answer(published.pointer, status, self._metrics.pack() if history else b"", is_retraining))
 
 
 def turn_away(link: Link, message: Request, error: str = "", waiting: str = "") -> None:

@@ -40,6 +40,10 @@ class Relays:
         self._called_at: dict[int, float] = {}
         self._invited: set[int] = set()
 
+    def __contains__(self, stager: object) -> bool:
+        """Whether it answers on a link of its own, so that the leader can surely call it."""
+        return isinstance(stager, int) and not self._unheard(stager)
+
     def hear(self, relay: int, statuses: list[Status]) -> None:
         linked, seen = self._linked[relay], self._membership.seen
         linked.reported_in = self._membership.heartbeat

@@ -251,8 +251,11 @@ class Uplink(Receiver):
         self._answered = (0, 0)  # the last term and heartbeat
         self._quickest: Link | GroupRelay | None = None  # the way by which the latest assignment came first
         self._batch_links: set[Link | GroupRelay] = set()  # the ways by which event batches have gone
+        self._last_sent: tuple[int, Link | GroupRelay | None] = 0, None  # which of them, and by which way
+        self._failed_way: Link | GroupRelay | None = None  # the last whose event batches had to be sent again
         self._joins: dict[Link, float] = {}
         self._join_at, self._join_gap_s = 0.0, 0.05
+        self._searches_from = view.clock()
         self._keeper = view.host.random.randrange(len(view.config.run.keepers))
 
     def accept_keeper(self, link: Link) -> None:
@@ -293,11 +296,21 @@ class Uplink(Receiver):
         if way is None:
             event_buffer.hold()
         elif (event_batches := event_buffer.batches_to_send(self._view.clock())) or metrics:
+            if event_batches and event_batches[0].number <= self._last_sent[0]:
+                self._failed_way = self._last_sent[1]
+            if way is self._failed_way:  # a relay may hear the leader, and not be heard
+                way = next((other for other in self._current_ways() if other is not way), way)
             if event_batches:
                 self._batch_links.add(way)
+                self._last_sent = event_batches[-1].number, way
             send = way.pass_up if isinstance(way, GroupRelay) else way.send
             if isinstance(way, GroupRelay) or way.backlog < MAX_BACKLOG_BYTES:
                 send(EventBatches(event_buffer.writer, event_buffer.durable, event_batches, metrics))
+
+    def _current_ways(self) -> list[Link | GroupRelay]:
+        oldest = self._answered[1] - MOST_MISSED_HEARTBEATS
+        own = (each for each in self._relays if each.assignment and each.assignment.heartbeat >= oldest)
+        return [*own, *(link for link, heartbeat in self._heartbeats.items() if heartbeat >= oldest)]
 
     def send_trace(self, trace: Trace) -> None:
         if isinstance(way := self._quickest, GroupRelay):
@@ -322,7 +335,8 @@ class Uplink(Receiver):
             keepers = view.config.run.keepers
             self._keeper = (self._keeper + 1) % len(keepers)
             link = view.host.dial(keepers[self._keeper], self)
-            link.send(StagerJoin(self._member, term, has_trainers, holds, view.testimony(self._member.name)))
+            told = view.testimony(self._member.name)
+            link.send(StagerJoin(self._member, term, has_trainers, holds, told, now - self._searches_from))
             self._joins[link] = now
             self._join_gap_s = min(1.3 * self._join_gap_s, LAST_JOIN_GAP_S / len(keepers))
             self._join_at = now + self._join_gap_s * view.host.random.uniform(0.5, 1.5)
@@ -362,6 +376,7 @@ class Uplink(Receiver):
         self._quickest = way
         if not view.is_behind_a_trainer(assignment):
             self._join_at, self._join_gap_s = view.clock() + SILENCE_S + 4 * assignment.heartbeat_s, 0.05
+            self._searches_from = self._join_at
         self._on_assignment(assignment, layout)
         if assignment.pulse_s and not self._is_pulsing:
             self._pulse()

@@ -373,11 +373,13 @@ class Stager(Receiver):
                 passes_on=self._donor.machine.passes_on,
                 catching_up=bool(view.catch_up_from.recent()),
                 fetches_last=self.trainers.last_checkpoint.is_coming,
+                failed=tuple(self._log.failed),
             ),
             samples=SampleStatus(
                 unseen=self._shuffler.held_samples + undone
                 if assignment.phase is Phase.DRAINING
                 else buffer.ready,
+                passing=self._shuffler.passing_samples if assignment.phase is Phase.DRAINING else 0,
                 seen=buffer.seen or int(self._carry_over.is_loading),
                 fill=self._peak_fill + self._overflow,
                 payload=buffer.payload,

@@ -13,6 +13,7 @@ from headrace.core.checkpoints import ROOM_FOR_A_COMMIT
 from headrace.core.eras import describe_forgotten
 from headrace.core.records import Reason
 from headrace.core.run import Run
+from headrace.protocol.run.drain import LAST_SAMPLES
 from headrace.transport.keepers import Replies
 from headrace.watch import diverging
 from headrace.watch.bottleneck import NOTICEABLE, WASTEFUL, bottleneck
@@ -194,7 +195,7 @@ def _unordered_ranks(run: Situation) -> str:
 
 def _stoppages(run: Situation) -> Iterator[Finding]:
     current = run.current
-    if awaited := run.status.get("waiting_for"):
+    if (awaited := run.status.get("waiting_for")) and not awaited.startswith(LAST_SAMPLES):
         evidence, _, advice = awaited.rpartition(": ")
         code, what = (
             ("disks", "Not saving")
@@ -251,7 +252,7 @@ def _waiting(run: Situation) -> Finding | None:
     if status.get("training_on"):
         evidence = "the stream has ended, and batches come from the reservoirs"
         return Finding("finishing", "Training on", evidence, "wait, or end it with `headrace stop`")
-    if status["phase"] == "closing" and (awaited := status.get("waiting_for")):
+    if status["phase"] != "running" and (awaited := status.get("waiting_for")):
         evidence, _, advice = awaited.rpartition(": ")
         return Finding("finishing", "Finishing", f"waiting for {evidence}", advice)
     if status["phase"] != "running":

@@ -65,6 +65,7 @@ class FeederReport(Struct, array_like=True):
     resumes: Natural | None = 0  # as in the first assignment that it heard, if it has heard one
     foreign_ranks: Int31 = 0  # on its node, that wait for another run's feeder. 0 once it has had a rank.
     has_filed_all: bool = False  # its signing off is in the ledger, and it only relays
+    unanswered_s: Amount = 0.0  # for how long no stager has taken any of the samples that it holds
 
 
 class FeederReports(Message):

@@ -16,6 +16,7 @@ class StagerJoin(Message):
     has_trainers: bool = False
     holds: int = -1  # the latest version that any of its trainers has, busy or not
     testimony: Testimony = Testimony()
+    searched_s: float = 0.0  # as in FeederJoin. 0 from a keeper that passes the request on.
 
 
 class Expelled(Message):

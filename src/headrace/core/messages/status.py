@@ -122,6 +122,7 @@ class CatchUpStatus(Struct, array_like=True, gc=False):
     passes_on: bool = False  # other joiners can have its chunks as they arrive
     catching_up: bool = False  # bytes of an update or a snapshot that it asked for have just arrived
     fetches_last: bool = False  # see stager/training/last_checkpoint.py
+    failed: tuple[int, ...] = ()  # see FailedDonors
 
 
 class SampleStatus(Struct, array_like=True, gc=False):
@@ -136,6 +137,7 @@ class SampleStatus(Struct, array_like=True, gc=False):
     demand_weight: float = 0.0
     arrears_share: Amount = 0.0  # of that intake: see stager/samples/arrears.py
     pause_s: Amount = 0.0  # that its trainers make again and again
+    passing: Natural = 0  # of `unseen`, in a drain: sent to another stager, which has yet to answer
 
 
 class Status(Message):

@@ -100,8 +100,10 @@ class Admission:
         return self.every_s > MIN_EVERY_S
 
     @property
-    def drained(self) -> bool:
-        return all(feeder in self.reports and self.reports[feeder].drained for feeder in self._heard_at)
+    def undrained(self) -> list[FeederReport] | None:
+        """None until every feeder has reported."""
+        reports = self.reports
+        return [r for r in reports.values() if not r.drained] if len(reports) == self.feeders else None
 
     @property
     def hears_no_feeder(self) -> bool:

@@ -122,6 +122,9 @@ class Handovers:
         self._pairs: list[_Pair] = []
         self._paired_at: dict[int, float] = {}  # by giver, so that they take turns
         self._low_since: dict[int, float] = {}
+        self._tried_at: dict[
+            int, float
+        ] = {}  # by consumer: the empty ones take turns, as some may be cut off
 
     def update(
         self, statuses: dict[int, Status], stocks: Stocks, laggards: set[int], now: float
@@ -146,7 +149,9 @@ class Handovers:
             p for p in self._pairs if p.giver in givers and p.consumer in receivers and now < p.until
         ]
         if givers and hungry:
-            self._add_pairs(givers, sorted(hungry, key=lambda s: (statuses[s].samples.fill, s)), now)
+            tried_at = self._tried_at = {s: self._tried_at.get(s, 0.0) for s in consumers}
+            in_turn = sorted(hungry, key=lambda s: (statuses[s].samples.fill, tried_at[s], s))
+            self._add_pairs(givers, in_turn, now)
         handovers: dict[int, list[int]] = {}
         for pair in self._pairs:
             handovers.setdefault(pair.giver, []).append(pair.consumer)
@@ -166,6 +171,6 @@ class Handovers:
                     self._pairs.append(_Pair(giver, consumer, now + PAIRED_FOR_S))
                     paired.add((giver, consumer))
                     partners[consumer] += 1
-                    self._paired_at[giver] = now
+                    self._paired_at[giver] = self._tried_at[consumer] = now
                     if count + 1 < PARTNERS:
                         heappush(queue, (count + 1, now, giver))

@@ -122,7 +122,7 @@ class Absences:
         seen = self._membership.seen.values()
         nodes = [each.member.name for each in seen if each.status and each.status.node.active]
         return (
-            f"a trainer on {_few(nodes)} to confirm version {self._commit_log.version}, on which no two "
+            f"a trainer on {few(nodes)} to confirm version {self._commit_log.version}, on which no two "
             "computations agree yet: leave them running, and let their nodes connect to each other"
         )
 
@@ -148,13 +148,13 @@ def describe(awaited: list[Awaited]) -> str:
     setting = "wait_for_node_s" if longest.is_node else "wait_for_trainer_s"
     remedy = "start a stager there" if longest.is_node else "end a trainer that will not come back"
     return (
-        f"{_few([each.who for each in awaited])}, which may hold version "
+        f"{few([each.who for each in awaited])}, which may hold version "
         f"{max(each.version for each in awaited)} and is not answering: wait for up to "
         f"{longest.left_s:,.0f} s more (training.{setting}), or {remedy}, or give up what is not saved "
         "with `headrace stop --patience-s 0`"
     )
 
 
-def _few(names: list[str]) -> str:
+def few(names: list[str]) -> str:
     more = len(names) - MOST_NAMED
     return ", ".join(names[:MOST_NAMED]) + (f" and {more} more" if more > 0 else "")

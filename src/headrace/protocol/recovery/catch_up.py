@@ -4,16 +4,20 @@ It applies the updates that it missed, if some stager still has them, and otherw
 stager says in its status what it lacks, and the leader names a donor (`Donors`). The stager then fetches the
 updates into its `UpdateLog`, or the snapshot by its `Joiner`. The donor's side of a snapshot is in donor.py,
 and stager/training/catch_up.py is the shell.
+
+A stager that answers the leader may be out of the asker's reach. So the status also says which donors have
+failed it, and the leader names those last.
 """
 
 from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import chain
 
 from headrace.core.chunks import MAX_FILE_BYTES, WHOLE
 from headrace.core.files import transfer_time_s
 from headrace.core.memory_budget import JOINING_UPDATES
-from headrace.core.messages import Assignment, Message, Snapshot, Status, WantSnapshot, WantUpdates
+from headrace.core.messages import Message, Snapshot, Status, WantSnapshot, WantUpdates
 from headrace.core.records import CommitPointer, Decision
 from headrace.protocol.effects import Buffer
 from headrace.protocol.replica.session import TrainerSession
@@ -78,7 +82,7 @@ class DonorAnswered:
 
 @dataclass(slots=True)
 class TransferEnded:
-    whole: bool  # a snapshot has arrived, with the right checksum
+    whole: bool  # a snapshot has arrived, with the right checksum; or all the updates that the donor had
 
 
 # Effects.
@@ -126,6 +130,21 @@ JoinEffects = list[
 ]
 
 
+class FailedDonors(list[int]):
+    """The stagers that have given nothing since they left a request unanswered, the earliest first."""
+
+    def note(self, donor: int | None, run: RunFacts) -> None:
+        self.clear_of(donor)
+        self[:] = [each for each in (*self, donor or KEEPER) if each in run.members]
+
+    def clear_of(self, donor: int | None) -> None:
+        self[:] = [each for each in self if each != donor]
+
+    def is_replaced(self, source: int | None, named: int | None) -> bool:
+        """It was asked again only because the leader had yet to hear that it has just failed."""
+        return self[-1:] == [source] and named not in (source, None)
+
+
 class UpdateLog:
     """A stager's recent updates, and the fetching of those that its trainers lack.
 
@@ -140,6 +159,7 @@ class UpdateLog:
         self.newest_run = (1, 0)  # the newest unbroken run of versions, first and last
         self.older: list[int] = []  # the recent versions that it has from before that run
         self._our_turns: set[int] = set()  # the versions in the log that it is our turn to keep
+        self.failed = FailedDonors()
         self._source: int | None = None  # the donor that it is fetching from
         self._retry_at = 0.0
 
@@ -154,9 +174,12 @@ class UpdateLog:
                 self._trim(min(snapshot + 1, lacks or snapshot + 1) if joining else lacks, run)
             case UpdateFetched():
                 self._retry_at = 0.0
+                self.failed.clear_of(self._source)
             case LogPolled():
                 return self._on_polled(event, run, now)
-            case TransferEnded():
+            case TransferEnded(whole):
+                if not whole:
+                    self.failed.note(self._source, run)
                 return self._end_transfer()
             case LogOutdated():
                 self.entries, self._our_turns, self.newest_run, self.older = {}, set(), (1, 0), []
@@ -180,11 +203,14 @@ class UpdateLog:
     def _on_polled(self, polled: LogPolled, run: RunFacts, now: float) -> LogEffects:
         if run.assignment is None or run.model is None:
             return []
-        donor, lacks = run.assignment.recovery.update_donors.get(run.me, 0), polled.lacks
+        donor, lacks = run.assignment.recovery.update_donors.get(run.me), polled.lacks
         # A donor that is only quarantined is suspected too, but the leader goes on naming it.
         is_gone = self._source in run.assignment.round.suspected and donor != self._source
+        is_gone |= self.failed.is_replaced(self._source, donor)
+        if polled.stalled:
+            self.failed.note(self._source, run)
         effects = self._end_transfer() if is_gone or polled.stalled else []
-        if self._source is not None or not lacks or donor not in run.members or now < self._retry_at:
+        if self._source or not (lacks and donor and donor in run.members) or now < self._retry_at:
             return effects
         last = min((version for version in self.entries if version > lacks), default=run.version + 1) - 1
         self._source, self._retry_at = donor, now + run.assignment.heartbeat_s
@@ -219,7 +245,8 @@ class Joiner:
     asking, since the assignment describes it.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, failed: FailedDonors | None = None) -> None:
+        self._failed = FailedDonors() if failed is None else failed
         self.phase: AskingDonor | FetchingSnapshot | None = None
         self.is_needed = False  # as of the last assignment
         self._timeout_s = FIRST_TIMEOUT_S
@@ -236,24 +263,29 @@ class Joiner:
     def step(self, event: JoinEvent, run: RunFacts, now: float) -> JoinEffects:
         match self.phase, event:
             case _, JoinPolled():
-                assert run.assignment is not None
-                return self._give_up_if_stuck(event, run.assignment, run.me) + self._start(event, run, now)
+                return self._give_up_if_stuck(event, run) + self._start(event, run, now)
             case AskingDonor(source), DonorAnswered(Snapshot() as snapshot) if _is_loadable(snapshot):
                 self.phase, self._timeout_s = FetchingSnapshot(source, snapshot), FIRST_TIMEOUT_S
+                self._failed.clear_of(source)
                 return [FetchFromDonor(snapshot), StatusChanged()]
             case FetchingSnapshot(_, snapshot), TransferEnded(whole=True):
                 return [LoadIntoTrainers(snapshot), *self._end_transfer()]
+            case _, TransferEnded():
+                self._failed.note(self.source, run)
         return self._end_transfer()
 
-    def _give_up_if_stuck(self, polled: JoinPolled, assignment: Assignment, me: int) -> JoinEffects:
+    def _give_up_if_stuck(self, polled: JoinPolled, run: RunFacts) -> JoinEffects:
+        assert run.assignment is not None
+        named = run.assignment.recovery.snapshot_donors.get(run.me)
+        if self._failed.is_replaced(self.source, named):
+            return self._end_transfer()
         # A donor whose link is full of our chunks may be late to answer the leader, and is still of use.
         is_moving = isinstance(self.phase, FetchingSnapshot) and polled.still_s < SILENT_DONOR_S
-        is_gone = (
-            self.source in assignment.round.suspected
-            and assignment.recovery.snapshot_donors.get(me) != self.source
-        )
+        is_gone = self.source in run.assignment.round.suspected and named != self.source
         if not polled.timed_out and (is_moving or not is_gone):
             return []
+        if polled.timed_out:
+            self._failed.note(self.source, run)
         self._timeout_s = min(2 * self._timeout_s, LONGEST_TIMEOUT_S)  # its steps may really be that long
         return self._end_transfer()
 
@@ -304,23 +336,27 @@ class Donors:
         )
         # Those who can give an update or a snapshot, and have room; None if nobody can.
         self._free: dict[int, deque[int] | None] = {}
+        self._able: dict[int, list[int]] = {}  # the same with the busy, by id, which mixes the racks
         self._oldest = min((status.version for status in statuses.values()), default=0)
 
     def of_update(self, asker: Status, mates: list[Status]) -> int | None:
-        """0 if nobody has it; None if those that do are busy."""
-        lacks = asker.catch_up.lacks
-        return self._pick(
-            lacks, lambda s: _has(s, lacks) and s.catch_up.lacks != lacks, mates, self._too_old(asker)
+        """0 if nobody has it, or only a snapshot may be in reach; None if those that have it are busy."""
+        lacks, failed = asker.catch_up.lacks, asker.catch_up.failed
+        donor = self._pick(
+            lacks, lambda s: _has(s, lacks) and s.catch_up.lacks != lacks, mates, self._too_old(asker), failed
         )
+        has_untried = donor in failed and any(
+            s.node.replicas and s.stager not in failed for s in self._statuses.values()
+        )
+        return 0 if has_untried and self._too_old(asker) == 0 else donor
 
     def of_snapshot(self, asker: Status, mates: list[Status]) -> int | None:
         """0 for the checkpoint, if that is the current state and no trainer has it yet."""
         decision, commit = self._pointer.decision, self._pointer.commit
         saved = decision and commit and commit.file.number in (decision.version, decision.restores)
         version = decision.version if decision else -1
-        if (
-            source := self._statuses.get(asker.catch_up.snapshot_source or 0)
-        ) or asker.catch_up.snapshot_source == 0:
+        source, failed = self._statuses.get(asker.catch_up.snapshot_source or 0), asker.catch_up.failed
+        if (source and failed[-1:] != (source.stager,)) or asker.catch_up.snapshot_source == 0:
             # It is being served. If that fails, it may try there again only while there is something to get.
             if source is None:  # I12: the checkpoint that it is fetching may no longer be the current version
                 return None
@@ -335,11 +371,12 @@ class Donors:
             lambda s: s.node.replicas > 0 and s.version == version,
             [asker, *mates],
             0 if saved else None,
+            failed,
         )
-        if donor == 0 and self._snapshots[0] < MOST_SERVED_SNAPSHOTS:
+        if (donor == 0 or (saved and donor in failed)) and self._snapshots[0] < MOST_SERVED_SNAPSHOTS:
             self._snapshots[0] += 1
             return 0
-        return donor or self._pick(PASSED_ON, lambda s: s.catch_up.passes_on, mates, None)
+        return donor or self._pick(PASSED_ON, lambda s: s.catch_up.passes_on, mates, None, failed)
 
     def _too_old(self, asker: Status) -> int | None:
         """The newest update may be held by stagers that have not had time to say so."""
@@ -350,10 +387,16 @@ class Donors:
         return None if newest and self._oldest < asker.catch_up.lacks else 0
 
     def _pick(
-        self, what: int, able: Callable[[Status], bool], near: list[Status], otherwise: int | None
+        self,
+        what: int,
+        able: Callable[[Status], bool],
+        near: list[Status],
+        otherwise: int | None,
+        failed: tuple[int, ...],
     ) -> int | None:
         if what not in self._free:  # once for all who ask, or a crowd of joiners would cost its square
             self._free[what] = deque(s.stager for s in self._statuses.values() if able(s)) or None
+            self._able[what] = sorted(self._free[what] or ())
         if (free := self._free[what]) is None:
             return otherwise
         load, most = (
@@ -362,7 +405,15 @@ class Donors:
         while free and load[free[0]] >= most:
             free.popleft()
         mates = (s.stager for s in near if able(s) and load[s.stager] < most)
-        if donor := next(mates, free[0] if free else None):
+        if not failed:
+            donor = next(mates, free[0] if free else None)
+        elif any(each not in failed for each in self._able[what]):
+            donor = next(
+                (s for s in chain(mates, self._able[what]) if s not in failed and load[s] < most), None
+            )
+        else:
+            donor = next((s for s in failed if s in self._able[what] and load[s] < most), None)
+        if donor:
             load[donor] += 1
         return donor
 

@@ -89,9 +89,9 @@ class CheckpointSchedule:
 
     # What the run is waiting for, in words for people.
 
-    def describe_wait(self) -> str:
+    def describe_wait(self, of_drain: str) -> str:
         if self._commit_log.log_state.phase is not Phase.CLOSING:
-            return self.waiting_for
+            return self.waiting_for or of_drain
         awaited = self._membership.awaited.values()
         nodes = ", ".join(
             sorted(s.member.name for s in awaited if s.status and s.status.catch_up.fetches_last)

@@ -49,6 +49,7 @@ from headrace.protocol.run.membership import Membership, SetModel
 FIRST_TIMEOUT_S = 1.0  # for donors to save. It doubles until they do, as a save may take any time.
 RETRY_S = 0.2
 MOST_FAILED_CALLS = 2  # in a row to one donor, before it counts as cut off from the leader
+AVOIDED_S = 120.0  # a donor that a failure was put down to, while there are others
 LEAST_SHARE_BYTES = 16 << 20  # a smaller one saves its trainer less than a further donor risks
 PEERS_CHECK_S = 5.0  # the longest that a commit on one node's word waits for another's
 TIDY_S = 1.0  # after a commit, for every keeper to hear of it and remove the files before it
@@ -94,7 +95,8 @@ class Commits:
         self._timeout_s = FIRST_TIMEOUT_S
         self._overdue = -1  # the version of a save that was given up on, and will do if it still comes
         self._most_shares = MOST_SHARES  # halved by each failure, since one donor alone risks least
-        self._suspects: list[int] = []  # the donors that the last failure was put down to
+        self._suspects: dict[int, float] = {}  # the donors that failures were put down to, and when
+        self._has_failed = False  # an attempt has, through its donors, since the last commit
         self._failed_calls: Counter[int] = Counter()  # by stager that answers by way of its relays
         self.is_cut_from_donors = False  # from all of them, so another keeper might do better
         self._switched = False  # away from slow donors. That is done once a commit, as all may be as slow.
@@ -249,8 +251,7 @@ class Commits:
         effects = self.close()
         model = donors[0].offer.model if version < 0 else self._rounds.layout.model
         nbytes = 3 * model.nbytes if model else 0  # with Adam's two moments
-        donors = [donor for donor in donors if donor.stager not in self._suspects] or donors
-        donors = [donor for donor in donors if donor.stager not in self._rounds.relieved] or donors
+        donors = self._likeliest(donors, outlook, now)
         shares = max(1, min(nbytes // LEAST_SHARE_BYTES, self._most_shares, len(donors)))
         chosen = self._random.sample(donors, 1 if version < 0 else shares)  # before version 0, states differ
         # All must save the same version. Asked for the next, each does so just after its update.
@@ -272,6 +273,14 @@ class Commits:
         ask = AskDonors(machine, members, version, state or self._commit_log.states.get(version, 0))
         ask.source, ask.serial = self._source_for(self._attempt), self._commit_log.pointer.serial
         return [*effects, ask, *self._watch(donors, outlook, now)]
+
+    def _likeliest(self, donors: list[Status], outlook: Outlook, now: Instant) -> list[Status]:
+        """Those that have not lately failed, or else failed first. One that answers may be out of reach."""
+        suspects = self._suspects = {s: at for s, at in self._suspects.items() if now.awake < at + AVOIDED_S}
+        first = min(suspects.get(donor.stager, -math.inf) for donor in donors)
+        donors = [donor for donor in donors if suspects.get(donor.stager, -math.inf) == first]
+        donors = [donor for donor in donors if donor.stager not in self._rounds.relieved] or donors
+        return [donor for donor in donors if self._has_failed and donor.stager in outlook.relays] or donors
 
     def _source_for(self, attempt: _CommitAttempt) -> FileRef | None:
         """The checkpoint of which a new trainer is to make its first weights, if any."""
@@ -338,7 +347,9 @@ class Commits:
     def _on_given_up(self, attempt: _CommitAttempt, why: GiveUp, now: Instant) -> list[ScheduleEffect]:
         shares = len(attempt.machine.donors)
         self.back_off(now)
-        self._most_shares, self._suspects = max(1, shares // 2), why.suspects
+        self._most_shares = max(1, shares // 2)
+        self._suspects |= dict.fromkeys(why.suspects, now.awake)
+        self._has_failed |= bool(why.suspects)
         self._switched |= why.slow
         if why.overdue:  # a trainer answers only between its steps
             self._timeout_s *= 2
@@ -363,7 +374,8 @@ class Commits:
         self._overdue = -1
         self._timeout_s = max(FIRST_TIMEOUT_S, self._timeout_s / 2, 2 * attempt.machine.saving_s)
         self._most_shares = min(2 * len(attempt.machine.donors), MOST_SHARES)
-        self._suspects, self._switched = [], False
+        self._suspects = {s: at for s, at in self._suspects.items() if s not in attempt.machine.donors}
+        self._has_failed = self._switched = False
         effects: list[ScheduleEffect] = []
         if not self._is_new(snapshot) or self._commit_log.log_state.closed:
             return effects

@@ -1,5 +1,6 @@
 """The events and effects of the leader's commits and restores: see checkpoint_schedule.py."""
 
+from collections.abc import Container
 from dataclasses import dataclass
 
 from headrace.core.layout import Member
@@ -30,6 +31,7 @@ class Outlook:
     final: bool  # the run closes once the current version is saved or, failing that, undone
     past_deadline: bool  # the user has said not to wait any longer for a trainer that is busy
     missing: FileRef | None = None  # a checkpoint of which no keeper in reach has a good copy
+    relays: Container[int] = ()  # the stagers that answer the leader directly
 
 
 @dataclass(slots=True)

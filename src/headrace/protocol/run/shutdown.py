@@ -17,7 +17,7 @@ from dataclasses import dataclass, replace
 from enum import Enum, auto
 
 from headrace.core.config import Config
-from headrace.core.messages import Stop
+from headrace.core.messages import FeederReport, Stop
 from headrace.core.records import Phase, PhaseChange, TrainOn
 from headrace.protocol.effects import Instant, Notice
 from headrace.protocol.log.commit_log import CommitLog
@@ -28,8 +28,9 @@ from headrace.protocol.log.commit_log_events import (
     FileSegment,
     SetStop,
 )
-from headrace.protocol.recovery.absences import Absences
+from headrace.protocol.recovery.absences import Absences, few
 from headrace.protocol.round.coordinator import Coordinator
+from headrace.protocol.run.drain import Drain
 from headrace.protocol.run.membership import Membership
 
 FIND_KEEPER_S = 2.5  # for feeders and stagers that have just started, or lost their keeper, to be heard of
@@ -51,7 +52,7 @@ class ProgressChecked:
     """Comes with each heartbeat."""
 
     open_ranks: int  # by the feeders' reports
-    feeders_drained: bool
+    undrained: list[FeederReport] | None  # None if more samples may come in any case
     saved: bool  # the current version is a committed checkpoint's state
     served_s: float  # for how much of its term the leader could be found
 
@@ -111,9 +112,10 @@ class Shutdown:
         if self.phase is ShutdownPhase.DRAINING and self._log_state.training_on_from:
             self.phase = ShutdownPhase.TRAINING_ON
         self.last_samples = False  # see Assignment
-        self._asked_at = now
+        self._asked_at, self._drain = now, Drain(config)
         self._findable_from: float | None = 0.0  # `served_s` at the stop, once a heartbeat has told it
         self._awaited_at = now  # when the run last stood still only because its trainers were busy
+        self._cut_off_at = now  # when the drain last waited for samples that are out of reach
         self._empty_heartbeats = 0  # in a row, at which no stager had an unseen sample
         self._enough_after: tuple[int, int] | None = None  # the latest restore, when training on was complete
         self._given_up_after: tuple[int, int] | None = None  # likewise, when training on could not go on
@@ -126,6 +128,10 @@ class Shutdown:
     @property
     def needs_final_commit(self) -> bool:
         return self.phase is ShutdownPhase.SAVING
+
+    @property
+    def waiting_for(self) -> str:
+        return self._drain.waiting_for if self.phase is ShutdownPhase.DRAINING else ""
 
     @property
     def train_on(self) -> TrainOn:
@@ -231,6 +237,8 @@ class Shutdown:
         drained = self._has_drained(progress, now) or self._is_past_deadline(now)
         if self._rounds.unconfirmed_s(now.awake) or any(not each.is_node for each in self._absences.awaited):
             self._awaited_at = now.awake
+        if self.waiting_for:
+            self._cut_off_at = now.awake
         if self._enough_after not in (None, self._log_state.restore):  # undone before it could be committed
             self.phase, self._enough_after = ShutdownPhase.TRAINING_ON, None
         if self._given_up_after not in (None, self._log_state.restore):  # and what it had made is undone too
@@ -246,6 +254,8 @@ class Shutdown:
                 effects += self._give_up_training_on()
         elif self.phase is ShutdownPhase.DRAINING and drained:
             self.phase = ShutdownPhase.TRAINING_ON if self.train_on else ShutdownPhase.SAVING
+            if nodes := few(sorted(self._drain.given_up)):
+                effects.append(Notice(logging.WARNING, f"The last samples on {nodes} are out of reach"))
             if self.train_on:
                 text = "The stream has ended, and training goes on from the reservoirs"
                 effects += [Notice(logging.INFO, text), BeginTrainingOn()]
@@ -261,12 +271,13 @@ class Shutdown:
         everybody_heard = self._log_state.count_ranks().opened >= self._config.simulation.ranks > 0
         # After a stop, a rank that was declared may never come; one that is coming has had its time.
         everybody_heard |= progress.served_s - (self._findable_from or 0.0) > FIND_KEEPER_S
-        self.last_samples = everybody_heard and progress.feeders_drained
-        awaited = self._membership.awaited
+        drain, awaited, feeders = self._drain, self._membership.awaited, progress.undrained
+        are_sent = drain.has_left_feeders(feeders or [], self._rounds.takers(), progress.served_s)
+        self.last_samples = everybody_heard and feeders is not None and are_sent
+        taking_part = self._rounds.statuses() if self.last_samples else []
+        are_used = drain.has_left_stagers(awaited, taking_part, progress.served_s)
         all_answer = self.last_samples and self._membership.silent(now.awake).isdisjoint(awaited)
-        empty = all_answer and all(
-            seen.status and not seen.status.samples.unseen for seen in awaited.values()
-        )
+        empty = all_answer and are_used and all(seen.status for seen in awaited.values())
         self._empty_heartbeats = self._empty_heartbeats + 1 if empty else 0
         return self._empty_heartbeats >= EMPTY_HEARTBEATS
 
@@ -307,7 +318,7 @@ class Shutdown:
 
     def _has_stalled(self, now: Instant) -> bool:
         patience_s = max(TRAIN_ON_PATIENCE_S + 3 * self._batch_s(), self._log_state.stop_patience_s or 0)
-        return self._still_s(now) > patience_s
+        return min(self._still_s(now), now.awake - self._cut_off_at) > patience_s
 
     def _is_past_deadline(self, now: Instant) -> bool:
         """By the time of day, so that the next leader keeps to the same deadline."""

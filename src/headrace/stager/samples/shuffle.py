@@ -26,6 +26,7 @@ from headrace.core.memory_budget import room_for
 from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Hello, Message, Stocking, Taken
 from headrace.core.records import Doubted, Held, Phase, Reason
 from headrace.core.samples import MAX_COUNT, Span
+from headrace.protocol.run.drain import out_of_reach_s
 from headrace.stager.samples import deaths
 from headrace.stager.samples.arrears import LEFT_S, ArrearsPlan
 from headrace.stager.samples.blocks import BLOCK_OVERHEAD_BYTES, Draw
@@ -150,7 +151,13 @@ class Outlet(Receiver):
         within = (
             self._unanswered_bytes < min(WINDOW_BYTES, self._credit) and len(self.unanswered) < WINDOW_BLOCKS
         )
-        return within and self._answered >= 0 and not self.down
+        return within and self._answered >= 0 and not (self.down or self._is_silent)
+
+    @property
+    def _is_silent(self) -> bool:
+        """Whatever is sent into a broken link is lost."""
+        silent_s = self._view.clock() - self.waiting_since if self.unanswered else 0.0
+        return silent_s > max(STALLED_S, 2 * self._view.patience_s)
 
     @property
     def takes_handover(self) -> bool:
@@ -217,10 +224,16 @@ class Shuffler:
         return self.buffer.ready_bytes - is_apart * self.buffer.arrears_bytes
 
     @property
+    def passing_samples(self) -> int:
+        """Without those on a link that has been silent for longer than a drain would wait."""
+        since = self._view.clock() - out_of_reach_s(self._view.config)
+        outlets = (each for each in self._outlets.values() if each.waiting_since > since)
+        return sum(len(span) for outlet in outlets for span, _, _ in outlet.unanswered)
+
+    @property
     def held_samples(self) -> int:
-        passing = sum(len(span) for outlet in self._outlets.values() for span, _, _ in outlet.unanswered)
         queued = sum(arrival.columns.count for arrival in (*self._queue, *self._unrecorded))
-        return self.buffer.ready + self.buffer.served + passing + queued
+        return self.buffer.ready + self.buffer.served + self.passing_samples + queued
 
     @property
     def window(self) -> int:

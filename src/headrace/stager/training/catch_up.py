@@ -90,7 +90,7 @@ class UpdateLinks(Receiver):
             self._step(catch_up.UpdateFetched())
             self.add(message.decision, payload.view(model.dtype))
         else:
-            self.on_down(link)
+            self._step(catch_up.TransferEnded(whole=isinstance(message, Unavailable)))
 
     def on_down(self, link: Link) -> None:
         self._step(catch_up.TransferEnded(whole=False))
@@ -184,7 +184,8 @@ class JoinerLinks(Receiver):
 
     def __init__(self, view: View, log: catch_up.UpdateLog, trainers: Trainers, giver: DonorLinks) -> None:
         self._view, self._log, self._trainers, self._giver = view, log, trainers, giver
-        self.machine = catch_up.Joiner()
+        self.machine = catch_up.Joiner(log.failed)
+        self._keeper = view.me  # they are asked in turn
         self._asking: tuple[Link, Standstill] | None = None
         self._fetch: Fetch | None = None
         self._data, self._filled = NOTHING, 0
@@ -219,8 +220,9 @@ class JoinerLinks(Receiver):
                     (link, _), self._asking = self._asking, None
                     self._start_fetch(link, snapshot)
                 case catch_up.FetchFromKeeper(snapshot):
-                    keeper = view.host.random.choice(view.config.run.keepers)
-                    self._start_fetch(view.host.dial(keeper, self), snapshot)
+                    keepers = view.config.run.keepers
+                    self._keeper = (self._keeper + 1) % len(keepers)
+                    self._start_fetch(view.host.dial(keepers[self._keeper], self), snapshot)
                 case catch_up.LoadIntoTrainers(snapshot):
                     data, self._data, self._fetch = self._data, NOTHING, None
                     self._giver.step(donor.ArrivalEnded(whole=True))

@@ -1,0 +1,57 @@
+"""When a drain is complete: no feeder or stager has a fresh sample left that can still get to a trainer.
+
+A node that is silent is declared lost, and so ends the wait for its samples. One that answers the leader may
+yet be cut off from all who could use them. Such samples are waited for as long as `out_of_reach_s`, counted
+only while somebody could take them. They are dropped at the close, unless a link comes back before it.
+"""
+
+from headrace.core.config import Config
+from headrace.core.messages import HUNGRY_FILL, FeederReport, Status
+from headrace.protocol.recovery.absences import few
+from headrace.protocol.recovery.checkpoint_schedule import WORTH_TELLING_S
+from headrace.protocol.run.membership import Seen
+
+OUT_OF_REACH_S = 30.0
+LAST_SAMPLES = "the last samples"
+
+
+def out_of_reach_s(config: Config) -> float:
+    return max(OUT_OF_REACH_S, config.run.lost_after_s)
+
+
+class Drain:
+    """Call both methods at each heartbeat, with a clock that stands still in an outage of the keepers."""
+
+    def __init__(self, config: Config) -> None:
+        self._limit_s = out_of_reach_s(config)
+        self.waiting_for = ""  # in words for people
+        self.given_up: list[str] = []  # the nodes whose samples are no longer waited for
+        self._room_since: float | None = None
+        self._stuck: tuple[dict[int, int], float] = {}, 0.0  # who holds how many, and since when
+
+    def has_left_feeders(self, holders: list[FeederReport], takers: list[Status], now: float) -> bool:
+        self.waiting_for, self.given_up = "", []
+        if self._room_since is None or not any(each.samples.fill < HUNGRY_FILL for each in takers):
+            self._room_since = now
+        still_s = min([now - self._room_since, *(each.unanswered_s for each in holders)])
+        return self._does_without([each.name for each in holders], "a stager", still_s)
+
+    def has_left_stagers(self, awaited: dict[int, Seen], taking_part: list[Status], now: float) -> bool:
+        samples = {stager: seen.status.samples for stager, seen in awaited.items() if seen.status}
+        held = {stager: each.unseen - each.passing for stager, each in samples.items()}
+        usable = [each.samples.unseen - each.samples.passing for each in taking_part if each.node.active]
+        if held != self._stuck[0] or not usable or any(usable):
+            self._stuck = held, now
+        holders = [awaited[stager].member.name for stager, each in samples.items() if each.unseen]
+        return self._does_without(holders, "a trainer", now - self._stuck[1])
+
+    def _does_without(self, nodes: list[str], taker: str, still_s: float) -> bool:
+        if not nodes or still_s > self._limit_s:  # I18: a drain gives up samples that are out of reach
+            self.given_up += nodes
+            return True
+        if still_s > WORTH_TELLING_S:
+            self.waiting_for = (
+                f"{LAST_SAMPLES} on {few(sorted(nodes))} to reach {taker}: mend the links to the training "
+                f"nodes, or the run closes without them in {self._limit_s - still_s:,.0f} s"
+            )
+        return False
