@@ -72,7 +72,7 @@ def test_a_trainer_behind_a_broken_link_can_leave():
 
 
 def test_a_node_that_is_left_out_hands_its_samples_over_in_the_drain():
-    with story(homes=tuple(range(5)), put_samples=64, compute_s=1.0) as run:
+    with story(homes=tuple(range(5)), put_samples=200, staging={"stock": "memory"}) as run:
         run.wait(2.0)
         owner, mate = first_row(run)[:2]
         drain(run)
