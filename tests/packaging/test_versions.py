@@ -27,7 +27,7 @@ MESSAGES = {
     5: "338934fb017a91bc",
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
-    8: "c8cf7c4d10bec15d",
+    8: "14b273cd2e547efa",
 }
 
 RECORDS = {
