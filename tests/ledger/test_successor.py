@@ -26,8 +26,8 @@ def closed(tmp_path):
     return Run.open(tmp_path)
 
 
-def answer_with(monkeypatch, closes):
-    answer = Answer(pointer=CommitPointer(serial=999, closes=closes), status={})
+def answer_with(monkeypatch, closes, founding=0):
+    answer = Answer(pointer=CommitPointer(serial=999, closes=closes, founding=founding), status={})
     monkeypatch.setattr(source, "ask", lambda *_: Replies(answer, [0]))
 
 
@@ -35,6 +35,17 @@ def answer_with(monkeypatch, closes):
 def test_a_leader_is_believed_only_if_it_has_the_close_on_disk(closed, monkeypatch, closes, is_resumed):
     answer_with(monkeypatch, closes)
     assert (source.Source.with_records(closed).pointer.serial == 999) == is_resumed
+
+
+@pytest.mark.parametrize("phase", [Phase.CLOSED, Phase.RUNNING])
+@pytest.mark.parametrize(
+    ("own", "live", "is_one_run"), [(5, 5, True), (5, 6, False), (0, 1, True), (0, 6, False)]
+)
+def test_nor_if_it_has_another_founding(closed, monkeypatch, phase, own, live, is_one_run):
+    head = replace(Book().pointer(0.0), phase=phase, closes=1, founding=own)
+    (closed.keeper_directory(0) / "head.json").write_bytes(head.to_json())
+    answer_with(monkeypatch, closes=3, founding=live)
+    assert (source.Source.with_records(closed).pointer.serial == 999) == is_one_run
 
 
 def test_no_order_for_a_closed_run_reaches_its_successor(closed, monkeypatch):

@@ -20,7 +20,7 @@ from headrace.core.records import (
     MeanScore,
     Retraining,
 )
-from headrace.protocol.log.checkpoint_history import MOST_KEPT, CheckpointHistory
+from headrace.protocol.log.checkpoint_history import FULL_FOR_S, MOST_KEPT, CheckpointHistory
 from headrace.storage.repair import SCRUB_S
 from tests.protocol.script import KEEPERS, story
 
@@ -29,8 +29,8 @@ def new_history(**settings):
     return CheckpointHistory(CommitPointer(), 0, [], TrainingSettings(**settings))
 
 
-def commit_of(version):
-    return Commit(FileRef("checkpoint", version, version, MB), version, 0.0)
+def commit_of(version, time=0.0):
+    return Commit(FileRef("checkpoint", version, version, MB), version, time)
 
 
 @pytest.mark.parametrize("room_mb", [0, 1, 5, 1000])
@@ -145,7 +145,9 @@ def test_a_disk_that_is_nearly_full_leaves_the_best_and_the_history_grows_again_
         history.add(commit_of(version), 0)
         history.note_score(Evaluated(version, 8, abs(version - 300)))
     history.note_rooms({0: DiskRoom(DiskSpace(3 * MB, 0)), 1: DiskRoom(DiskSpace(MB, 10_000 * MB))}, 0)
-    history.add(commit_of(1100), 0)
+    history.add(commit_of(1050), 0)
+    assert len(history.kept()) == 10
+    history.add(commit_of(1100, FULL_FOR_S), 0)
     assert [each.version for each in history.kept()] == [300, 1100]
     history.note_rooms({0: DiskRoom(DiskSpace(MB, 10_000 * MB))}, 0)
     history.add(commit_of(1200), 0)

@@ -73,6 +73,18 @@ def test_disks_that_are_full_for_a_moment_cost_no_checkpoint():
         assert before < files_of(run)
 
 
+@pytest.mark.parametrize("short", [1, 3], ids=["one disk", "all"])
+def test_disks_that_are_nearly_full_thin_the_history_only_if_that_lasts(short, monkeypatch):
+    with with_history(8) as run:
+        spare = 100 * run.pointer.commit.file.nbytes
+        monkeypatch.setattr("headrace.protocol.log.checkpoint_history.SPARE_BYTES", spare)
+        for disk in run.site.platters[:short]:
+            disk.room = spare
+        run.wait(PATIENCE_S / 2)
+        assert len(run.pointer.history) >= 8
+        run.until("only one is left to go back to", lambda: len(run.pointer.history) == 2, PATIENCE_S)
+
+
 def test_one_full_disk_costs_no_checkpoint():
     with with_history(8) as run:
         before, disk = files_of(run), run.standbys_disks[0]

@@ -7,7 +7,7 @@ import pytest
 
 from headrace.core.messages import Assignment, Heartbeat, Unavailable
 from headrace.core.messages import testimony as said
-from headrace.core.records import CommitPointer, FileRef
+from headrace.core.records import CommitPointer, EarlierRun, FileRef
 from headrace.protocol.log import peers as events
 from headrace.protocol.log.election import StepDown
 from headrace.protocol.log.peers import HeartbeatHeard, Learn, Peers, PeersTicked, WriteNote
@@ -18,6 +18,13 @@ from tests.protocol.script import KEEPERS, story
 from tests.protocol.test_election import LAST_HEARD, TICK, Standby
 
 WORKERS = "stager-0", "trainer-0", "feeder-0"
+CLOSED = EarlierRun(founding=77, extent=(900, 900, 900, 9))
+
+
+@pytest.fixture
+def after_a_close(monkeypatch):
+    """Every keeper's machine remembers that run."""
+    monkeypatch.setattr("headrace.keeper.peers.Peers", lambda *given: Peers(*given[:3], (CLOSED,)))
 
 
 def commit_and_put_back(run):
@@ -67,14 +74,14 @@ def test_a_leader_steps_down_for_a_witness_that_only_a_standby_has_heard():
 
 
 @pytest.mark.parametrize(("sleeper", "name"), [("stager-1", "Stager .*1"), ("feeder-0", "The feeder")])
-def test_one_that_slept_through_an_earlier_run_stops_nothing(sleeper, name, monkeypatch):
-    def of_the_earlier_run(witness, *extent, founding=0, of=said.Testimony.of, **named):
+def test_one_that_slept_through_an_earlier_run_stops_nothing(sleeper, name, monkeypatch, after_a_close):
+    def of_the_earlier_run(witness, committed=-1, version=-1, segment=0, term=0, founding=0):
         if founding and is_awake and re.match(name, witness):
             calls.append(witness)
-            return of(witness, 900, 900, 900, founding=founding ^ 1)
-        return of(witness, *extent, founding=founding, **named)
+            return of(witness, 900, 900, 900, 9, CLOSED.founding)
+        return of(witness, committed, version, segment, term, founding)
 
-    is_awake, calls = False, []
+    is_awake, calls, of = False, [], said.Testimony.of
     monkeypatch.setattr(said.Testimony, "of", of_the_earlier_run)
     with story(homes=(0,), stagers=2) as run:
         term, process, is_awake = run.pointer.term, run.site.posts[sleeper].process, True
@@ -85,14 +92,58 @@ def test_one_that_slept_through_an_earlier_run_stops_nothing(sleeper, name, monk
         assert run.pointer.term == term and run.site.posts[run.leader].program.leader
 
 
-def test_a_trainer_of_an_earlier_run_is_dismissed_by_the_new_runs_stager():
+def test_a_trainer_of_an_earlier_run_is_dismissed_by_the_new_runs_stager(after_a_close):
     with story(homes=(0, 1)) as run:
         term, departure = run.pointer.term, run.loop("trainer-1").driver.machine.departure
-        departure.founding ^= 1
+        departure.founding = CLOSED.founding
         run.restart("stager-1")
         run.until("it is dismissed", lambda: run.errors, 10)
         run.train(30, 20)
         assert run.errors.pop() == ANOTHER_RUN and run.pointer.term == term
+
+
+def test_a_trainer_of_a_run_that_never_closed_stops_one_that_has_begun_anew():
+    with story(homes=(0, 1)) as run:
+        run.loop("trainer-1").driver.machine.departure.founding = CLOSED.founding
+        run.restart("stager-1")
+        run.until("it is an error", lambda: any(each.message.error for each in run.seen(Unavailable)), 10)
+        assert not any(run.site.posts[keeper].program.leader for keeper in KEEPERS)
+        assert set(run.errors) <= {ANOTHER_RUN}
+        run.errors.clear()
+
+
+@pytest.mark.parametrize(
+    ("founding", "term", "earlier", "objects"),
+    [
+        (77, 1, (), True),  # though the new run has passed all of its numbers
+        (77, 9, (CLOSED,), False),
+        (77, 10, (CLOSED,), True),  # that run was resumed after the close
+        (78, 9, (CLOSED,), True),
+    ],
+)
+def test_only_a_close_with_all_that_it_was_told_excuses_another_runs_witness(
+    founding, term, earlier, objects
+):
+    peers = Peers(3, 0, CommitPointer(term=5, founding=5), earlier)
+    peers.step(events.Testified(said.Testimony.of("Stager far", term=term, founding=founding)), 0.0)
+    assert bool(peers.objection) == objects
+
+
+def test_a_close_does_not_excuse_a_backup_of_the_same_run():
+    peers = Peers(3, 0, CommitPointer(term=5, founding=CLOSED.founding), (CLOSED,))
+    peers.step(events.Testified(said.Testimony.of("Stager far", term=6, founding=CLOSED.founding)), 0.0)
+    assert peers.objection
+
+
+def test_an_empty_keeper_that_believed_a_sleeper_misleads_nobody_and_drops_only_that_word():
+    pointer = CommitPointer(10, 3, 0, founding=5, earlier=(CLOSED,))
+    empty, other = Peers(3, 2, CommitPointer()), Peers(3, 0, pointer)
+    empty.step(events.Testified(said.Testimony.of("A sleeper", segment=800, founding=CLOSED.founding)), 0.0)
+    empty.step(events.Testified(said.Testimony.of("Stager far", term=4, founding=5)), 0.0)
+    other.step(HeartbeatHeard(empty.heartbeat(0.0), same_link=False), 0.0)
+    assert empty.objection.startswith("A sleeper") and not other.objection
+    empty.step(HeartbeatHeard(other.heartbeat(0.0), same_link=False), 0.0)
+    assert empty.objection.startswith("Stager far was told of term 4")
 
 
 def test_numbers_that_no_witness_gave_stop_nothing():

@@ -606,6 +606,13 @@ class ArchiveRef(Struct, frozen=True):
     keep_from: int
 
 
+class EarlierRun(Struct, array_like=True, frozen=True):
+    """A run with the same run.toml and secret as this one, which a keeper has seen close."""
+
+    founding: int
+    extent: tuple[int, int, int, int]  # at that close: see core/messages/testimony.py
+
+
 class CommitPointer(Struct, frozen=True):
     """The run's one point of agreement. Every change to anything durable swaps this key in etcd.
 
@@ -629,6 +636,7 @@ class CommitPointer(Struct, frozen=True):
     closes: int = 0  # how often the run has closed, so the number of its latest close
     # Tells apart runs that were begun from one run.toml: the first segment's digest, or 1 in an older run.
     founding: int = 0
+    earlier: tuple[EarlierRun, ...] = ()  # oldest first
     format: int = FORMAT
 
     def is_of(self, run_id: int) -> bool:

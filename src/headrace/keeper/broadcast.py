@@ -242,6 +242,7 @@ class Broadcaster(Receiver):
                     is_final=trains_no_more and commit_log.pointer.is_saved,
                     has_replica=has_replica,
                     founding=commit_log.pointer.founding,
+                    earlier=commit_log.pointer.earlier,
                     update_donors={
                         s.stager: d
                         for s in heard

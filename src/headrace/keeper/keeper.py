@@ -25,7 +25,7 @@ from headrace.core.messages import (
     WantFile,
     WantTrace,
 )
-from headrace.core.records import CommitPointer, Phase
+from headrace.core.records import CommitPointer, EarlierRun, Phase
 from headrace.keeper.knocking import Knocker
 from headrace.keeper.leader import TICK_S, Leader, turn_away
 from headrace.keeper.log_writer import SwapRunner
@@ -79,6 +79,7 @@ class Keeper(Receiver):
         high_water: int = 0,
         by_hand: bool = False,
         worked_s: Callable[[], float] = lambda: 0.0,
+        closed_here: tuple[EarlierRun, ...] = (),
     ) -> None:
         """Without a `compactor`, segments are not compacted while this keeper is in charge.
 
@@ -87,7 +88,7 @@ class Keeper(Receiver):
         self._compactor, self._store_waiting = compactor, store_waiting
         self._store_error, self._held_open = store_error, held_open
         self._host, self._config, self._on_closed = host, config, on_closed
-        self._peers = PeerLinks(host, disk, config.run.keepers, index, config.run.id, worked_s)
+        self._peers = PeerLinks(host, disk, config.run.keepers, index, config.run.id, worked_s, closed_here)
         self.send_overdue_heartbeats = self._peers.send_if_overdue
         self._members = store
         self._store = CheckedStore(host, store, self._peers, mend_store, config.run.id)
@@ -139,11 +140,9 @@ class Keeper(Receiver):
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if isinstance(message, StagerJoin | FeederJoin | WantDonor):
-            if not message.testimony.is_of_another_run(self.pointer.founding, bool(self.pointer.commit)):
-                self._peers.step(Testified(message.testimony))
-            elif not isinstance(message, StagerJoin) or message.term:  # or only a trainer of it is that old
-                # It has slept through an earlier run's close, or through the loss of all our disks.
-                # So it may hold the only copy of a model, and is left waiting.
+            self._peers.step(Testified(word := message.testimony))
+            is_a_trainers = isinstance(message, StagerJoin) and not word.term  # its stager dismisses that
+            if self._peers.machine.is_a_sleepers(word) and not is_a_trainers:
                 link.send(Unavailable())
                 return link.finish()
         match message:

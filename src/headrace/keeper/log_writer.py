@@ -55,7 +55,7 @@ class LogWriter:
     ) -> None:
         self._host, self._store, self._blobs, self._peers = host, store, blobs, peers
         self._on_published, self._resign = on_published, resign
-        self.commit_log = CommitLog(contents, settings, host.now())
+        self.commit_log = CommitLog(contents, settings, host.now(), peers.machine.earlier_runs(peers.pointer))
         self._waiting: dict[Change, Callable[[], None]] = {}
         self.step(TermBegan())
 

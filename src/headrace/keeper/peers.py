@@ -6,7 +6,7 @@ from functools import partial
 from headrace.core.columns import Bytes
 from headrace.core.host import AwakeClock, Host, Link, Receiver
 from headrace.core.messages import Heartbeat, Message
-from headrace.core.records import CommitPointer
+from headrace.core.records import CommitPointer, EarlierRun
 from headrace.protocol.log.peers import (
     HEARTBEAT_S,
     CopiesWanted,
@@ -37,6 +37,7 @@ class PeerLinks(Receiver):
         index: int,
         run_id: int = 0,
         worked_s: Callable[[], float] = lambda: 0.0,
+        closed_here: tuple[EarlierRun, ...] = (),
     ) -> None:
         self._worked_s, self._sent_at = worked_s, host.now()
         self._host, self._disk, self.index, self.addresses = host, disk, index, addresses
@@ -44,7 +45,7 @@ class PeerLinks(Receiver):
         self.clock = AwakeClock(host, 2 * HEARTBEAT_S)
         noted = disk.noted()
         self.machine = Peers(
-            len(addresses), index, noted if noted and noted.is_of(run_id) else CommitPointer()
+            len(addresses), index, noted if noted and noted.is_of(run_id) else CommitPointer(), closed_here
         )
         self.copies = self.machine.copies
         self._links: dict[int, Link] = {}  # on which we send

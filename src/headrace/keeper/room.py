@@ -18,13 +18,14 @@ from headrace.core.files import transfer_time_s
 from headrace.core.messages import DiskRoom, DiskSpace
 from headrace.core.records import FileRef, KeptCheckpoint, Phase
 from headrace.keeper.peers import PeerLinks
+from headrace.protocol.log.checkpoint_history import FULL_FOR_S
 from headrace.protocol.log.peers import RoomMeasured
 from headrace.storage.interfaces import Disk
 
 log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 0.1
-PATIENCE_S = 10.0  # a disk may be full only for a moment
+PATIENCE_S = FULL_FOR_S
 SETTLING_S = 1.0  # for it to show whether a disk that refuses a checkpoint takes anything at all
 RECORDS_BYTES = 8 * MB  # that are freed for segments, the commit pointer and etcd
 
@@ -58,8 +59,7 @@ class RoomMaker:
         else:
             self._stuck_since = now
         self._has_next = any(each.number > committed for each in self._disk.checkpoints())
-        is_passing = self._refused and not self._given_up and now < self._refused_since + PATIENCE_S
-        if not (is_passing or self._has_next):  # which may never be committed
+        if not self._has_next:  # which may never be committed
             self._space = space
         self._tell()
         if shortfalls and self._remove_unlisted(committed):

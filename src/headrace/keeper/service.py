@@ -22,6 +22,7 @@ from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.flow.admission import FANOUT
 from headrace.keeper.keeper import Keeper
 from headrace.ledger.source import Source
+from headrace.storage.closed_runs import closed_here, note_close
 from headrace.storage.copies import note_home
 from headrace.storage.disk import POINTER_FILE, FileDisk, replace_durably
 from headrace.storage.etcd.client import EtcdClient
@@ -90,8 +91,14 @@ def _serve(
 ) -> None:
     _check_held(run, index, run.keeper_directory(index), held)
     world, member = RealHost(run), EtcdSupervisor(own, index)
+
+    def before_note(pointer: CommitPointer) -> None:
+        member.renew_custody()
+        if pointer.close is not None:
+            note_close(run, index, pointer)
+
     try:
-        disk = FileDisk(own.home, world, member.renew_custody, Folder(run).path)
+        disk = FileDisk(own.home, world, before_note, Folder(run).path)
     except OSError as error:
         path = os.path.realpath(error.filename or own.home)
         sys.exit(f"Cannot use {path} ({error.strerror}): mend that, and start this keeper again.")
@@ -114,6 +121,7 @@ def _serve(
         high_water=high_water(run),
         by_hand=hold is None,  # a launcher always names one
         worked_s=time.process_time,
+        closed_here=closed_here(run),
     )
     world.loop.between_callbacks = keeper.send_overdue_heartbeats
     HighWaterWriter(run, index, world, lambda: (keeper.pointer, keeper.pointer_on_disk))

@@ -98,32 +98,39 @@ def _pointers_by_keeper(run: Run) -> dict[int, CommitPointer]:
 
 def ask_own(run: Run, question: Ask, timeout_s: float) -> Replies:
     """As `ask`, but the keepers of a successor count as down."""
-    closes, replies = _closes_on_disk(run), ask(run, question, timeout_s)
-    return Replies(None, []) if _is_a_successor(closes, replies) else replies
+    own, replies = _heads_on_disk(run), ask(run, question, timeout_s)
+    return Replies(None, []) if _is_a_successor(own, replies) else replies
 
 
 def refuse_successor(run: Run) -> None:
     """Before an order is sent to the keepers."""
-    if (closes := _closes_on_disk(run)) and _is_a_successor(closes, ask(run, Ask(), ASK_S)):
+    if (own := _heads_on_disk(run)) and _is_a_successor(own, ask(run, Ask(), ASK_S)):
         raise HeadraceError(
-            f"The run in {run.directory} has closed, and a new one that was begun from its run.toml and "
+            f"The run in {run.directory} has ended, and a new one that was begun from its run.toml and "
             "secret has its keepers' addresses: give that one's directory."
         )
 
 
-def _is_a_successor(closes: int, replies: Replies) -> bool:
-    """A new run may have this one's id, secret and addresses, so as to keep its ranks. It lacks its close."""
-    return replies.answer is not None and replies.answer.pointer.closes < closes
+def _is_a_successor(own: list[CommitPointer], replies: Replies) -> bool:
+    """A new run may have this one's id, secret and addresses, so as to keep its ranks.
+
+    It has another founding. An earlier release recorded none, and its run gets 1 when it is resumed.
+    """
+    if replies.answer is None:
+        return False
+    live, foundings = replies.answer.pointer, {each.founding or 1 for each in own if each.segment}
+    is_another = bool(foundings) and (live.founding or 1) not in foundings
+    return is_another or any(live.closes < each.closes for each in own)
 
 
-def _closes_on_disk(run: Run) -> int:
+def _heads_on_disk(run: Run) -> list[CommitPointer]:
     """A keeper's disk may hang while the run goes on, so each is read on a thread, and only one at a time."""
-    closes, looks = [0], []
+    heads, looks = [], []
 
     def look(path: Path) -> None:
         with suppress(OSError, ValueError):
             if (pointer := CommitPointer.from_json(path.read_bytes())).is_of(run.config.run.id):
-                closes.append(pointer.closes)
+                heads.append(pointer)
         _being_read.discard(path)
 
     for index in range(len(run.config.run.keepers)):
@@ -134,7 +141,7 @@ def _closes_on_disk(run: Run) -> int:
     give_up_at = time.monotonic() + DISK_S
     for each in looks:
         each.join(max(0.0, give_up_at - time.monotonic()))
-    return max(closes)
+    return list(heads)
 
 
 def await_keepers(run: Run) -> Replies:

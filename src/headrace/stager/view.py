@@ -5,6 +5,7 @@ Only the view's own methods set its fields.
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import reduce
 from weakref import WeakKeyDictionary
 
 from headrace.core.config import Config
@@ -22,7 +23,7 @@ from headrace.core.memory_budget import (
     shared_bytes,
 )
 from headrace.core.messages import Assignment, Hello, Lane
-from headrace.core.messages.testimony import Testimony
+from headrace.core.messages.testimony import Testimony, Witnesses
 from headrace.core.records import Phase
 from headrace.core.trace import Recorder
 from headrace.protocol.replica.session_events import RunFacts
@@ -67,25 +68,25 @@ class View:
         self.group = -1
         self.routes: Routes | None = None
         self.facts = RunFacts(me, config.run.lost_after_s, self.budget)  # for the machines
-        self.trainers_know = Testimony()  # from before they attached to this stager
+        self.trainers_know = Witnesses()  # from before they attached to this stager
 
     def testimony(self, name: str) -> Testimony:
         term, founding = (
             (self.assignment.term, self.assignment.recovery.founding) if self.assignment else (0, 0)
         )
         own = Testimony.of(f"Stager {name}", self.facts.committed, self.version, term=term, founding=founding)
-        return own.joined(self._trainers_word(self.assignment))
-
-    def _trainers_word(self, assignment: Assignment | None) -> Testimony:
-        run = assignment.recovery if assignment else None
-        if run and self.trainers_know.is_of_another_run(run.founding, run.committed >= 0):
-            self.trainers_know = Testimony()  # that trainer is dismissed
-        return self.trainers_know
+        earlier = self.assignment.recovery.earlier if self.assignment else ()
+        words = [word for word in self.trainers_know if not word.is_a_sleepers(founding, earlier)]
+        foreign = [word for word in words if word.founding not in (0, founding)]
+        return foreign[0] if foreign else reduce(Testimony.joined, words, own)
 
     def is_behind_a_trainer(self, assignment: Assignment) -> bool:
         """If so, its leader may have begun from old disks, and must hear the testimony."""
-        return self._trainers_word(assignment).version > (
-            assignment.decision.version if assignment.decision else -1
+        run, version = assignment.recovery, assignment.decision.version if assignment.decision else -1
+        return any(
+            word.version > version or word.is_of_another_run(run.founding)
+            for word in self.trainers_know
+            if not word.is_a_sleepers(run.founding, run.earlier)
         )
 
     @property

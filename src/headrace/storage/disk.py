@@ -99,12 +99,17 @@ class DamagedFiles:
         return True
 
     def set_aside(self, path: Path) -> None:
-        """Only if it is damaged. The oldest that were set aside make room."""
+        """Only if it is damaged. The oldest that were set aside make room.
+
+        An unreadable one stays until a good copy takes its name: the error may pass, and the write fail.
+        """
         if path not in self:
             return
         self.clear(path)
-        _remake_directory(self._aside)
         with contextlib.suppress(OSError):
+            if path.is_file() and path.name.endswith(f"{_checksum_of(path):016x}"):
+                return
+            _remake_directory(self._aside)
             path.replace(self._aside / f"{time.time_ns()}-{path.parent.name}-{path.name}")
             nbytes = 0
             for count, kept in enumerate(sorted(self._aside.iterdir(), reverse=True)):
@@ -124,7 +129,7 @@ class FileDisk:
         self,
         directory: Path,
         host: RealHost,
-        before_note: Callable[[], None] = lambda: None,
+        before_note: Callable[[CommitPointer], None] = lambda _: None,
         saves: Path | None = None,
     ) -> None:
         """`before_note` is called, on a thread, before each write of head.json. Stagers write in `saves`."""
@@ -289,7 +294,7 @@ class FileDisk:
                 done(succeeded)
 
         def write() -> bool:
-            self._before_note()
+            self._before_note(pointer)
             return replace_durably(self._directory / POINTER_FILE, content, self._on_error)
 
         self._host.in_thread(write, written)

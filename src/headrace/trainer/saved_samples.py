@@ -3,7 +3,6 @@
 import os
 from bisect import bisect_right
 from collections import defaultdict
-from functools import lru_cache
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -12,7 +11,7 @@ from warnings import warn
 import numpy as np
 import torch
 
-from headrace.core.columns import LENGTH, Columns, parse_schema
+from headrace.core.columns import LENGTH, Bytes, Columns, parse_schema
 from headrace.core.eras import Era, SampleSave, Steps, Use, place_of, spanning, stretches
 from headrace.core.errors import HeadraceError
 from headrace.core.meanings import Meanings, is_unstated
@@ -98,7 +97,12 @@ class SavedSamples(torch.utils.data.Dataset[dict[str, Any]]):
         saved = self._saved[at := bisect_right(self._ends, index)]
         span, priority = saved.label.span, saved.hi - (self._ends[at] - index)
         put, fields, row = span.put, parse_schema(saved.schema), priority - span.lo
-        columns = iter(_columns(saved).cut(row, row + 1))
+        try:
+            columns = iter(_read_sample(saved, row))
+        except (OSError, ValueError) as error:
+            raise HeadraceError(
+                f"Cannot read {saved.path} any more ({error}): open the samples again."
+            ) from None
         rows = {field.name: next(columns).view(LENGTH).tolist() for field in fields if field.ragged}
         item: dict[str, Any] = {}
         for field, column in zip(fields, columns, strict=True):
@@ -173,8 +177,16 @@ def _survey(
     return eras, saved
 
 
-@lru_cache(maxsize=1)
-def _columns(saved: SavedSpan) -> Columns:
-    """Mapped, so that only the pages of the samples that are asked for are read."""
-    data = np.memmap(saved.path, np.uint8, "r")[saved.offset : saved.offset + saved.nbytes]
-    return Columns(saved.schema, len(saved.label.span), np.asarray(data))
+def _read_sample(saved: SavedSpan, row: int) -> list[Bytes]:
+    """Its columns, and no more of its block. In a mapped file, a bad sector would kill the process."""
+    count, data = len(saved.label.span), np.empty(saved.nbytes, np.uint8)
+    with saved.path.open("rb") as file:
+
+        def read(start: int, stop: int) -> Bytes:
+            file.seek(saved.offset + start)
+            if file.readinto(data[start:stop].data) != stop - start:
+                raise ValueError("it was cut short")
+            return data[start:stop]
+
+        read(0, count * LENGTH.itemsize * sum(field.ragged for field in parse_schema(saved.schema)))
+        return [read(*extent) for extent in Columns(saved.schema, count, data).extents(row, row + 1)]

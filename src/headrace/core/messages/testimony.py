@@ -3,18 +3,24 @@
 No disk can show that it is not an old copy of itself, and all the keepers' may be. But whatever a live
 process was told has been in etcd, so an etcd that lacks it has gone back in time, and nobody may lead from it
 (protocol/log/election.py). Several conversations carry a testimony, which is why it has a file of its own.
+
+A new run may be begun from an old one's run.toml and secret, and then looks just like the old one on emptied
+disks, however far it has got. So a witness of another founding stops it too, unless that run is known to have
+closed with all that the witness was told. Such a witness is a *sleeper*.
 """
 
+from collections.abc import Iterable, Iterator
+
 from msgspec import Struct, msgpack
-from msgspec.structs import replace
 
 from headrace.core.bounds import Name
 from headrace.core.columns import checksum
-from headrace.core.records import CommitPointer
+from headrace.core.records import CommitPointer, EarlierRun
 
 Extent = tuple[int, int, int, int]  # each of these only ever grows
 NAMES = "commit", "version", "ledger segment", "term"
 NOTHING: Extent = -1, -1, 0, 0
+MOST_RUNS = 8  # from one run.toml and secret, that are kept in mind
 
 
 class Testimony(Struct, array_like=True, frozen=True):
@@ -33,24 +39,29 @@ class Testimony(Struct, array_like=True, frozen=True):
         founding: int = 0,
     ) -> "Testimony":
         extent = committed, version, segment, term
-        return Testimony(witness[:200], extent, checksum(msgpack.encode(extent)), founding)
+        return Testimony(witness[:200], extent, checksum(msgpack.encode((extent, founding))), founding)
 
     def joined(self, other: "Testimony") -> "Testimony":
-        """All that the two know, in the name of the one that knows the later commit."""
-        extent = tuple(map(max, self.extent, other.extent))
-        if extent == self.extent or other.seal != checksum(msgpack.encode(other.extent)):
-            return self
+        """All that two of one run know, in the name of the one that knows the later commit."""
+        committed, version, segment, term = map(max, self.extent, other.extent)
         further = max(self, other, key=lambda each: each.extent)
-        is_one_run = 0 in (self.founding, other.founding) or self.founding == other.founding
-        return replace(Testimony.of(further.witness, *extent), founding=further.founding * is_one_run)
+        return Testimony.of(further.witness, committed, version, segment, term, further.founding)
 
-    def is_of_another_run(self, founding: int, has_commit: bool) -> bool:
-        """Until a run has a commit of its own, it may only be what is left of ours on emptied disks."""
-        return has_commit and 0 not in (self.founding, founding) and self.founding != founding
+    def is_of_another_run(self, founding: int) -> bool:
+        return 0 not in (self.founding, founding) and self.founding != founding
+
+    def is_a_sleepers(self, founding: int, earlier: Iterable[EarlierRun]) -> bool:
+        return self.founding != founding and any(
+            run.founding == self.founding and all(map(int.__le__, self.extent, run.extent)) for run in earlier
+        )
 
     @property
     def version(self) -> int:
         return self.extent[1]
+
+    @property
+    def term(self) -> int:
+        return self.extent[3]
 
     def against(self, pointer: CommitPointer) -> str:
         """What it knows and that commit pointer lacks, as the start of a sentence. Empty if nothing."""
@@ -58,11 +69,42 @@ class Testimony(Struct, array_like=True, frozen=True):
             if told > there:
                 end = f"end at {name} {there}" if there >= 0 else "have none"
                 return f"{self.witness} was told of {name} {told}, but the keepers' records {end}"
+        if self.is_of_another_run(pointer.founding):
+            return f"{self.witness} was told of a run that did not close, and the keepers have begun anew"
         return ""
 
     def has_later_commit(self, pointer: CommitPointer) -> bool:
         """Only a commit is sure to be in most keepers' head.json before anybody is told of it (C3)."""
         return self.extent[0] > _extent_of(pointer)[0]
+
+
+class Witnesses:
+    """All that has been testified, as one testimony for each founding."""
+
+    def __init__(self) -> None:
+        self._by_founding: dict[int, Testimony] = {}
+
+    def __iter__(self) -> Iterator[Testimony]:
+        return iter(list(self._by_founding.values()))  # any thread may look
+
+    def hear(self, word: Testimony) -> None:
+        if word.seal != Testimony.of("", *word.extent, word.founding).seal:
+            return
+        self._by_founding[word.founding] = self._by_founding.get(word.founding, word).joined(word)
+        if len(self._by_founding) > MOST_RUNS + 2:  # with this run's, and those that were told of none
+            del self._by_founding[word.founding]
+
+
+def as_earlier(closed: CommitPointer) -> EarlierRun:
+    return EarlierRun(closed.founding, _extent_of(closed))
+
+
+def latest_runs(runs: Iterable[EarlierRun], besides: int = 0) -> tuple[EarlierRun, ...]:
+    """Each at its last close, and without the one of that founding."""
+    latest: dict[int, EarlierRun] = {}
+    for run in runs:
+        latest[run.founding] = max(run, latest.get(run.founding, run), key=lambda each: each.extent)
+    return tuple(run for run in latest.values() if run.founding not in (0, besides))[-MOST_RUNS:]
 
 
 def _extent_of(pointer: CommitPointer) -> Extent:

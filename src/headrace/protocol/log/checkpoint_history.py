@@ -7,7 +7,7 @@ that a newer one names. No restore reads the list: only the user goes back to an
 
 import logging
 import math
-from collections import Counter, OrderedDict, deque
+from collections import OrderedDict, deque
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from statistics import fmean
@@ -25,6 +25,7 @@ from headrace.protocol.effects import Notice
 MOST_KEPT = 16  # every swap and every keeper's heartbeat carries the list
 LOSS_VERSIONS = 10  # a checkpoint's training loss is the mean over so many
 MOST_LOSSES, MOST_SCORES = 4096, 256  # enough for the versions that pass while a checkpoint is stored
+FULL_FOR_S = 10.0  # before that is taken to last
 # What the earlier checkpoints leave of a disk. If that proves too little, more give way (keeper/room.py).
 SPARE_CHECKPOINTS = 3  # the latest, the next, and one that was given up or has yet to be removed
 SPARE_BYTES = 128 * MB  # for the ledger, and for etcd, whose log grows by 64 MB at a time
@@ -56,6 +57,7 @@ class CheckpointHistory:
         for holder, purpose in (RETRAIN, "retrain"), (EARLIER_SCORERS, "score"):
             self._hold(holder, tuple(each.version for each in self._kept if each.held_for == purpose), now)
         self._rooms: dict[int, DiskRoom] = {}  # by keeper
+        self._short_since = math.inf  # the first of the latest commits, if each found a disk short of room
         self._notices: list[Notice] = []
         self._told_of = MOST_KEPT  # the fewest checkpoints that the log has said there to be room for
         self._losses: OrderedDict[int, float] = OrderedDict()  # of the latest updates
@@ -183,7 +185,7 @@ class CheckpointHistory:
         for named in self._named:
             self._attach(len(self._kept) - 1, *named)
         self._fit_bounds()
-        self._fit_disks()
+        self._fit_disks(commit.time)
 
     def kept(self) -> tuple[KeptCheckpoint, ...]:
         """Oldest first, with the latest."""
@@ -214,20 +216,38 @@ class CheckpointHistory:
         for each in list(in_order_of_going(self._kept))[: max(0, len(self._kept) - MOST_KEPT)]:
             self._kept.remove(each)
 
-    def _fit_disks(self) -> bool:
-        kept = self.kept()
-        largest = max((each.commit.file.nbytes for each in kept), default=0)
-        sharers = Counter(room.space.file_system for room in self._rooms.values() if room.space)
-        staying, going, short = precious(kept), set[int](), list[int]()
+    def _crowded_out(self, room: DiskRoom) -> set[int]:
+        """The versions for which that keeper's figures leave no room."""
+        if not (space := room.space):
+            return set()
+        kept, places = self.kept(), [each.space.file_system for each in self._rooms.values() if each.space]
+        largest, staying = max(each.commit.file.nbytes for each in kept), precious(kept)
+        free = (space.free_bytes - SPARE_BYTES) / (
+            places.count(space.file_system) if space.file_system else 1
+        )
+        left = space.checkpoint_bytes + free - SPARE_CHECKPOINTS * largest
+        beyond = _beyond(kept, max(left, largest))  # one stays, to go back to
+        return {each.version for each in beyond if each not in staying and not each.held_for}
+
+    def _making_way(self, committed_at: float) -> dict[int, set[int]]:
+        """By keeper. A disk may be full for a moment, so at first the history only stops growing."""
+        crowded = {keeper: self._crowded_out(room) for keeper, room in self._rooms.items()}
+        if not (versions := set[int]().union(*crowded.values())):
+            self._short_since = math.inf
+            return {}
+        self._short_since = min(self._short_since, committed_at)
+        if committed_at - self._short_since >= FULL_FOR_S:
+            return crowded
+        first = next(each.version for each in in_order_of_going(self.kept()) if each.version in versions)
+        return {keeper: its & {first} for keeper, its in crowded.items()}
+
+    def _fit_disks(self, committed_at: float | None = None) -> bool:
+        """Keepers measure their disks as they store a checkpoint, so the figures count only at a commit."""
+        kept, going, short = self.kept(), set[int](), list[int]()
+        making_way = {} if committed_at is None else self._making_way(committed_at)
         for keeper, room in sorted(self._rooms.items()):
             versions = {each.version for each in kept[:-1] if each.version in room.gives_up}
-            if space := room.space:
-                free = (space.free_bytes - SPARE_BYTES) / (
-                    sharers[space.file_system] if space.file_system else 1
-                )
-                left = space.checkpoint_bytes + free - SPARE_CHECKPOINTS * largest
-                beyond = _beyond(kept, max(left, largest))  # one stays, to go back to
-                versions |= {each.version for each in beyond if each not in staying and not each.held_for}
+            versions |= making_way.get(keeper, set())
             going, short = going | versions, short + [keeper] * bool(versions)
         self._kept = [each for each in kept if each.version not in going]
         is_forced = any(going.intersection(room.gives_up) for room in self._rooms.values())

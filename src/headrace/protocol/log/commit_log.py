@@ -29,6 +29,7 @@ from headrace.core.records import (
     Commit,
     CommitPointer,
     DecidedVersion,
+    EarlierRun,
     Entry,
     Evaluated,
     EventBatch,
@@ -128,9 +129,11 @@ class _Filing:
 
 
 class CommitLog:
-    def __init__(self, contents: Contents, settings: TrainingSettings, now: float) -> None:
-        """`contents` is etcd as the swap that began this term left it."""
-        self._revision, keys = contents
+    def __init__(
+        self, contents: Contents, settings: TrainingSettings, now: float, earlier: tuple[EarlierRun, ...] = ()
+    ) -> None:
+        """`contents` is etcd as the swap that began this term left it. `earlier` is as in CommitPointer."""
+        (self._revision, keys), self._earlier = contents, earlier
         self.pointer = migrations.decode(keys[POINTER_KEY], CommitPointer)
         self.log_state = LogState.unpack(keys)
         used, scores = self.log_state.used_by_commit, self.log_state.scores.values()
@@ -414,7 +417,7 @@ class CommitLog:
                 case NameArchive(archive):
                     pointer = replace(pointer, archive=archive)
                 case _Filing():
-                    pointer = _with_segment(pointer, change)
+                    pointer = replace(_with_segment(pointer, change), earlier=self._earlier)
                     puts |= change.log_state
                     deletes += change.archived
         for key in deletes:

@@ -325,7 +325,7 @@ class Election:
         """A keeper reads as it starts, and goes on until it is confirmed, even if it then hears a leader."""
         peers, self._may_bid = self._peers, self._is_time_to_bid(now)
         is_unanswered = self._read_at > float("-inf") and not peers.confirmed
-        if not (self._may_bid or is_unanswered):
+        if not (self._may_bid or is_unanswered or self.error):
             return []
         self.phase, self._read_at = ElectionPhase.READING, now
         self._known, self._heard_at, self._testimony = peers.pointer, peers.leader_heard_at, peers.testimony
@@ -375,7 +375,8 @@ class Election:
         reached = max(known.serial, self._high_water)
         if pointer.serial < reached:  # I1: an etcd that has forgotten versions would decide them again
             return self._refuse(FORGOTTEN)
-        if objection := self._testimony.against(pointer):  # I1: every disk may have forgotten them too
+        objection = "" if peers.is_a_sleepers(self._testimony, pointer) else self._testimony.against(pointer)
+        if objection:  # I1: every disk may have forgotten them too
             return self._refuse(CONTRADICTED.format(objection))
         self.error = ""
         if pointer.serial != self._serial:

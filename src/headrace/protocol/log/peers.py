@@ -15,8 +15,8 @@ from dataclasses import dataclass, field
 from statistics import median
 
 from headrace.core.messages import DiskRoom, Heartbeat, LeaderReach
-from headrace.core.messages.testimony import Testimony
-from headrace.core.records import CommitPointer
+from headrace.core.messages.testimony import Testimony, Witnesses, latest_runs
+from headrace.core.records import CommitPointer, EarlierRun
 from headrace.protocol.log.slow_keepers import Stumbles
 
 HEARTBEAT_S = 0.05
@@ -152,14 +152,17 @@ class RecurringDelay:
 class Peers:
     """`now` counts only the time in which this process was running, so a pause accuses nobody."""
 
-    def __init__(self, keepers: int, index: int, noted: CommitPointer) -> None:
+    def __init__(
+        self, keepers: int, index: int, noted: CommitPointer, closed_here: tuple[EarlierRun, ...] = ()
+    ) -> None:
         # Any majority that can lead must include a keeper with each file.
         self.keepers, self.index, self.copies = keepers, index, keepers // 2 + 1
         self.noted = noted  # the commit pointer on our disk
         self.pointer = noted  # the newest that we know to have been in etcd
         self.confirmed = False
         self.has_caught_up = False  # a confirmed commit pointer is on our disk
-        self.testimony = Testimony()  # all that witnesses have told any keeper, and `pointer` then lacked
+        self._witnesses = Witnesses()  # what they have told any keeper, and `pointer` then lacked
+        self._closed_here = closed_here  # as this machine remembers
         self._first_serials: dict[int, int] = {}  # in each keeper's first heartbeat as a leader
         self.leader_heard_at = float("-inf")  # from the keeper that made `pointer`
         self.leaders_serial = 0  # of the commit pointer in that heartbeat
@@ -179,6 +182,19 @@ class Peers:
     def sync_s(self) -> float:
         """What one sync takes on our disk. A note takes two: of the file, and of its directory."""
         return median(self._notes_s or [0.0]) / 2
+
+    @property
+    def testimony(self) -> Testimony:
+        """One that `pointer` still lacks, if any. A sleeper may be known for one only long after it spoke."""
+        words = (word for word in self._witnesses if word.against(self.pointer))
+        return next((word for word in words if not self.is_a_sleepers(word)), Testimony())
+
+    def earlier_runs(self, pointer: CommitPointer) -> tuple[EarlierRun, ...]:
+        return latest_runs((*pointer.earlier, *self._closed_here), besides=pointer.founding)
+
+    def is_a_sleepers(self, word: Testimony, pointer: CommitPointer | None = None) -> bool:
+        pointer = pointer or self.pointer
+        return word.is_a_sleepers(pointer.founding, self.earlier_runs(pointer))
 
     @property
     def objection(self) -> str:
@@ -332,7 +348,7 @@ class Peers:
 
     def _hear(self, testimony: Testimony) -> None:
         if testimony.against(self.pointer):
-            self.testimony = self.testimony.joined(testimony)
+            self._witnesses.hear(testimony)
 
     def _learn(self, pointer: CommitPointer, confirmed: bool) -> list[PeersEffect]:
         first, self.confirmed = confirmed and not self.confirmed, self.confirmed or confirmed

@@ -417,7 +417,7 @@ class TrainerSession:
         assignment = run.assignment
         if assignment is None or self.dismissed:
             return []
-        if self._testimony.is_of_another_run(assignment.recovery.founding, run.committed >= 0):
+        if self._testimony.is_of_another_run(assignment.recovery.founding) and run.committed >= 0:
             return self._dismiss(ANOTHER_RUN)
         # C6: a trainer of the old script never holds a retrain's version.
         if self._newcomer.is_replaced(run, max(self.replica.furthest, self.replica.sent)):

@@ -176,7 +176,7 @@ def _believed_for_s(path: Path, note: CustodyNote) -> float:
     return BELIEVED_FOR_S * (LONGER_IF_APART if is_apart else 1)
 
 
-def _open_counterfoil(path: Path, flags: int = 0) -> BinaryIO:
+def open_counterfoil(path: Path, flags: int = 0) -> BinaryIO:
     descriptor = os.open(path, os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK | flags, 0o600)
     if (facts := os.fstat(descriptor)).st_uid != os.geteuid() or facts.st_nlink != 1:
         os.close(descriptor)
@@ -187,7 +187,7 @@ def _open_counterfoil(path: Path, flags: int = 0) -> BinaryIO:
 def _read_counterfoils(seat: str) -> dict[Path, CustodyNote]:
     found = {}
     for path in _counterfoil_paths(seat):
-        with contextlib.suppress(OSError), _open_counterfoil(path) as file:
+        with contextlib.suppress(OSError), open_counterfoil(path) as file:
             if counterfoil := _unsealed(file.read(NOTE_BYTES)):
                 found[path] = counterfoil
     return found
@@ -196,7 +196,7 @@ def _read_counterfoils(seat: str) -> dict[Path, CustodyNote]:
 def _write_counterfoils(note: CustodyNote) -> None:
     for path in _counterfoil_paths(note.seat):
         try:
-            with _open_counterfoil(path, os.O_CREAT) as file:
+            with open_counterfoil(path, os.O_CREAT) as file:
                 file.write(_sealed(note))
         except OSError:
             with contextlib.suppress(OSError):

@@ -153,6 +153,9 @@ def _converted(tree: Any, dtype_of: Callable[[Tensor], torch.dtype]) -> Any:
 def load_file(replica: TorchReplica, optimizer: Optimizer, path: Path) -> None:
     """A `state_dict`, or what `headrace export --optimizer` writes. The settings stay the script's."""
     try:
+        with path.open("rb") as file:  # once it is mapped, a bad sector would kill the process
+            while file.read(1 << 20):
+                pass
         if path.suffix == ".safetensors":
             saved: Any = safetensors.torch.load_file(path)
         else:
