@@ -18,3 +18,5 @@ A testimony has a checksum, though links are authenticated: one message can now 
 **Cost.** Up to 2 s at a start after a reboot, a move or a copy. Five messages have one more field. To go back to a backup, every process of the run must be ended first.
 
 **Test.** `tests/protocol/test_witnesses.py`, with each of a stager, a trainer and a feeder as the only survivor. The models in `tests/model` assume an etcd that forgets nothing, so they are unchanged.
+
+**Emptied disks** under paused witnesses are in [bug 7030](bug-7030-sleeper-of-the-old-run.md#the-second-fix-with-bug-1009).

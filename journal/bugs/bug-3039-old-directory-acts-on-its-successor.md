@@ -8,7 +8,7 @@
 
 **Fix.** A leader whose pointer has fewer closes than the directory's own is another run's. Readers then go by the disk, and `stop` and `retrain` refuse. `SavedSamples` takes an undoubted close on its own disks before any leader's word.
 
-**What else was considered.** A keeper's lock would show that no keeper runs in this directory, but locks may not hold between machines. **Left:** a successor that has itself closed as often, and been resumed, is believed again. To tell those apart, the pointer needs a mark of its founding.
+**What else was considered.** A keeper's lock would show that no keeper runs in this directory, but locks may not hold between machines. The count of closes let through a successor that had itself closed as often, and any successor of a run that had crashed. So readers now compare [the pointers' foundings](bug-7030-sleeper-of-the-old-run.md) too. Two runs that an earlier release began have none, and go by the count alone.
 
 **Cost.** A reader of a live run now also reads each `head.json` in sight.
 

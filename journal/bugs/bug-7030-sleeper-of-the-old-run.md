@@ -18,3 +18,24 @@ And if every disk is emptied while every witness is paused, the run begins anew,
 **Cost.** One more field in the commit pointer and in five messages.
 
 **Tests.** The two about an earlier run in `tests/protocol/test_witnesses.py`.
+
+## The second fix, with bug 1009
+
+**What the first broke,** as independent testing found. It took a commit for proof of a new run. But a run on emptied disks commits its first weights too, and then sent the only witnesses away, with no error.
+And only the keeper that took the call asked whose word it was. One with an empty disk believed the sleeper and told the others, who stopped the new run for good.
+
+**The rule now.** Nothing in a run's own records can tell a new run from an emptied one, so a witness of another founding always stops it. The one exception needs evidence: a keeper has seen that founding close, with all that the witness was told.
+A keeper notes each close among its machine's temporary files (`storage/closed_runs.py`), and the next run's leader copies the note into the commit pointer. Testimony is kept apart by founding, and judged whenever it is used, so a keeper drops a sleeper's word as soon as it learns of the close.
+
+| Tried | Why not |
+|---|---|
+| Put the note in the pointer with the takeover's swap | I1's checker rightly allows a takeover no other change. It goes with a segment. |
+| Note only the founding | A keeper that missed a resume would excuse witnesses of the later job. |
+| Have the close write in `run.toml`, which the new run copies | Not built: that file is the user's, and each machine has its own. |
+
+The first note was a JSON list, which `seal_json` does not take, so it was never read. The wrong guess was that keepers exited before they wrote it. It is now written before `head.json` all the same.
+
+**Cost.** A file of about 100 bytes for each keeper of a closed run, in two places, for a week. Without it, or if the old run never closed, a leftover process stops the new run with an error that names it.
+A trainer of a lost run that meets a new stager still gets an error in its loop, but now stops the run too.
+
+**Tests.** `tests/protocol/test_witnesses.py` and `tests/storage/test_closed_runs.py`.

@@ -1,5 +1,6 @@
 """Checkpoints between real disks, over real links."""
 
+import errno
 import tracemalloc
 from types import SimpleNamespace
 
@@ -71,3 +72,18 @@ def test_shares_of_two_different_files_are_never_stored_as_one(host, tmp_path, s
     keeper.files.collect(Collect(FILE, [(source.address, 0) for source in sources]), synced.append)
     until(host, lambda: synced and not list(keeper.folder.glob("*.partial")))
     assert synced == [same] and [path.name for path in keeper.folder.iterdir()] == [FILE.name] * same
+
+
+def test_a_file_that_could_not_be_read_for_a_moment_stays_in_its_place(host, tmp_path, monkeypatch):  # noqa: F811
+    def fail(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    keeper, answers = Keeper(host, tmp_path, DATA), []
+    with monkeypatch.context() as patch:
+        patch.setattr("headrace.storage.disk._checksum_of", fail)
+        keeper.disk.verify(FILE, answers.append)
+        until(host, lambda: answers)
+    monkeypatch.setattr("os.fsync", fail)
+    keeper.disk.write(FILE, DATA, answers.append)
+    until(host, lambda: len(answers) == 2)
+    assert answers == [False, False] and (keeper.folder / FILE.name).exists()

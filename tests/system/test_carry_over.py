@@ -75,6 +75,8 @@ def test_two_jobs_leave_one_private_save_of_every_sample_which_opens_as_a_datase
     whole = headrace.SavedSamples(run)
     assert len(next(iter(torch.utils.data.DataLoader(whole, 4, shuffle=True, collate_fn=list)))) == 4
     file.write_bytes(file.read_bytes()[: file.stat().st_size // 2])
+    with pytest.raises(headrace.HeadraceError, match="cut short"):  # through a map, it would be SIGBUS
+        list(whole)
     with pytest.warns(match="damaged"):
         half = headrace.SavedSamples(run)
     assert 0 < len(half) < len(whole)

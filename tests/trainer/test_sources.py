@@ -1,6 +1,8 @@
 """What a retrain's first trainer makes of a checkpoint or a file is what plain PyTorch would load."""
 
 import copy
+import errno
+import io
 
 import numpy as np
 import pytest
@@ -269,3 +271,17 @@ def test_the_average_outlasts_a_layer_that_is_frozen_or_unfrozen(before, after):
     sources.load_checkpoint(new, old.save(), 3)
     expected = model.state_dict() | means(old)
     torch.testing.assert_close(means(new), {name: expected[name] for name in means(new)})
+
+
+@pytest.mark.parametrize("name", ["weights.pt", "weights.safetensors"])
+def test_a_file_with_a_bad_sector_is_refused_before_it_is_mapped(name, trained, tmp_path, monkeypatch):
+    class BadSector(io.FileIO):
+        def read(self, nbytes):
+            raise OSError(errno.EIO, "Input/output error")
+
+    save = torch.save if name.endswith(".pt") else safetensors.torch.save_file
+    save(trained[0].state_dict(), path := tmp_path / name)
+    replica = TorchReplica(*trained)
+    with pytest.raises(HeadraceError, match="Input/output error"), monkeypatch.context() as patch:
+        patch.setattr(type(path), "open", lambda path, mode: BadSector(path))
+        sources.load_file(replica, trained[1], path)
