@@ -2,6 +2,7 @@
 
 import lightning as pl
 import torch
+from torchmetrics import SumMetric
 
 import headrace
 from tests.team.loop import note, note_batch
@@ -11,6 +12,7 @@ from tests.team.mixes import loss_of, samples_of
 class Module(pl.LightningModule):
     def __init__(self, script):
         super().__init__()
+        self.count = SumMetric()
         self.script, self.net = script, script.model
 
     def configure_optimizers(self):
@@ -27,10 +29,14 @@ class Module(pl.LightningModule):
     def validation_step(self, x):
         self.log("score", loss_of(self.net, x))
         self.log("last ones", float(self.script.is_last), reduce_fx="sum", sync_dist=True)
+        self.log("cases", float(len(x)), reduce_fx="sum", sync_dist=True)
+        self.count.update(len(x))
+        self.log("counted", self.count)
         assert self.all_gather(float(self.script.is_last)).sum() == 1
 
     def on_validation_end(self):
         assert self.trainer.callback_metrics["last ones"] == 1
+        assert self.trainer.callback_metrics["cases"] == self.trainer.callback_metrics["counted"] == 2
 
 
 def fit(script):

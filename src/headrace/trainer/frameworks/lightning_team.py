@@ -17,6 +17,7 @@ from torch.distributed.tensor import DTensor
 from headrace.trainer.frameworks import origin
 from headrace.trainer.frameworks.callers import is_called_by
 from headrace.trainer.frameworks.lightning import LightningStrategy
+from headrace.trainer.frameworks.lightning_validation import TeamValidation
 from headrace.trainer.team.boxes import distributed_like, distributed_moments
 from headrace.trainer.team.mesh import check_mesh
 
@@ -33,6 +34,23 @@ class LightningTeamStrategy(LightningStrategy):
         super().__init__(**options)
         self._options["mesh"], self._number_in_team = mesh, dist.get_rank()
         self.global_rank = self.local_rank = self._number_in_team  # only the first calls `prepare_data`
+        self._validation = TeamValidation(mesh.size() // mesh["data"].size())
+        self._wants_sampler = False
+
+    def setup_environment(self) -> None:
+        self._wants_sampler |= self._module.trainer._accelerator_connector.use_distributed_sampler
+        super().setup_environment()
+
+    def setup(self, trainer: Any) -> None:
+        super().setup(trainer)
+        if self._wants_sampler:
+            trainer.callbacks.insert(1, self._validation)
+
+    def teardown(self) -> None:
+        lightning: Any = self._module.trainer
+        lightning.callbacks[:] = [each for each in lightning.callbacks if each is not self._validation]
+        self._validation.release(self._module)
+        super().teardown()
 
     def backward(self, closure_loss: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
         assert self.trainer is not None and self._batch is not None
@@ -45,6 +63,9 @@ class LightningTeamStrategy(LightningStrategy):
         """This and the next are over the team in a validation, which its trainers may share."""
         if self._module.trainer.training:
             return super().reduce(tensor, *arguments, **options)
+        is_logged_sum = options.get("reduce_op") == "sum" and is_called_by("lightning")
+        if is_logged_sum and "group" in options and self._validation.is_repeated(tensor, options["group"]):
+            return tensor * self._validation.sharers
         return DDPStrategy.reduce(cast(DDPStrategy, self), tensor, *arguments, **options)
 
     def all_gather(self, tensor: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:

@@ -1,0 +1,17 @@
+# Bug 3041: a team's validation counted each case twice
+
+**How it showed.** With two teammates and a plain loader of 100 cases, a synced sum and a `SumMetric` gave 200.
+
+**Who found it.** Independent testing.
+
+**Cause.** Lightning's sampler is off, so each teammate runs all cases. TorchMetrics, and since bug 3037 `sync_dist=True`, then summed over the team.
+
+**Fix.** Teammates compare digests of their batches and of the result. If both agree, the result counts once.
+
+**Options and wrong guesses.** Turning the sampler on is what DDP does, but a score that is logged without `sync_dist` would then silently cover a part of the cases. Going by the batches alone breaks a module that divides each batch itself. Going by each of a metric's states alone would divide two trainers' sum by one's count.
+
+**Cost.** A digest of each of a validation's batches.
+
+**What is left.** A validation that draws other random numbers in each teammate is summed over them, as it really is two. A module that divides each batch itself, and logs a sum that comes out equal, has it counted once along `"data"`, unless it has turned Lightning's sampler off, as it must under DDP.
+
+**Test.** The validation in `tests/team/fit.py`.
