@@ -9,5 +9,5 @@
 
 **Test.** `tests/system/test_frameworks_among_others.py`.
 
-**Its rest.** `seed + accelerator.process_index` was the same in every trainer before the loop. Having that sum differ too made a random number of `port + process_index`, so it was undone.
-Such a sum is now refused, with the call that works. A script that makes a plain `int` of the index first, or passes it alone as a seed, cannot be seen.
+**Left.** `seed + accelerator.process_index` is the same in every trainer before the loop. Having that sum differ too made a random number of `port + process_index`, so it was undone.
+Refusing such a sum, by a subclass of `int`, was undone too. Independent testing showed that `torch.load` then refused a checkpoint that held the index, and YAML could not write it, while `manual_seed(index)` still passed.

@@ -248,12 +248,6 @@ def test_outside_the_loop_a_file_is_left_to_the_main_trainer_once_that_has_saved
     assert after_save(newcomer, 6) == 6
 
 
-@pytest.mark.parametrize("seed", [lambda i: 42 + i, lambda i: i + 42, lambda i: 42 + 1000 * i])
-def test_a_seed_from_the_process_index_is_refused(seed):
-    with pytest.raises(HeadraceError, match="device_specific=True"):
-        seed(headrace.Accelerator().process_index)
-
-
 def test_a_main_trainer_that_leaps_over_a_step_to_save_at_saves_at_its_next(run, tmp_path):
     class Leaping(Module):
         def optimizer_step(self, *arguments):

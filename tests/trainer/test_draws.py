@@ -86,6 +86,20 @@ def test_what_draws_nothing_is_as_in_plain_pytorch():
     torch.testing.assert_close(computed, compute(), rtol=0, atol=0)
 
 
+@torch.jit.script
+def double_all(tensors: list[torch.Tensor]):
+    torch._foreach_mul_(tensors, 2)
+
+
+def test_operators_keep_their_kernels_and_count_their_writes():
+    with drawing_from(torch.Generator()):
+        small = torch.quantize_per_tensor(torch.ones(2), 1.0, 0, torch.quint8)
+        assert torch.ops.quantized.add(small, small, 1.0, 0).dequantize().tolist() == [2, 2]
+        assert torch.ao.quantization.quantize_dynamic(nn.Sequential(nn.Linear(3, 1)))(X).shape == (40, 1)
+        double_all([written := torch.ones(2)])
+    assert written._version and written.tolist() == [2, 2]
+
+
 def seed_all(seed):
     for each in (random.seed, np.random.seed, torch.manual_seed):
         each(seed)

@@ -47,18 +47,6 @@ class _ProcessIndex(int):
     __radd__ = __add__
 
 
-class _MainOrNot(int):
-    """What a script gets as `process_index`. A seed or a port that was made from it would not differ."""
-
-    def __add__(self, _: int) -> NoReturn:
-        raise HeadraceError(
-            "Trainers join and leave, so accelerator.process_index only tells the main one from the others: "
-            "to seed them apart, call set_seed(seed, device_specific=True)."
-        )
-
-    __radd__ = __mul__ = __rmul__ = __rsub__ = __xor__ = __rxor__ = __lshift__ = __add__
-
-
 class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
     clip_grad_norm_ = _refused("clip_grad_norm_", 'clip the mean, by trainer_options={"clip_norm": 1.0}')
     clip_grad_value_ = _refused("clip_grad_value_", 'clip the mean, in trainer_options={"before_step": clip}')
@@ -100,7 +88,7 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
 
     @property
     def process_index(self) -> int:
-        return 0 if is_called_by("accelerate") else _MainOrNot(not self.is_main_process)
+        return 0 if is_called_by("accelerate") else int(not self.is_main_process)
 
     @property
     def local_process_index(self) -> int:

@@ -13,7 +13,8 @@ import re
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, reduce
+from operator import or_
 from typing import Any
 
 import torch
@@ -26,11 +27,13 @@ from torch.utils._python_dispatch import (
     _pop_mode_temporarily,
     _push_mode,
 )
+from torch.utils._pytree import tree_leaves
 
 from headrace.core.columns import checksum
 from headrace.trainer.team.tensors import is_distributed
 
 _CPU = torch._C.DispatchKeySet(torch._C.DispatchKey.CPU)
+_BELOW_MODES = torch._C._dispatch_keyset_full_after(torch._C.DispatchKey.Python)
 _DEFAULT: Any = torch.default_generator
 # In the names of PyTorch's Python functions that draw. Its operators have a tag for that.
 _DRAWING = re.compile(
@@ -126,6 +129,8 @@ class _Redirection(TorchDispatchMode):
         kwargs = kwargs or {}
         if operator is torch.ops.aten._local_scalar_dense.default and not torch.is_tensor(args[0]):
             return args[0]  # `jit.trace` reads a constant, which PyTorch has made a number already
+        if isinstance(operator, torch._ops.OpOverload):
+            _count_writes(operator, args)
         is_tagged = torch.Tag.nondeterministic_seeded in getattr(operator, "tags", ())
         if not (is_tagged or _EXTENSIONS.fullmatch(operator.__module__)) or not _is_on_cpu(args, kwargs):
             return operator(*args, **kwargs)
@@ -137,7 +142,7 @@ class _Redirection(TorchDispatchMode):
         names = [argument.name for argument in operator._schema.arguments]
         if "generator" not in names:  # such as `randn_like`, whose kernel calls one that takes a generator
             with self:
-                return operator.redispatch(_CPU, *args, **kwargs)
+                return operator.redispatch(_backends(args, kwargs), *args, **kwargs)
         named = dict(zip(names, args, strict=False)) | kwargs
         if (given := named.get("generator")) is None or given._cdata == _DEFAULT._cdata:
             named["generator"] = self._generator
@@ -150,6 +155,19 @@ class _Redirection(TorchDispatchMode):
         shard = [place for place, placement in places if not placement.is_replicate()]
         drawn = torch.randint(1 << 62, (), generator=self._generator, device="cpu").item()
         return torch.Generator().manual_seed(checksum(repr([drawn, shard]).encode()))
+
+
+def _backends(args: Any, kwargs: Any) -> Any:
+    """A sparse or a quantized tensor has kernels of its own."""
+    keys = (torch._C._dispatch_keys(each) for each in tree_leaves((args, kwargs)) if torch.is_tensor(each))
+    return reduce(or_, keys, _CPU) & _BELOW_MODES
+
+
+def _count_writes(operator: Any, args: Any) -> None:
+    """Under a dispatch mode, PyTorch leaves out those to a list, and those of an extension's operator."""
+    for argument, value in zip(operator._schema.arguments, args, strict=False):
+        if argument.is_write and (isinstance(value, list) or _EXTENSIONS.fullmatch(operator.__module__)):
+            torch.autograd.graph.increment_version([*filter(torch.is_tensor, tree_leaves(value))])
 
 
 def _is_on_cpu(args: Any, kwargs: Any) -> bool:
