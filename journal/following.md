@@ -121,7 +121,7 @@ Six guards cite an invariant, and each mutant is killed: the digest on record (C
 
 ## What is left
 
-- A slow follower slows those below it, and if it is the stager's child, the pace of all. Only silence costs it its place.
+- A slow follower slowed those below it, until [it was made to give way](bugs/bug-n110-slow-follower.md).
 - Followers of checkpoints do not pass them on, and read the moments too.
 - The run's last checkpoint cannot be scored by a follower, as the close does not wait for one.
 - There is one secret, so a follower could stop the run.

@@ -7,9 +7,10 @@
 **Cause.** Only a launcher's order could be withdrawn.
 
 **Fix.** The command tells the leader its id, which stagers hear in their assignments, and they dismiss its trainers. Machines need share no file system for that. It then waits, as with a launcher, until no takeover can come, and reports one that came too soon to stop.
-The leader only remembers it. So the command also leaves a file in the run's directory, which a trainer heeds.
+The command also leaves a file in the run's directory, which a trainer heeds.
 
-**What is left.** A trainer that cannot see that file, and reaches its loop only after the command has ended and the leader has changed, still takes over.
+**A second fix.** At first the leader only remembered the id, so a trainer that could not see that file still took over after a change of leader. The last 16 ids are now in the log state.
+`test_the_trainer_of_a_retrain_that_was_called_off_is_dismissed` in `tests/protocol/test_retrain.py` shows it.
 
 **Cost.** The interrupted command takes 5 s to end. `Ask` and `RunWeights` have a field more each.
 

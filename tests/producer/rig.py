@@ -22,6 +22,7 @@ from headrace.core.run import Run, create_secret
 from headrace.core.samples import Permutation
 from headrace.feeder.service import FeederService
 from headrace.producer.producer import Producer
+from headrace.ring.endings import forget_spares
 from headrace.transport.host import RealHost
 from tests.clients.native import NativeProducer
 
@@ -194,6 +195,7 @@ class World:
             service.close()
             host.close()
         self.host.close()
+        forget_spares(self.run, "node")
 
 
 def _rings():

@@ -10,8 +10,8 @@ import pytest
 
 from headrace.core.errors import HeadraceError
 from headrace.core.records import Ended, Offered, RankClosed
-from headrace.ring.endings import endings_of_node, leave_ending
-from tests.producer.rig import each_client
+from headrace.ring.endings import endings_of_node, forget_endings, leave_ending, spares_of_node
+from tests.producer.rig import FEEDER, each_client
 
 
 def notes(world):
@@ -141,6 +141,24 @@ def test_a_hung_run_directory_stops_no_feeder(world, monkeypatch):
     world.until(lambda: len(notes(world)) == 2)  # the rank's, and the feeder's
     world.keeper.confirming = True
     world.until(lambda: not notes(world))
+
+
+def test_an_ending_outlives_a_feeder_whose_run_directory_hangs(world):
+    hang = (
+        "import time, headrace.feeder.note_taker as notes; notes.leave_ending = lambda *_: time.sleep(600)\n"
+    )
+    feeder = world.spawn(hang + FEEDER)
+    with world.producer() as out:
+        receipt = out.put(0, x=np.ones(3))
+        world.until(lambda: receipt.staged)
+        world.keeper.confirming = False
+    world.until(lambda: spares_of_node(world.run, "node"))
+    feeder.kill()
+    feeder.wait()
+    forget_endings(world.run, "node")  # the rank's own, if it had no answer in time
+    world.keeper.confirming = True
+    world.feeder()
+    world.until(lambda: world.keeper.of(Ended) and not spares_of_node(world.run, "node"))
 
 
 @each_client

@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.core.messages import Block, WantSnapshot, WantUpdates
+from headrace.core.messages import Block, FileChunk, LoggedUpdate, Slice, WantSnapshot, WantUpdates
 from headrace.core.records import Phase, TrainOn
 from headrace.keeper.flow.balance import Handovers, Stocks
 from headrace.protocol.run.drain import OUT_OF_REACH_S
@@ -154,3 +154,14 @@ def test_a_relay_that_the_leader_cannot_hear_holds_up_no_signing_off():
         run.site.network.cuts.append((frozenset([f"node-{relay}"]), frozenset([run.leader])))
         run.wait(3.0)
         assert "lost" not in close(run, 8)
+
+
+@pytest.mark.parametrize("late_s", [0.0, 0.6])
+def test_a_drain_waits_for_no_trainer_behind_a_slow_link_and_uses_its_samples(late_s):
+    with story(homes=tuple(range(4)), put_samples=100) as run:
+        run.wait(1.0)
+        for large in Slice, LoggedUpdate, FileChunk:
+            run.hold(large, to="stager-2")
+        run.site.network.slow["node-2"] = late_s
+        run.wait(4.0)
+        assert not {"run_ended", "lost"} & close(run, 20).keys()

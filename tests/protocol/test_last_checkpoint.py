@@ -38,3 +38,23 @@ def test_its_stager_fetches_it_before_the_run_closes(meanwhile):
             run.resume(late)
             run.until("it is dismissed", lambda: driver.dismissed)
             assert checksum(driver.final_file) == run.pointer.commit.file.digest
+
+
+def test_a_slow_link_holds_up_only_its_own_trainer():
+    with story(update_log_mb=1e-6) as run:
+        driver = run.loop(late := "trainer-0").driver
+        (session,) = run.site.posts["stager-0"].program.trainers.sessions.values()
+        session.sees_keepers = False
+        run.pause(late)
+        run.train(40, 30)
+        rest = run.hold(FileChunk, lambda chunk: chunk.offset, to="stager-0")
+        run.stop(drain=False)
+        asked = run.next(WantChunk, sender="stager-0", within_s=30)
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 1)
+        run.until("the other keepers have gone", lambda: len(run.site.of("keeper")) == 1)
+        assert rest.caught and run.site.posts[asked.receiver].alive
+        rest.release()
+        run.until("all have gone", lambda: not run.site.of("keeper", "stager"))
+        run.resume(late)
+        run.until("it is dismissed", lambda: driver.dismissed)
+        assert checksum(driver.final_file) == run.pointer.commit.file.digest

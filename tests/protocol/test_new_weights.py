@@ -77,9 +77,9 @@ def test_a_retrains_trainer_stays_only_if_its_own_request_has_landed_or_may_yet(
 ):
     layout = Layout(model=MODEL)
     commit_log = SimpleNamespace(
-        pointer=CommitPointer(), log_state=LogState(layout=layout), is_starting_afresh=False
+        pointer=CommitPointer(), log_state=LogState(layout=layout, called_off=(5,)), is_starting_afresh=False
     )
-    (offers := Offers(commit_log, SimpleNamespace(layout=layout))).call_off(5)
+    offers = Offers(commit_log, SimpleNamespace(layout=layout))
     retraining = Retraining(RetrainRequest(1, "file", landed), 8) if landed else Retraining()
     run = run_with(Decision(8), replace(offers.weights, retraining=retraining))
     newcomer = Newcomer(new_trainer(FirstWeights(11, request=RetrainRequest(1, "file", 5))), 0.0)

@@ -131,11 +131,15 @@ STEPS = {
 }
 
 
-def test_the_trainer_of_a_retrain_that_was_called_off_is_dismissed():
+@pytest.mark.parametrize("leader_changes", [False, True])
+def test_the_trainer_of_a_retrain_that_was_called_off_is_dismissed(leader_changes):
     with trained() as run:
         run.site.client.call_off = 5
         run.wait(5)
         run.site.client.call_off = 0
+        if leader_changes:
+            run.restart(run.leader)
+            run.train(5)
         post = run.site.add_trainer("node-0", "retrainer", RetrainRequest(1, "scratch", 5))
         run.until("it is dismissed", lambda: run.errors or run.pointer.retrains)
         post.retired = True

@@ -214,6 +214,23 @@ def test_a_crowd_forms_a_shallow_tree_that_mends_itself(count, unreachable):
     all_get_the_next(15.0, [each for each in watchers if each.process.awake])
 
 
+@pytest.mark.parametrize(
+    "slow", [["desk-0"], ["desk-1"], ["desk-0", "desk-1", "desk-2"], ["stager"]], ids=str
+)
+def test_a_slow_follower_sinks_until_it_holds_up_no_other(slow):
+    network = Network(world := World(0, trace=False), 1e-3)
+    root, watchers = Root(network), {}
+    for name in (f"desk-{n}" for n in range(12)):
+        watchers[name] = Watcher(network, name, lambda w, _: w.member.join(root.member))
+        world.run(0.5)
+    network.bytes_per_s = dict.fromkeys(slow, 30_000)
+    for _ in range(60):
+        version = root.publish()
+        world.run(1.0)
+    for name, watcher in watchers.items():
+        assert watcher.version >= version - 25 * (name in slow or slow == ["stager"]), name
+
+
 class MachinesMemory:
     def __init__(self, machine, is_shut):
         self.machine, self._is_shut, self._lent = machine, is_shut, []

@@ -82,6 +82,25 @@ def test_a_feeder_with_no_disk_in_common_that_is_frozen_while_the_run_closes_end
                 feeder.kill()
 
 
+def test_a_stager_with_no_disk_in_common_that_is_frozen_while_the_run_closes_ends_by_itself(tmp_path):
+    (far := tmp_path / "far").mkdir(0o700)
+    settings = QUICK | {"training": {"wait_for_node_s": 1}}
+    with headrace.LocalRun(tmp_path / "run", feeders=0, stagers=0, settings=settings) as run:
+        for name in ("run.toml", "secret"):
+            shutil.copy(run.directory / name, far)
+        command = [*HEADRACE, "stager", far, "--node", "far", "--host", "127.0.0.1"]
+        with subprocess.Popen(command, env=os.environ | ENV, stderr=subprocess.PIPE, text=True) as stager:
+            try:
+                assert any("will tell this process of the close" in line for line in stager.stderr)
+                stager.send_signal(signal.SIGSTOP)
+                headrace.stop(run.directory)
+                run.wait(PATIENCE_S)
+                stager.send_signal(signal.SIGCONT)
+                assert stager.wait(PATIENCE_S) == 0
+            finally:
+                stager.kill()
+
+
 def test_a_role_started_on_a_closed_run_says_so_and_waits_for_the_resume(tmp_path):
     close_empty_run(tmp_path)
     command = [*HEADRACE, "stager", str(tmp_path), "--node", "early"]

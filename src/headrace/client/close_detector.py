@@ -2,17 +2,21 @@
 
 Keepers exit soon after a run closes, so a process that was paused or cut off just then has nobody left to
 ask. If it can see a keeper's directory, it reads the answer there. A close from before the process began does
-not count, since that run may be about to be resumed, and processes may start in any order. In that case, and
-when no directory can be seen, the process goes on waiting and logs why.
+not count, since that run may be about to be resumed, and processes may start in any order.
+
+A stager that sees no such directory keeps a link to a keeper, which leaves a Farewell there as it exits. With
+neither, the process goes on waiting and logs why.
 """
 
 import contextlib
 import logging
-from collections.abc import Callable
+import os
+from collections.abc import Callable, Sequence
 
+from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
-from headrace.core.host import Host
-from headrace.core.messages import Ask
+from headrace.core.host import Host, Link, Receiver
+from headrace.core.messages import Ask, Farewell, Message
 from headrace.core.records import CommitPointer, FileRef, Phase
 from headrace.core.run import Run
 from headrace.ledger.source import pointers_on_disk
@@ -52,6 +56,39 @@ def latest_pointer(run: Run) -> CommitPointer | None:
     return None
 
 
+class FarewellLink(Receiver):
+    """Keepers have few places for these, so each is asked once until something changes."""
+
+    def __init__(self, host: Host, keepers: Sequence[str]) -> None:
+        self._host, self._keepers = host, host.random.sample(keepers, len(keepers))
+        self._untried = list(self._keepers)
+        self._link: Link | None = None
+        self._looks_since: int | None = None  # in touch, since a Farewell came
+
+    @property
+    def was_told(self) -> bool:
+        """Not if the run has been heard since, for longer than what was sent before the close would last."""
+        return self._looks_since is not None and self._looks_since < FIRST_COMPLAINT
+
+    def look(self, in_touch: bool) -> None:
+        if not in_touch:
+            self._untried = list(self._keepers)
+            return
+        if self._looks_since is not None:
+            self._looks_since += 1
+        if self._untried and not self._link:
+            self._link = self._host.dial(self._untried.pop(), self)
+            self._link.send(Farewell())
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        self._untried, self._looks_since = list(self._keepers), 0 if isinstance(message, Farewell) else None
+        if self._looks_since is None:
+            log.info("A keeper will tell this process of the close, since it sees no keeper's directory")
+
+    def on_down(self, link: Link) -> None:
+        self._link = None
+
+
 class CloseDetector:
     def __init__(self, run: Run, waiting_for: str = "", has_seen_it_open: bool = False) -> None:
         """`waiting_for` names what is missing, if not the keepers."""
@@ -89,14 +126,22 @@ class CloseDetector:
         host: Host,
         in_touch: Callable[[], bool],
         on_closed: Callable[[], None],
-        was_told: Callable[[], bool] = lambda: False,
+        was_told: Callable[[], bool] | None = None,
     ) -> None:
-        """Check on a timer, for a process with an event loop, and call `on_closed` if the run has closed."""
+        """Check on a timer, for a process with an event loop, and call `on_closed` if the run has closed.
+
+        `was_told` is for a feeder, whose parent in the relay tree leaves it a Farewell.
+        """
+        keepers = self._run.config.run.keepers
+        sees_any = any(os.path.exists(self._run.keeper_directory(n)) for n in range(len(keepers)))
+        farewell = FarewellLink(host, () if sees_any or was_told else keepers)
+        farewell.look(in_touch=True)
 
         def look() -> None:
-            if in_touch():
+            farewell.look(is_in_touch := in_touch())
+            if is_in_touch:
                 self.heard()
-            elif self.missed_the_end(was_told()):
+            elif self.missed_the_end(was_told() if was_told else farewell.was_told):
                 return on_closed()
             host.after(LOOK_EVERY_S, look)
 

@@ -16,6 +16,7 @@ and then looks for a launcher, which writes its record and then looks for the ma
 import contextlib
 import os
 import threading
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +25,7 @@ from msgspec.structs import replace
 
 from headrace.client.close_detector import last_close
 from headrace.core.errors import HeadraceError
+from headrace.core.host import Host
 from headrace.core.migrations import former_launch_marks
 from headrace.core.records import FileRef
 from headrace.core.run import Run, is_held
@@ -200,6 +202,14 @@ def tell_launcher_of_joining() -> None:
     if (path := os.environ.get(JOINED_VARIABLE)) and os.getpid() not in joined_processes(Path(path)):
         with contextlib.suppress(OSError), open(path, "a") as file:
             file.write(f"{os.getpid()}\n")
+
+
+def ask_to_be_spared(host: Host, is_needed: Callable[[], bool]) -> None:
+    """For a role that may still be moving the last checkpoint after the close. It is then left to exit."""
+    if is_needed():
+        threading.Thread(target=tell_launcher_of_joining, daemon=True).start()  # the file system may hang
+    else:
+        host.after(0.5, lambda: ask_to_be_spared(host, is_needed))
 
 
 def has_command_joined() -> bool:

@@ -32,7 +32,7 @@ QUEUE_AGE_S = 10.0  # of Slurm's word, for those who look again and again
 
 KILLED = "it was killed before it had seen its programs exit"
 CUT_SHORT = "its launcher closed the run before the simulation had finished"
-UNFED = "its training's job has gone, and the simulation's own feeds no run without one"
+UNFED = "its training's job has gone, and no rank of the simulation's own is heard"
 
 
 class RunState(StrEnum):

@@ -1,8 +1,11 @@
 """The tree down which a run's newest weights flow: from one stager to a follower, and from that to others.
 
 A parent sends each child one version's file at a time, in chunks, as it gets them itself. A child that has
-finished is sent the newest, so a slow one skips versions, and holds up only its own children. A parent whose
-places are taken redirects a newcomer to its smallest branch. Either end hangs up on the other's silence.
+finished is sent the newest, so a slow one skips versions. A parent whose places are taken redirects a
+newcomer to its smallest branch. Either end hangs up on the other's silence.
+
+A child that falls far behind is *slow*. It is dropped once, to free those below it, and then gives its place
+up to any newcomer that is not. So it sinks until nobody is below it.
 
 A parent sends all newcomers from one machine the same way, so they gather below its first follower. Those
 *neighbours* have places of their own, and are lent the whole file's memory in place of its chunks.
@@ -19,6 +22,7 @@ from typing import Protocol
 
 from headrace.core.chunks import chunk_at, chunk_bytes
 from headrace.core.columns import Bytes, checksum
+from headrace.core.files import SLOWEST_BYTES_PER_S
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import (
     FileChunk,
@@ -35,6 +39,7 @@ from headrace.core.records import FileRef
 BEAT_S, SILENT_S = 0.2, 1.0
 SPARE_PLACES = 4  # for followers that cannot reach any child, as when that is behind a firewall
 MOST_WAYS = 4096  # machines whose way down a parent remembers
+MOST_SLOW = 64
 WINDOW_CHUNKS = 8
 THREADS_FROM_BYTES = 8 << 20
 
@@ -82,11 +87,17 @@ class _Offshoot:
     pulse: Pulse
     has: int  # the latest version that it holds, or is being sent
     is_neighbour: bool
+    who: int | str  # its machine, if that is known, since a slow link is the machine's
     followers: int = 1
     sending: WeightsFile | None = None
     sent: int = 0
     taken: int = 0
     began_at: float = 0.0
+    kept_up_at: float = 0.0  # when it last had all that could be sent
+
+
+def _usual_s(weights: WeightsFile) -> float:
+    return SILENT_S + weights.file.nbytes / SLOWEST_BYTES_PER_S
 
 
 class Branch(Receiver):
@@ -99,6 +110,8 @@ class Branch(Receiver):
         self._children: dict[Link, _Offshoot] = {}
         self._ways: dict[int, str] = {}  # by machine: the child that has its followers, or is the first
         self._beat_at = 0.0
+        self._slow: deque[int | str] = deque(maxlen=MOST_SLOW)
+        self._patience = 1  # doubles with each that is found slow in a row, as it may be our own link
 
     @property
     def followers(self) -> int:
@@ -125,10 +138,22 @@ class Branch(Receiver):
         is_due = self._clock() >= self._beat_at
         self._beat_at = self._clock() + BEAT_S / 2 if is_due else self._beat_at
         for link, child in list(self._children.items()):
-            if child.pulse.has_stopped():
+            if child.pulse.has_stopped() or (self._proves_slow(child) and child.followers > 1):
                 self.on_down(link)
             elif is_due and self.standing and not link.backlog:
                 link.send(self.standing)
+
+    def _proves_slow(self, child: _Offshoot) -> bool:
+        if child.sending is None or child.taken == child.sending.filled:
+            child.kept_up_at = self._clock()
+            return False
+        if child.who in self._slow or self._clock() < child.kept_up_at + self._patience * _usual_s(
+            child.sending
+        ):
+            return False
+        self._slow.append(child.who)
+        self._patience *= 2
+        return True
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         child = self._children.get(link)
@@ -139,9 +164,14 @@ class Branch(Receiver):
         child.followers = message.followers
         if child.sending and message.version == child.sending.version:
             child.taken = min(message.filled, child.sent)
+            if child.taken == child.sending.filled:
+                child.kept_up_at = self._clock()
             if child.taken == child.sending.file.nbytes:
+                self.transfers_s.append(took_s := self._clock() - child.began_at)
+                if took_s < _usual_s(child.sending) and not child.is_neighbour:
+                    self._patience = 1
+                    self._slow = deque((each for each in self._slow if each != child.who), MOST_SLOW)
                 child.sending = None
-                self.transfers_s.append(self._clock() - child.began_at)
             self._feed(link, child)
 
     def on_down(self, link: Link) -> None:
@@ -152,12 +182,18 @@ class Branch(Receiver):
         for former in [each for each, child in self._children.items() if child.address == follow.address]:
             self.on_down(former)
         is_neighbour = self._lender is not None and 0 != follow.machine == self._lender.machine
-        rivals = [child for child in self._children.values() if child.is_neighbour == is_neighbour]
+        who = follow.address if is_neighbour else follow.machine or follow.address
+        alike = {each: child for each, child in self._children.items() if child.is_neighbour == is_neighbour}
+        slow = [each for each, child in alike.items() if child.who in self._slow]
+        if slow and who not in self._slow and len(alike) >= self._places:
+            del alike[slow[0]]
+            self.on_down(slow[0])
+        rivals = list(alike.values())
         reachable = [child for child in rivals if child.address not in follow.avoid]
         known = [child for child in reachable if child.address == self._ways.get(follow.machine)]
         if self.standing and not known and len(rivals) < self._places + SPARE_PLACES * (not reachable):
             link.receiver, pulse = self, Pulse(link, self._clock)
-            self._children[link] = child = _Offshoot(follow.address, pulse, follow.has, is_neighbour)
+            self._children[link] = child = _Offshoot(follow.address, pulse, follow.has, is_neighbour, who)
             self._note_way(follow.machine, child)
             link.send(self.standing)
             return self._feed(link, child)
@@ -182,7 +218,7 @@ class Branch(Receiver):
             if child.is_neighbour and newest.filled < newest.file.nbytes:
                 return
             child.sending, child.has, child.began_at = newest, newest.version, self._clock()
-            child.sent = child.taken = 0
+            child.sent, child.taken, child.kept_up_at = 0, 0, child.began_at
             if child.is_neighbour and self._lender:
                 child.sent = newest.filled
                 link.send(self._lender.lend(newest.file, newest.data))

@@ -10,7 +10,15 @@ from collections.abc import Callable
 from functools import partial
 
 from headrace.core.run import Run
-from headrace.ring.endings import LastWords, forget_bytes, forget_endings, leave_ending
+from headrace.ring.endings import (
+    LastWords,
+    forget_bytes,
+    forget_endings,
+    forget_spares,
+    leave_ending,
+    leave_spare,
+    spares_of_node,
+)
 
 PATIENCE_S = 0.02  # half of what a closing rank has for its feeder
 
@@ -22,6 +30,7 @@ class NoteTaker:
         self._endings: list[LastWords] = []  # neither written yet, nor filed
         self._forgets_endings = self._forgets_bytes = False
         self._is_working = False
+        self.inherited = spares_of_node(run, node)  # which stay until they are filed
         self._in_call_since: float | None = None
 
     def leave_ending(self, words: LastWords) -> None:
@@ -33,12 +42,14 @@ class NoteTaker:
                 since = self._in_call_since
                 left_s = PATIENCE_S if since is None else since + PATIENCE_S - time.monotonic()
                 if left_s <= 0:
-                    return
+                    return leave_spare(self._run, self._node, words)
                 self._changed.wait(left_s)
 
     def forget_endings(self) -> None:
         with self._changed:
             self._endings, self._forgets_endings = [], True
+            self.inherited = []
+            forget_spares(self._run, self._node)
             self._wake()
 
     def forget_bytes(self) -> None:
@@ -61,6 +72,8 @@ class NoteTaker:
             with self._changed:
                 job = self._next_job()
                 self._is_working, self._in_call_since = bool(job), time.monotonic() if job else None
+                if not (job or self.inherited):
+                    forget_spares(self._run, self._node)
                 self._changed.notify_all()
             if job is None:
                 return

@@ -111,7 +111,9 @@ class FeederService:
         self.outlets = Outlets(host, run, node, ip, self.feeder)
         # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
         self.feeder.report_starts(notes_of_node(run, node))
-        self.feeder.report_endings(endings_of_node(run, node), self._notes.forget_endings)
+        self.feeder.report_endings(
+            endings_of_node(run, node) + self._notes.inherited, self._notes.forget_endings
+        )
         forget_bytes(run, node)  # those rings went with its predecessor
         self._predecessor, self._idle = swap_trace(run.directory, node_name(node), self.feeder.id), True
         if self._predecessor:

@@ -9,6 +9,7 @@ from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import (
     Ask,
     Collect,
+    Farewell,
     FeederJoin,
     FileChunk,
     Heartbeat,
@@ -57,6 +58,7 @@ log = logging.getLogger(__name__)
 
 # How long the keeper of a closed run stays for a reader's next file, or for a reader to come.
 NEXT_FILE_S, FIRST_READER_S = 7.0, 20.0
+MOST_FAREWELLS = 8  # see client/close_detector.py
 
 
 class Keeper(Receiver):
@@ -109,6 +111,7 @@ class Keeper(Receiver):
         self.leader: Leader | None = None
         self.incomplete = False  # the run is over, and our copy of it could not be made whole
         self._exiting = False
+        self._awaiting_farewell: set[Link] = set()
         is_for_readers = by_hand and resume is None and self._peers.noted.phase is Phase.CLOSED
         self._awaits_readers_until = host.now() + FIRST_READER_S * is_for_readers
         self._close: int | None = None  # the latest that we know of
@@ -122,6 +125,9 @@ class Keeper(Receiver):
     @property
     def disk_hangs(self) -> bool:
         return self._blobs.disk_hangs
+
+    def stays_for_a_reader(self) -> bool:
+        return self._blobs.checkpoints.has_readers() and self.pointer.phase is Phase.CLOSED
 
     @property
     def pointer_on_disk(self) -> CommitPointer:
@@ -154,6 +160,9 @@ class Keeper(Receiver):
             case Knock():
                 link.send(message)
                 link.finish()
+            case Farewell() if len(self._awaiting_farewell) < MOST_FAREWELLS:
+                self._awaiting_farewell.add(link)
+                link.send(Knock())
             case WantFile() | FileChunk():
                 self._blobs.serve(link, message, payload)
             case WantChunk() | Collect():
@@ -179,6 +188,9 @@ class Keeper(Receiver):
             case _:
                 link.close()
 
+    def on_down(self, link: Link) -> None:
+        self._awaiting_farewell.discard(link)
+
     def _tick(self) -> None:
         self._blobs.tick(self._peers.clock())
         self._room.tick(self._history.ruined)
@@ -186,6 +198,7 @@ class Keeper(Receiver):
         progress = self._blobs.checkpoints.progress + self._history.progress + self._ledger.progress
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)
         is_read = self._host.now() < max(self._awaits_readers_until, self._blobs.read_until + NEXT_FILE_S)
+        is_read |= self.stays_for_a_reader()
         is_sound, reach = self._store.own_is_sound, leader.reach if leader else LeaderReach()
         whole, store_leader = self._is_whole(), self._store.leader
         self._step(KeeperTicked(resigned, deaf, whole, progress, is_sound, is_read, reach, store_leader))
@@ -229,6 +242,9 @@ class Keeper(Receiver):
                     self.leader = None
                 case ExitKeeper(whole):
                     self._exiting, self.incomplete = True, not whole
+                    while self._awaiting_farewell:
+                        (link := self._awaiting_farewell.pop()).send(Farewell())
+                        link.finish()
                     self._on_closed()
                 case Notice(level, text):
                     log.log(level, "%s", text)

@@ -45,6 +45,7 @@ from headrace.keeper.old_versions import OldVersions
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.effects import Broadcast, Instant, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.log.commit_log_events import (
+    CallOff,
     Confirm,
     Decide,
     FileSegment,
@@ -305,7 +306,7 @@ class Leader:
             if isinstance(message, Stop):
                 self._step_shutdown(StopAsked(message))
             elif message.call_off:
-                self._checkpoints.commits.offers.call_off(message.call_off)
+                self.writer.step(CallOff(message.call_off))
             elif message.keep_checkpoint is not None:
                 self.writer.step(KeepCheckpoint(message.keep_checkpoint))
             # A keeper that has been replaced without knowing it must not answer from the past.

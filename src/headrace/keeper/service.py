@@ -12,7 +12,7 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
-from headrace.client.exits import note_keeper_without_launcher
+from headrace.client.exits import ask_to_be_spared, note_keeper_without_launcher
 from headrace.core.config import check_keeper_hosts
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
@@ -121,6 +121,7 @@ def _serve(
     GarbageCollector(world, lambda: keeper.leader.commit_log.pointer.term if keeper.leader else None)
     _exit_without(run.keeper_lock(index), held, world, keeper)
     _vouch_once_current(own, world, keeper)
+    ask_to_be_spared(world, keeper.stays_for_a_reader)
     member.heed_witnesses(keeper.lacking_commit)
     member.start()
     try:

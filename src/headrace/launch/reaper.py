@@ -240,7 +240,7 @@ def _did_its_part(
 ) -> bool:
     """`late` has the ranks that have lately started with no feeder."""
     if child.is_role:
-        return False
+        return child.joined_file.exists()  # see ask_to_be_spared
     if attendance is None:  # with no closed commit pointer in sight, it is given the benefit of the doubt
         return True
     if _is_rank(child):

@@ -277,7 +277,7 @@ class Supervisor:
 
     def _start(self, child: Child) -> None:
         argv, env = child.argv, child.env | child.env_of_start(child.starts) | {self._mark: child.mark}
-        if "HEADRACE_NAME" in env:  # a trainer, or a candidate for its place
+        if child.is_role or "HEADRACE_NAME" in env:  # that is a trainer, or a candidate for its place
             child.joined_file.unlink(missing_ok=True)
             env[JOINED_VARIABLE] = str(child.joined_file)
         child.log.parent.mkdir(exist_ok=True)  # somebody may have cleared the logs away

@@ -6,9 +6,12 @@ the notes, and whichever gets them into the ledger removes them.
 
 The rank also notes its ring's size, as a paused feeder keeps that memory from later starts and members.
 
+While the run's file system is slow, a feeder keeps a *spare* note in the node's memory, for its successor.
+
 Each kind of note is one file for a node, with a line for each. As in notes.py, it is never synced.
 """
 
+import io
 import os
 import re
 from contextlib import suppress
@@ -24,6 +27,7 @@ from headrace.ring import layout as ring
 from headrace.ring.layout import ENDINGS, Ending
 from headrace.ring.notes import MOST_BYTES, append_line, notes_path
 
+SPARES = Path("/dev/shm")
 _LINE = re.compile(rb"^" + rb"(\d{1,19}) " * 8 + rb"(\S*) \.$", re.MULTILINE)
 _BYTES = re.compile(rb"^(\d{1,15}) \.$", re.MULTILINE)
 
@@ -51,12 +55,51 @@ class LastWords(NamedTuple):
 
 
 def leave_ending(run: Run, node: str | None, words: LastWords) -> None:
-    append_line(_path(run, node), b"%d %d %d %d %d %d %d %d %s ." % (*words, _boot()))
+    append_line(_path(run, node), _as_line(words))
+
+
+def leave_spare(run: Run, node: str | None, words: LastWords) -> None:
+    with suppress(OSError), _open_spares(run, node, os.O_CREAT) as file:
+        if file.tell() < MOST_BYTES:
+            file.write(b"\n%s\n" % _as_line(words))
+
+
+def spares_of_node(run: Run, node: str | None) -> list[tuple[LastWords, bool]]:
+    with suppress(OSError), _open_spares(run, node) as file:
+        return _parse(os.pread(file.fileno(), 2 * MOST_BYTES, 0))
+    return []
+
+
+def forget_spares(run: Run, node: str | None) -> None:
+    with suppress(OSError):
+        _spares_path(run, node).unlink()
+
+
+def _spares_path(run: Run, node: str | None) -> Path:
+    return SPARES / f"headrace-{xxhash.xxh3_128_hexdigest(os.fsencode(_path(run, node)))}.ends"
+
+
+def _open_spares(run: Run, node: str | None, flags: int = 0) -> io.FileIO:
+    """Anybody may write in that folder, so only a file of this user's own counts."""
+    flags |= os.O_RDWR | os.O_APPEND | os.O_NOFOLLOW | os.O_NONBLOCK
+    fd = os.open(_spares_path(run, node), flags, 0o600)
+    if ((found := os.fstat(fd)).st_uid, found.st_nlink) != (os.geteuid(), 1):
+        os.close(fd)
+        raise PermissionError
+    return io.FileIO(fd, "a+")
+
+
+def _as_line(words: LastWords) -> bytes:
+    return b"%d %d %d %d %d %d %d %d %s ." % (*words, _boot())
 
 
 def endings_of_node(run: Run, node: str | None) -> list[tuple[LastWords, bool]]:
     """Each with whether its times are by the node's present clock, which starts afresh with the machine."""
-    lines = _LINE.findall(_read(_path(run, node)))
+    return _parse(_read(_path(run, node)))
+
+
+def _parse(text: bytes) -> list[tuple[LastWords, bool]]:
+    lines = _LINE.findall(text)
     boot = _boot() if lines else b""
     notes = [(LastWords(*map(int, line[:-1])), line[-1] == boot != b"") for line in lines]
     return [note for note in notes if _is_sensible(note[0])]

@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any
 
 from headrace.client.close_detector import CloseDetector
+from headrace.client.exits import ask_to_be_spared
 from headrace.core.privacy import SAFE_PATH, check_parents
 from headrace.core.run import Run, check_settled, node_name, rack_name
 from headrace.stager.samples.shuffle import MAX_FEEDER_LINKS
@@ -65,6 +66,7 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
         return last_assignment is not before
 
     CloseDetector(run).watch(world, in_touch, stager.end_at_close)
+    ask_to_be_spared(world, lambda: stager.trainers.last_checkpoint.is_coming)
     world.run()
     return endings[0]
 

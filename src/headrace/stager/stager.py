@@ -173,7 +173,7 @@ class Stager(Receiver):
             if (
                 is_empty
                 and self._carry_over.may_sign_off
-                and not (is_scoring or self.trainers.last_checkpoint.is_coming)
+                and not (is_scoring or self.trainers.last_checkpoint.holds_up_the_close)
             ):
                 view.event_buffer.sign_off()
         if assignment.phase is Phase.CLOSED:
@@ -372,7 +372,7 @@ class Stager(Receiver):
                 snapshot_source=self._joiner.machine.source,
                 passes_on=self._donor.machine.passes_on,
                 catching_up=bool(view.catch_up_from.recent()),
-                fetches_last=self.trainers.last_checkpoint.is_coming,
+                fetches_last=self.trainers.last_checkpoint.holds_up_the_close,
                 failed=tuple(self._log.failed),
             ),
             samples=SampleStatus(
@@ -401,7 +401,7 @@ class Stager(Receiver):
         self._end(expelled=False)
 
     def _end(self, expelled: bool) -> None:
-        if self._carry_over.is_tidying:
+        if self._carry_over.is_tidying or (self.trainers.last_checkpoint.is_coming and not expelled):
             self.view.host.after(TICK_S, lambda: self._end(expelled))
         elif not self._ended:
             self._ended = True

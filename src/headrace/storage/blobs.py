@@ -29,6 +29,7 @@ from headrace.storage.hung_disk import NoWriter, WatchedDisk
 from headrace.storage.interfaces import ChunkWriter, Disk, PeerView
 
 RETRY_S = 0.1
+STILL_READER_S = 15.0  # the system's buffers hide a slow link's progress for a while
 SLOW_READER_S = 600.0  # how much longer than usual a file may take, if its reader keeps taking bytes
 MOST_WAITING = 4  # segments that peers have handed in, and that our disk has yet to write
 
@@ -299,6 +300,12 @@ class CheckpointFiles:
         self._remove = disk.remove
         self._furthest: tuple[FileRef | None, int] = None, 0  # the most bytes of a peer's copy written here
         self.progress = 0  # grows whenever such a copy gets further than any before it
+        self._readers: list[ChunkServer] = []
+
+    def has_readers(self) -> bool:
+        """Call it often."""
+        self._readers = [reader for reader in self._readers if reader.is_at_work()]
+        return bool(self._readers)
 
     def is_collecting(self, file: FileRef) -> bool:
         return self._collection is not None and self._collection.file == file and not self._collection.ended
@@ -390,8 +397,9 @@ class CheckpointFiles:
         elif self.disk.is_clogged(message.file):
             link.close()
         else:
-            link.receiver = ChunkServer(self.disk)
-            link.receiver.on_message(link, message, payload)
+            link.receiver = server = ChunkServer(self.disk, link, self._host.now)
+            self._readers.append(server)
+            server.on_message(link, message, payload)
 
     def _answer(self, link: Link, file: FileRef, synced: bool) -> None:
         link.send(Stored(file) if synced else Unavailable())
@@ -477,8 +485,15 @@ class CancelOnHangUp(Receiver):
 class ChunkServer(Receiver):
     """Serves one link. A chunk is not checked here: its reader holds the whole file against its name."""
 
-    def __init__(self, disk: WatchedDisk) -> None:
-        self._disk, self._reading = disk, 0
+    def __init__(self, disk: WatchedDisk, link: Link, now: Callable[[], float]) -> None:
+        self._disk, self._reading, self._now = disk, 0, now
+        self._standstill, self._give_up_at = Standstill(link, now, STILL_READER_S), now() + SLOW_READER_S
+
+    def is_at_work(self) -> bool:
+        return self._now() < self._give_up_at and not self._standstill.too_long()
+
+    def on_down(self, link: Link) -> None:
+        self._give_up_at = 0.0
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         piles_up = self._reading >= WINDOW or link.backlog > WINDOW * MOST_CHUNK_BYTES

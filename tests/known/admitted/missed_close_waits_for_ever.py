@@ -1,50 +1,37 @@
-"""A stager on a machine of its own that misses the close waits for ever.
+"""A keeper that misses the close waits for ever.
 
 Promised: "Each service exits with 0 once the run has closed."
-Happens: two stagers are paused while the run closes. The control can see the keeper's directory, and exits. The other has
-only a copy of run.toml and the secret, as the guide for separate machines says, and goes on waiting.
-Cause: keepers exit soon after the close, so nobody is left to ask. client/close_detector.py then has only the disk to go by.
-Keepers and trainers wait in the same way, and so does a feeder that is cut off.
+Happens: one keeper of three is paused while the run closes. The others have exited when it wakes, and it goes on waiting.
+Cause: it cannot tell a close from an outage of the others, in which its copy is needed. A feeder or a stager that sees no
+keeper's directory waits in the same way if it was cut off for long, and so does a trainer whose stager has died.
 """
 
 import contextlib
-import shutil
 import signal
 import subprocess
 
 import _tools as tools
 
-import headrace
+from headrace.launch.rundir import free_keepers
 
-PATIENCE_S = 6.0  # a stager looks once a second
+PATIENCE_S = 10.0
 
 
 def judge(scratch):
-    directory, far = scratch / "run", scratch / "far"
-    with tools.Processes() as processes:
-        with headrace.LocalRun(directory, settings={"run": {"lost_after_s": 1.0}}) as run:
-            far.mkdir(0o700)
-            for name in ("run.toml", "secret"):
-                shutil.copy(directory / name, far)
-            control, stager = (
-                processes.start(
-                    [*tools.HEADRACE, "stager", place, "--node", place.name, "--host", "127.0.0.1"]
-                )
-                for place in (directory, far)
-            )
-            tools.until(lambda: sum(map(len, run.status().get("groups", []))) == 3, "the stagers to join", 20)
-            for process in (control, stager):
-                process.send_signal(signal.SIGSTOP)
-            subprocess.run([*tools.HEADRACE, "stop", directory], capture_output=True, timeout=60)
-            run.wait(60)
-        for process in (control, stager):
-            process.send_signal(signal.SIGCONT)
-        if code := control.wait(30):
-            raise tools.CannotTell(f"the control exited with {code}")
+    directory = scratch / "run"
+    with tools.Processes() as processes, free_keepers(3) as addresses:
+        init = [*tools.HEADRACE, "init", directory, "--keepers", ",".join(addresses)]
+        subprocess.run(init, check=True, capture_output=True)
+        keepers = [processes.start([*tools.HEADRACE, "keeper", directory, "--index", n]) for n in range(3)]
+        live = tools.until(lambda: (seen := tools.status(directory)).get("live") and seen, "a leader")
+        (paused := keepers.pop(live["keeper"] - 1)).send_signal(signal.SIGSTOP)
+        processes.start([*tools.HEADRACE, "stop", directory])
+        tools.until(lambda: all(each.poll() is not None for each in keepers), "the others to exit", 90)
+        paused.send_signal(signal.SIGCONT)
         with contextlib.suppress(subprocess.TimeoutExpired):
-            stager.wait(PATIENCE_S)
-        how = "is still waiting" if stager.poll() is None else f"has exited with {stager.returncode}"
-        return stager.poll() != 0, f"{PATIENCE_S:g} s after the control exited, the other stager {how}"
+            paused.wait(PATIENCE_S)
+        how = "is still waiting" if paused.poll() is None else f"has exited with {paused.returncode}"
+        return paused.poll() is None, f"{PATIENCE_S:g} s after it woke, the keeper {how}"
 
 
 tools.main(judge)

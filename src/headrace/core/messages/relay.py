@@ -24,7 +24,10 @@ class Redirect(Message):
 
 
 class Farewell(Message):
-    """The run has closed. It is left for a child that has fallen silent, which may read it much later."""
+    """The run has closed. It is left for a child that has fallen silent, which may read it much later.
+
+    Sent to a keeper, it asks for one. A Knock then says that the link is kept for that.
+    """
 
 
 class FeederAssignment(Message):

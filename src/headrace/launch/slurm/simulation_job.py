@@ -2,7 +2,8 @@
 
 The training's job has the keepers, so its time limit is an orderly close, and its reservoirs outlast this
 job. This one never closes the run, and no close ends its simulation. Whenever the run is open under keepers
-that its feeders do not know, it starts new feeders, which take the ranks' rings over.
+that its feeders do not know, it starts new feeders, which take the ranks' rings over. So it does while
+the run is not open, if others are attached to it.
 
 The two jobs share only the run's directory: run.toml says where the keepers are, and starts.json how the
 simulation has ended.
@@ -16,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from headrace.client.exits import is_stop_asked, last_launch
+from headrace.core.attachments import wanting_samples
 from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run, check_settled, is_held
@@ -117,7 +119,7 @@ class SimulationJob(JobShell):
         has_run = starts.before.job == allocation.id
         self.submitted_at = starts.before.submitted_at if has_run else allocation.submitted_at()
         self._was_open = is_open = live_status(run).get("phase") == "running"
-        self.nodes, self._renew_at = self._start_nodes(is_open), 0.0
+        self.nodes, self._renew_at = self._start_nodes(is_open or self._has_attached()), 0.0
 
     def simulate(self) -> None:
         while self.lifecycle.stage is not LaunchStage.OVER:
@@ -127,7 +129,9 @@ class SimulationJob(JobShell):
             status = self._look()
             self._was_open = status["phase"] == "running" if status else self._was_open
             if not self.lifecycle.closing:
-                self._follow_keepers(is_open=status.get("phase") == "running")
+                self._follow_keepers(
+                    status.get("phase") == "running" or (not status and self._has_attached())
+                )
             is_fed = status.get("feeders", 0) >= len(self._placement.simulation(self._allocation.nodes))
             exits = self.look_at_simulations(is_amiss=status.get("feeders", 0) < len(self._allocation.nodes))
             is_ready = is_fed and self._has_trainers
@@ -178,6 +182,11 @@ class SimulationJob(JobShell):
         self._has_trainers = bool(status.get("trainers") or (training and training.have_trainers_finished))
         self.has_seen_trainers |= self._has_trainers and (training is None or training.has_trained)
         return status
+
+    def _has_attached(self) -> bool:
+        with suppress(OSError):
+            return bool(wanting_samples(self._run.directory)) and not is_stop_asked(self._run.directory)
+        return False
 
     def _follow_keepers(self, is_open: bool) -> None:
         spec = self.nodes.spec

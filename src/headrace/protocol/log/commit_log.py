@@ -50,6 +50,7 @@ from headrace.protocol.log.commit_log_events import (
     AwaitCopies,
     BatchesArrived,
     BeginTrainingOn,
+    CallOff,
     Change,
     ChangeDone,
     CompleteChange,
@@ -93,6 +94,7 @@ from headrace.protocol.run.rank_order import RankOrder
 
 VERSION_PREFIX = "version/"
 MAX_INLINE_RECEIPT_BYTES = 32 << 10  # etcd keeps its recent swaps in memory
+MOST_CALLED_OFF = 16
 MAX_UNARCHIVED_VERSIONS = 256
 MAX_STATES = 1 << 16
 MAX_UNFILED_BYTES = 128 << 20
@@ -239,6 +241,10 @@ class CommitLog:
                 log_state.stop_patience_s, log_state.stop_deadline = patience_s, deadline
                 log_state.stop_train_on, log_state.stop_undo_at = train_on, undo_at
                 log_state.stop_drains = drains
+            case CallOff(retrain) if retrain not in log_state.called_off:
+                self._history_in = log_state.segments + 1
+                log_state.called_off = (*log_state.called_off, retrain)[-MOST_CALLED_OFF:]
+                return self._file_segment(wall)
             case BeginTrainingOn():
                 log_state.training_on_from = wall, self.version
             case CutTrainingOn():

@@ -87,6 +87,13 @@ class CutTrainingOn:
 
 
 @dataclass(slots=True)
+class CallOff:
+    """Stagers then dismiss that retrain's trainers, unless it has landed."""
+
+    retrain: int
+
+
+@dataclass(slots=True)
 class FileSegment:
     """File what has been written: now, or as soon as the segment before is published."""
 
@@ -103,6 +110,7 @@ Write = (
     | SetStop
     | BeginTrainingOn
     | CutTrainingOn
+    | CallOff
     | FileReceipts
     | FileSegment
 )

@@ -200,6 +200,7 @@ class LogState(Struct):
     metrics_at: int = 0  # the latest version that gave any of `metrics`
     losses: list[tuple[int, float]] = field(default_factory=list)  # of the last updates since `restore`
     reports: list[int] = field(default_factory=list)  # the ids of the followers' latest
+    called_off: tuple[int, ...] = ()  # as in RunWeights
 
     @property
     def closed(self) -> bool:

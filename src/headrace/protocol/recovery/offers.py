@@ -16,18 +16,11 @@ from headrace.protocol.recovery.takeovers import takeover_in
 from headrace.protocol.replica.first_weights import Choice, choose, fits, is_held
 from headrace.protocol.round.coordinator import Coordinator
 
-MOST_CALLED_OFF = 16
-
 
 class Offers:
     def __init__(self, commit_log: CommitLog, rounds: Coordinator) -> None:
         self._commit_log, self._rounds = commit_log, rounds
         self._is_held: bool | None = None  # see RunWeights
-        self._called_off: tuple[int, ...] = ()
-
-    def call_off(self, retrain: int) -> None:
-        """Stagers then dismiss that retrain's trainers, unless it has landed."""
-        self._called_off = (*dict.fromkeys((*self._called_off, retrain)),)[-MOST_CALLED_OFF:]
 
     def survey(self, statuses: list[Status], is_everybody_heard: bool) -> None:
         self._is_held = is_held(statuses) or (False if is_everybody_heard else None)
@@ -55,7 +48,7 @@ class Offers:
         retraining = commit.retraining if commit else Retraining()
         has_closed = log_state.resumes > (first.resumes if first else 0)
         return RunWeights(
-            first, has_closed, None if is_changing else self._is_held, retraining, self._called_off
+            first, has_closed, None if is_changing else self._is_held, retraining, log_state.called_off
         )
 
     @property

@@ -39,7 +39,7 @@ class Drain:
     def has_left_stagers(self, awaited: dict[int, Seen], taking_part: list[Status], now: float) -> bool:
         samples = {stager: seen.status.samples for stager, seen in awaited.items() if seen.status}
         held = {stager: each.unseen - each.passing for stager, each in samples.items()}
-        usable = [each.samples.unseen - each.samples.passing for each in taking_part if each.node.active]
+        usable = [each.samples.unseen - each.samples.passing for each in taking_part if each.node.replicas]
         if held != self._stuck[0] or not usable or any(usable):
             self._stuck = held, now
         holders = [awaited[stager].member.name for stager, each in samples.items() if each.unseen]

@@ -116,7 +116,8 @@ class Shutdown:
         self._findable_from: float | None = 0.0  # `served_s` at the stop, once a heartbeat has told it
         self._awaited_at = now  # when the run last stood still only because its trainers were busy
         self._cut_off_at = now  # when the drain last waited for samples that are out of reach
-        self._empty_heartbeats = 0  # in a row, at which no stager had an unseen sample
+        self._held_at = math.inf  # the last heartbeat at which a fresh sample may have been left
+        self._empty_heartbeats = 0.0  # in a row, at which no stager had an unseen sample
         self._enough_after: tuple[int, int] | None = None  # the latest restore, when training on was complete
         self._given_up_after: tuple[int, int] | None = None  # likewise, when training on could not go on
 
@@ -276,9 +277,13 @@ class Shutdown:
         self.last_samples = everybody_heard and feeders is not None and are_sent
         taking_part = self._rounds.statuses() if self.last_samples else []
         are_used = drain.has_left_stagers(awaited, taking_part, progress.served_s)
-        all_answer = self.last_samples and self._membership.silent(now.awake).isdisjoint(awaited)
-        empty = all_answer and are_used and all(seen.status for seen in awaited.values())
-        self._empty_heartbeats = self._empty_heartbeats + 1 if empty else 0
+        latest = self._membership.heartbeat - 1  # that can have been answered
+        if not (self.last_samples and are_used and all(seen.status for seen in awaited.values())):
+            self._held_at = latest
+        self._held_at = min(self._held_at, latest)
+        # Answers count however late they come, as they always may behind a slow link.
+        answered = min((seen.status.heartbeat for seen in awaited.values() if seen.status), default=latest)
+        self._empty_heartbeats = answered - self._held_at
         return self._empty_heartbeats >= EMPTY_HEARTBEATS
 
     def _has_trained_enough(self, now: Instant) -> bool:

@@ -51,6 +51,8 @@ class UpdateLinks(Receiver):
     def fetch(self, lacks: int) -> None:
         """Call often, with the version to fetch; 0 if none is lacking."""
         self._take_kept_means()
+        if self._trainers.last_checkpoint.is_coming:  # which needs the link, and makes updates needless
+            return self._step(catch_up.TransferEnded(whole=True))
         stalled = False
         if self._fetch:
             link, source, standstill = self._fetch
@@ -191,6 +193,8 @@ class JoinerLinks(Receiver):
         self._data, self._filled = NOTHING, 0
 
     def on_assignment(self) -> None:
+        if self._trainers.last_checkpoint.is_coming:
+            return self._step(catch_up.DonorAnswered(Unavailable())) if self.machine.phase else None
         if self._fetch and self.machine.source:
             self._view.catch_up_from.look(self._fetch.links[0], self.machine.source)
         self._step(

@@ -1,7 +1,8 @@
 """Fetches a closing run's checkpoint for trainers that are behind, and could not read it from a disk.
 
-The keepers exit soon after the close, and such a trainer may wake at any time. So its stager signs off only
-once the file is in the shared memory, which outlasts the stager. The close waits for no trainer.
+The keepers exit soon after the close, and such a trainer may wake at any time. So its stager ends only once
+the file is in the shared memory, which outlasts the stager. The close waits only for the first chunk, since a
+keeper that has begun to send stays until it has finished.
 """
 
 import logging
@@ -28,8 +29,12 @@ class LastCheckpoint:
     def is_coming(self) -> bool:
         return self._fetch is not None
 
+    @property
+    def holds_up_the_close(self) -> bool:
+        return self.is_coming and not self._filled
+
     def follow(self, is_wanted: bool) -> None:
-        """Call it with each assignment of a run that is closing. Each keeper is tried once."""
+        """Call it often, once the run is closing. Each keeper is tried once."""
         view = self._view
         file = view.assignment and view.assignment.recovery.checkpoint
         if not is_wanted or view.clock() > self._give_up_at:
@@ -42,7 +47,7 @@ class LastCheckpoint:
             except MemoryError:
                 return
             keeper = self._untried.pop(view.me % len(self._untried))
-            log.info("The close waits for the last checkpoint from %s, for a trainer that is behind", keeper)
+            log.info("Fetching the last checkpoint from %s, for a trainer that is behind", keeper)
             self._give_up_at = min(self._give_up_at, view.clock() + LONGEST_S)
             self._fetch = Fetch(view.host, file, [view.host.dial(keeper, Receiver())], self._take, self._end)
 
@@ -56,3 +61,4 @@ class LastCheckpoint:
         self._fetch = None
         if outcome == "whole":
             self.place = self._view.memory.locate(self._data), len(self._data)
+        self.follow(is_wanted=True)

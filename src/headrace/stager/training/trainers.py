@@ -238,13 +238,16 @@ class Trainers(Receiver):
         self.serve_batches()
         if view.closing:
             self._step_all(ev.RunClosing())
-            self.last_checkpoint.follow(
-                not all(s.dismissed or s.sees_keepers for s in self.sessions.values())
-            )
-        if view.assignment and view.assignment.phase is Phase.CLOSED:
+            self._follow_last_checkpoint()
+        if view.assignment and view.assignment.phase is Phase.CLOSED and not self.last_checkpoint.is_coming:
             self.dismiss_all()
 
+    def _follow_last_checkpoint(self) -> None:
+        self.last_checkpoint.follow(not all(s.dismissed or s.sees_keepers for s in self.sessions.values()))
+
     def tick(self) -> None:
+        if self.last_checkpoint.is_coming:
+            self._follow_last_checkpoint()
         while self._retained and self._retained[0][0] < self._view.clock():
             self._retained.popleft()
         self.serve_batches()
@@ -252,7 +255,18 @@ class Trainers(Receiver):
             self.step(session, ev.NoBatchLeft())
         for link, session in self.sessions.items():
             self._take_back_old_batches(link, session)
+            self._take_back_from_laggard(session)
         self._step_all(ev.Ticked())
+
+    def _take_back_from_laggard(self, session: TrainerSession) -> None:
+        """So that they are handed over, and a drain need not wait for it to catch up."""
+        view = self._view
+        is_laggard = view.assignment and view.me in view.assignment.samples.laggards
+        if is_laggard and session.replica.sent < view.version - 1:  # so each gradient has had its verdict
+            for batch in session.supply.batches.values():
+                if not batch.revoked:
+                    batch.revoked = True
+                    self._buffer.give_back(batch.draws)
 
     def _take_back_old_batches(self, link: Link, session: TrainerSession) -> None:
         """Those that a loop had fetched ahead before it went away cannot be recalled, so they do not count.

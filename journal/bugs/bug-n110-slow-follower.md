@@ -1,0 +1,14 @@
+# Bug N110: one slow follower slowed all below it
+
+**How it showed.** By reading: only silence cost a follower its place, so a slow one at the top of the tree set everybody's pace. The simulator bore that out.
+
+**Who found it.** The project's own documents and journal.
+
+**Fix.** A parent finds a child slow if it lags behind what could be sent for a second, plus the file's time at 20 MB/s. It drops that child once, which frees those below, and from then on gives its place to any newcomer that is not slow.
+If the parent's own link is slow, every child would be dropped in mid-file. So its patience doubles with each in a row, and none is dropped twice.
+
+**Other options.** A follower cannot judge itself: all below a slow one see the same pace.
+
+**Cost.** Those below ask for a place again, once for each level that the slow one sinks. One that is just within that time, or is slow only in sending, still sets their pace.
+
+**Test.** `test_a_slow_follower_sinks_until_it_holds_up_no_other` in `tests/simulator/test_followers.py`. It was not tried on real processes.
