@@ -408,3 +408,25 @@ def test_one_place_with_room_for_a_counterfoil_is_enough(new_cluster):
     assert is_current(alone, 0)
     second.unlink()
     assert not is_current(alone, 0)
+
+
+@pytest.mark.parametrize("members", [3, 5])
+def test_no_second_majority_may_start_beside_an_election_that_is_under_way(members):
+    """All have rebooted. Just under half run, with the vote of one more that has come back on an old disk."""
+    waiting = {index: StartupState(False, LogPosition(2, 9, index), True) for index in range(members)}
+    for has_voted in False, True:
+        running = {i: replace(waiting[i], running=True, has_voted=has_voted) for i in range(members // 2)}
+        chosen = starters(waiting | running, members, bare=False)
+        assert chosen > set(running) and len(chosen) == (len(running) + 1 if has_voted else members)
+
+
+def test_a_member_on_a_doubtful_log_says_once_it_has_voted(trio, monkeypatch):
+    trio.kill(0, 1, 2)
+    allowed = {0}
+    monkeypatch.setattr(custody.Custody, "is_unbroken", lambda *_: False)
+    monkeypatch.setattr(process, "starters", lambda *_, **__: set(allowed))
+    monkeypatch.setattr(process.EtcdSupervisor, "_become_voter", lambda _: False)
+    trio.start(0, 1, 2)
+    trio.until(lambda: trio.members[0]._state().running and not trio.members[0]._state().has_voted)
+    allowed.add(1)
+    trio.until(lambda: trio.members[0]._state().has_voted)

@@ -13,8 +13,8 @@ from headrace.client import client
 from headrace.core.records import CommitPointer, Phase
 from headrace.core.run import Run, settle
 from headrace.keeper import service
-from headrace.launch.move import note_begun
-from headrace.launch.rundir import create_run
+from headrace.launch.move import move_keepers, note_begun
+from headrace.launch.rundir import create_run, free_keepers
 from headrace.ledger import source
 from headrace.ledger.source import Source
 from headrace.storage.copies import note_home
@@ -159,3 +159,28 @@ def test_a_backup_that_is_put_into_its_own_directory_is_a_copy_too(run):
     note_home(run.keeper_directory(0), has_caught_up=True)
     note_home(run.keeper_directory(0))
     assert not Source(run, NOBODY).doubts()
+
+
+@pytest.mark.parametrize("is_started", [False, True])
+def test_so_is_one_that_is_copied_over_it_without_its_times(run, is_started):
+    closed_on(run, 0, 2)
+    for file in (directory := run.keeper_directory(0)).iterdir():
+        os.utime(file, (copied_at := file.stat().st_mtime + 60, copied_at))
+    if is_started:
+        note_home(directory)
+    assert "has yet to catch up" in Source(run, NOBODY).doubts()[0]
+    note_home(directory, has_caught_up=True)
+    assert not Source(run, NOBODY).doubts()
+
+
+def test_a_move_that_changes_only_ports_leaves_a_copy_behind_too(tmp_path):
+    with headrace.LocalRun(former := tmp_path / "former"):
+        headrace.stop(former)
+    shutil.copytree(former, moved := tmp_path / "moved")
+    with free_keepers(3) as free:
+        move_keepers(
+            run := Run.open(moved), [each for each in free if each not in run.config.run.keepers][:1]
+        )
+    shutil.copy(moved / "run.toml", former)
+    with pytest.raises(headrace.HeadraceError, match="since `headrace move`"):
+        headrace.Ledger.open(former)

@@ -35,6 +35,7 @@ class RunSettings(Section, frozen=True):
     tls: Literal["control", "all"] = "control"  # "all" also encrypts samples and gradients
     id: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0  # drawn as the run is made; 0 if it has none
     format: Annotated[int, Meta(ge=0, le=1 << 30)] = 0  # the FORMAT in which it was made; 0 if unknown
+    was_moved: bool = False  # so a keeper's directory that has other addresses is a copy from before
 
     def __post_init__(self) -> None:
         if len(self.keepers) not in (1, 3, 5) or len(set(self.keepers)) != len(self.keepers):

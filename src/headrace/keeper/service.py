@@ -128,7 +128,7 @@ def _serve(
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     GarbageCollector(world, lambda: keeper.leader.commit_log.pointer.term if keeper.leader else None)
     _exit_without(run.keeper_lock(index), held, world, keeper)
-    _vouch_once_current(own, world, keeper)
+    _vouch_while_current(own, world, keeper)
     member.heed_witnesses(keeper.lacking_commit)
     member.start()
     try:
@@ -170,11 +170,18 @@ def _disks_show(run: Run, closed: CommitPointer) -> bool:
     return False
 
 
-def _vouch_once_current(own: PinnedRun, world: RealHost, keeper: Keeper) -> None:
-    if keeper.is_current:
-        world.in_thread(lambda: note_home(own.home, has_caught_up=True), lambda _: None)
+def _vouch_while_current(
+    own: PinnedRun, world: RealHost, keeper: Keeper, last: CommitPointer | None = None
+) -> None:
+    """Anew at each commit and close, so that a copy of only the files that differ takes the note too."""
+    now = keeper.pointer_on_disk
+    if keeper.is_current and not (last and (last.commit, last.close) == (now.commit, now.close)):
+        world.in_thread(
+            lambda: note_home(own.home, has_caught_up=True),
+            lambda _: _vouch_while_current(own, world, keeper, now),
+        )
     else:
-        world.after(MARK_LOOK_EVERY_S, lambda: _vouch_once_current(own, world, keeper))
+        world.after(MARK_LOOK_EVERY_S, lambda: _vouch_while_current(own, world, keeper, last))
 
 
 def _exit_without(lock: Path, held: os.stat_result, world: RealHost, keeper: Keeper) -> None:

@@ -77,7 +77,7 @@ def check_not_left_behind(run: Run, keepers: Sequence[str]) -> None:
 
 def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> None:
     """Waits up to `patience_s` for keepers that are still running to exit."""
-    text = _settings_with(run, keepers)
+    text = _settings_with(run, keepers, was_moved=has_begun(run))
     moved = replace(run, config=parse_config(text, "the keepers"))
     check_keeper_hosts(moved.config)
     count = len(run.config.run.keepers)
@@ -144,9 +144,11 @@ def _settings(run: Run) -> tomlkit.TOMLDocument:
     return document
 
 
-def _settings_with(run: Run, keepers: Sequence[str]) -> bytes:
+def _settings_with(run: Run, keepers: Sequence[str], was_moved: bool = False) -> bytes:
     document = _settings(run)
     document.setdefault("run", {})["keepers"] = list(keepers)
+    if was_moved:
+        document.setdefault("run", {})["was_moved"] = True
     return tomlkit.dumps(document).encode()
 
 

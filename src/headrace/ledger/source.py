@@ -43,7 +43,7 @@ from headrace.storage.copies import is_in_doubt, outdated_copies
 from headrace.storage.identity import (
     check_directories,
     check_formats,
-    has_other_hosts,
+    is_from_before_a_move,
     is_superseded,
     marks_in_sight,
     unused_mark,
@@ -174,7 +174,9 @@ class Source:
         self.pointer = max(pointers, key=lambda pointer: pointer.serial, default=None)
         self.is_superseded = any(self.pointer and is_superseded(self.pointer, mark) for mark in marks)
         unused = {
-            index for index in on_disk if unused_mark(run, index).exists() or has_other_hosts(run, index)
+            index
+            for index in on_disk
+            if unused_mark(run, index).exists() or is_from_before_a_move(run, index)
         }
         self._is_unused = 0 < len(pointers) <= len(unused)  # the run may not have been resumed at all
         outdated = outdated_copies(run, self.pointer) if self.pointer and not self.is_leaders else set()

@@ -15,19 +15,24 @@ from headrace.core.records import CommitPointer
 from headrace.core.run import Run
 from headrace.storage.disk import POINTER_FILE, replace_durably
 
-HOME_FILE = "home"  # the directory's inode, which a copy does not keep
+HOME_FILE = "home"  # the directory's inode, which a copy does not keep, and then this file's own time
 IN_DOUBT = b"in doubt"  # in its place: a keeper was started on this copy, and has not caught up yet
+SLACK_S = 1.0  # some file systems keep only whole seconds
 AT_FDCWD, STATX_BTIME, BIRTH = -100, 0x800, struct.Struct("=I76xqI")  # of statx, which Python lacks
 
 
 def note_home(directory: Path, has_caught_up: bool = False) -> None:
     """The caller holds that keeper's lock. A keeper whose disk is full must still start."""
     with contextlib.suppress(OSError):
-        noted, inode = _noted_home(directory), _inode(directory)
+        noted, inode, path = _noted_home(directory), _inode(directory), directory / HOME_FILE
         is_own = noted in (None, inode) and not _was_put_back(directory)
-        home = inode if has_caught_up or is_own else IN_DOUBT
-        if home != noted or not is_own:
-            replace_durably(directory / HOME_FILE, memoryview(home))
+        if has_caught_up or (is_own and not noted):
+            os.utime(directory)
+            now = directory.stat().st_mtime  # by the file system's clock
+            if replace_durably(path, memoryview(b"%s@%f" % (inode, now))):
+                os.utime(path, (now, now))  # however long the write took
+        elif not is_own and noted != IN_DOUBT:
+            replace_durably(path, memoryview(IN_DOUBT))
 
 
 def is_in_doubt(directory: Path) -> bool:
@@ -52,7 +57,9 @@ def outdated_copies(run: Run, newest: CommitPointer) -> set[int]:
 def _was_put_back(directory: Path) -> bool:
     """A backup may go back into its own directory. Its files were then written before they were made."""
     head, home = directory / POINTER_FILE, directory / HOME_FILE
-    written_at = (each.stat().st_mtime + slack_s for each, slack_s in [(head, 1), (home, 0)] if each.exists())
+    written_at = (
+        each.stat().st_mtime + slack_s for each, slack_s in [(head, SLACK_S), (home, 0)] if each.exists()
+    )
     return head.exists() and _made_at(head) > max(written_at)
 
 
@@ -79,5 +86,10 @@ def _inode(directory: Path) -> bytes:
 def _noted_home(directory: Path) -> bytes | None:
     """None if an older Headrace wrote the directory."""
     with contextlib.suppress(FileNotFoundError):
-        return (directory / HOME_FILE).read_bytes()
+        with (directory / HOME_FILE).open("rb") as file:
+            (home, _, written_at), changed_at = file.read().partition(b"@"), os.fstat(file.fileno()).st_mtime
+        with contextlib.suppress(ValueError):
+            if home == _inode(directory) and changed_at > float(written_at) + SLACK_S:
+                return IN_DOUBT  # a backup was copied over it, without its times
+        return home
     return None

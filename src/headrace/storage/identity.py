@@ -138,8 +138,10 @@ def has_other_keepers(run: Run, index: int) -> bool:
     return known is not None and known.keepers != run.config.run.keepers
 
 
-def has_other_hosts(run: Run, index: int) -> bool:
-    """The same for their machines. A move that changes only ports leaves no directory behind."""
+def is_from_before_a_move(run: Run, index: int) -> bool:
+    """With no move, a port may have been edited only to read the run. Earlier releases noted no move."""
+    if run.config.run.was_moved:
+        return has_other_keepers(run, index)
     known = _identity_in(run, index)
     return known is not None and _hosts(known.keepers) != _hosts(run.config.run.keepers)
 

@@ -56,7 +56,7 @@ from headrace.storage.etcd.settings import (
     write_credentials,
 )
 from headrace.storage.etcd.strays import set_aside_strays
-from headrace.storage.etcd.wal import LogPosition
+from headrace.storage.etcd.wal import LogExtent, LogPosition, measure_log, whole_extent
 from headrace.storage.identity import signs_of_founding
 
 log = logging.getLogger(__name__)
@@ -277,6 +277,7 @@ class EtcdSupervisor:
         self._others = self._others or client_addresses(run)  # a lone member is its own quorum
         self._child: EtcdProcess | None = None
         self._log: LogPosition | None = None
+        self._began_at = LogExtent()  # where a log that is not known to be current ended, as etcd started
         self._running = self._rejected = self._current = self._owner = self._hopeless = False
         self._signs = ", ".join(map(str, signs_of_founding(run)))
         self._has_history, self._rejections = bool(self._signs), 0
@@ -368,7 +369,13 @@ class EtcdSupervisor:
             self._rejected,
             self._gone,
             self._lacking_commit(),
+            self._running and not self._current and self._has_log_grown(),
         )
+
+    def _has_log_grown(self) -> bool:
+        with contextlib.suppress(OSError):
+            return measure_log(self._home / self._data.name, self._began_at)[:2] > self._began_at[:2]
+        return True
 
     def _on_gone(self, keepers: set[int]) -> None:
         if not self._running:
@@ -468,6 +475,7 @@ class EtcdSupervisor:
             custody.give_up()
             if custody.data.exists():
                 shutil.rmtree(custody.data)
+        self._began_at = LogExtent() if self._current else whole_extent(custody.data)
         self._child = child = EtcdProcess(self._binary, self._run, self._index, joining, home=self._home)
         self._damaged.clear()
         self._running, self._hopeless, self.waiting, votes = True, False, "", False

@@ -40,6 +40,7 @@ class StartupState(msgspec.Struct, frozen=True):
     rejected: bool = False  # etcd would not run on its data
     gone: frozenset[int] = frozenset()  # the keepers that the operator has told it not to wait for
     lacks: str = ""  # names a witness, and a commit that it knows of and no keeper in reach has
+    has_voted: bool = False  # its etcd runs, and has added a vote or an entry to `log`
 
 
 def learner_mark(run: Run, index: int) -> Path:
@@ -92,8 +93,8 @@ def starters(present: dict[int, StartupState], members: int, *, bare: bool = Tru
 
     ranked = sorted(logs, key=rank, reverse=True)
     chosen = set(ranked[:majority])
-    if any(state.running and state.current for state in present.values()):
-        longest = set()  # that member's log may have grown since it was read
+    if any(state.has_voted or (state.running and state.current) for state in present.values()):
+        longest = set()  # that member may count on a vote or an entry that an old disk has forgotten since
 
     def may_vote(voters: set[int]) -> bool:
         return bool(voters & longest) or all(present[index].current for index in voters)
