@@ -27,7 +27,7 @@ MESSAGES = {
     5: "338934fb017a91bc",
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
-    8: "6f802f9c345cde15",
+    8: "bd1a2e7fad6b79a5",
 }
 
 RECORDS = {
