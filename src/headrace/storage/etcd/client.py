@@ -25,6 +25,7 @@ import msgspec
 from headrace.core.run import Run
 from headrace.protocol.log.swap import POINTER_KEY, Contents
 from headrace.storage.etcd.settings import (
+    SLOW_SYNC_S,
     Address,
     Resolved,
     client_addresses,
@@ -314,6 +315,7 @@ MIN_PROBE_DEADLINE_S, MIN_DEADLINE_S, MAX_DEADLINE_S = 0.2, 0.4, 5.0
 SLOWEST_BYTES_PER_S = 4e6
 REFUSAL_DELAY_S = 0.02  # so that a caller who retries at once does not spin
 AVOID_LEADER_S = 2.0
+COMPACT_EVERY_S, SLOW_DISK_COMPACT_EVERY_S = 1.0, 10.0  # each takes two syncs, in which no swap is applied
 TIMEOUTS_BEFORE_MOVING = 2  # a member whose disk hangs still answers the probe
 POINTER = POINTER_KEY.encode()
 
@@ -346,6 +348,8 @@ class EtcdClient:
         self._keepers: dict[int, int] = {}  # by member id
         self._term, self._term_seen_at = 0, 0.0
         self._last_leader: int | None = None
+        self._uncompacted = 0  # the revision of our latest swap, until those before it are dropped
+        self._compacted_at, self._quickest_swap_s = host.now(), MAX_DEADLINE_S  # the latter since then
         host.after(0, self._probe)
 
     def read(self, prefix: str, done: Callable[[Contents | None], None]) -> None:
@@ -386,7 +390,15 @@ class EtcdClient:
                 *({"request_delete_range": {"key": key.encode()}} for key in deletes if key not in puts),
             ],
         }
-        self._call("txn", request, lambda answer: done(None if answer is None else _new_revision(answer)))
+        began = self._host.now()
+
+        def answered(answer: Answer | None) -> None:
+            if revision := None if answer is None else _new_revision(answer):
+                self._uncompacted = revision
+                self._quickest_swap_s = min(self._quickest_swap_s, self._host.now() - began)
+            done(revision)
+
+        self._call("txn", request, answered)
 
     def _call(self, verb: str, request: object, done: Callable[[Answer | None], None]) -> None:
         body = msgspec.json.encode(request)  # bytes become base64, as etcd wants them
@@ -448,7 +460,17 @@ class EtcdClient:
             if term > self._followed_term:  # only once, since the leader may be out of our reach
                 self._member, self._followed_term = self.leader, term
         waiting = not leader_id or self._pool.is_busy
+        every_s = COMPACT_EVERY_S if self._quickest_swap_s < SLOW_SYNC_S else SLOW_DISK_COMPACT_EVERY_S
+        if leader_id and self._uncompacted and self._host.now() > self._compacted_at + every_s:
+            return self._compact()
         self._host.after(HASTY_PROBE_EVERY_S if waiting else PROBE_EVERY_S, self._probe)
+
+    def _compact(self) -> None:
+        """Nobody reads an old revision. This takes a probe's turn, and so needs no connection of its own."""
+        body = msgspec.json.encode({"revision": str(self._uncompacted)})
+        self._uncompacted, self._compacted_at, self._quickest_swap_s = 0, self._host.now(), MAX_DEADLINE_S
+        call = Call(self._member, "/v3/kv/compaction", body, lambda _: self._probe())
+        self._pool.start(call, self._probe_deadline.seconds)
 
     def _on_members(self, call: Call) -> None:
         members = [

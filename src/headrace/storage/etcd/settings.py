@@ -145,9 +145,9 @@ SETTINGS = {
     "heartbeat-interval": 20,
     "election-timeout": 200,
     "pre-vote": True,
-    # Nobody reads an old revision. The "revision" mode would compact only every five minutes.
+    # The leader compacts (client.py). etcd's own compactor crashes it if its start outlasts the retention.
     "auto-compaction-mode": "periodic",
-    "auto-compaction-retention": "1s",
+    "auto-compaction-retention": "0",
     "snapshot-count": 500,
     "max-snapshots": 2,
     "max-wals": 2,
@@ -177,7 +177,6 @@ def slow_disk_settings(sync_s: float) -> dict[str, object]:
         return {}
     return {
         "backend-batch-interval": 5 * 10**9,  # ns
-        "auto-compaction-retention": "10s",
         "election-timeout": min(max(200, round(10_000 * sync_s)), 2000),  # ms
     }
 
