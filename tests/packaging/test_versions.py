@@ -27,7 +27,7 @@ MESSAGES = {
     5: "338934fb017a91bc",
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
-    8: "bd1a2e7fad6b79a5",
+    8: "c24df751b67ab812",
 }
 
 RECORDS = {
@@ -35,7 +35,7 @@ RECORDS = {
     4: "fc9552a35a0e217e",
     5: "7d9ae254c93b0a69",
     6: "9d1e23397c767302",
-    7: "89f1080a762ccd8c",
+    7: "15f6b7c38d5741e1",
 }
 
 

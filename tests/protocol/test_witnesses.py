@@ -4,10 +4,11 @@ import copy
 import re
 
 import pytest
+from msgspec.structs import replace
 
-from headrace.core.messages import Assignment, Heartbeat, Unavailable
+from headrace.core.messages import Assignment, FeederJoin, Heartbeat, StagerJoin, Unavailable
 from headrace.core.messages import testimony as said
-from headrace.core.records import CommitPointer, EarlierRun, FileRef
+from headrace.core.records import MARKS, CommitPointer, EarlierRun, FileRef, TermStart
 from headrace.protocol.log import peers as events
 from headrace.protocol.log.election import StepDown
 from headrace.protocol.log.peers import HeartbeatHeard, Learn, Peers, PeersTicked, WriteNote
@@ -60,6 +61,45 @@ def test_no_keeper_takes_charge_and_status_names_the_witness(survivor, witness, 
         run.wait(3.0)
         assert run.site.consensus.revision == revision
         assert run.seen(Unavailable)[-1].message.error.startswith(witness)
+
+
+@pytest.mark.parametrize(
+    ("survivor", "witness"), [("stager-0", "Stager"), ("trainer-0", "Trainer"), ("feeder-0", "The feeder")]
+)
+def test_what_it_was_told_is_missed_even_by_a_run_that_has_passed_its_numbers(survivor, witness):
+    with story(homes=(0,), checkpoint_every_s=0.5) as run:
+        backup = run.pointer
+        run.until(
+            "a later commit is shown",
+            lambda: run.loop("trainer-0").driver.committed > backup.decision.version,
+            20,
+        )
+        run.wait(1)
+        run.kill(*KEEPERS, *(others := [name for name in WORKERS if name != survivor]))
+        run.start(*others)
+        run.wait(2)
+        run.start(*KEEPERS)
+        kind = FeederJoin if survivor == "feeder-0" else StagerJoin
+        word = run.next(kind, lambda join: join.testimony.witness.startswith(witness)).message.testimony
+        run.train(30, 30)
+        assert not word.against(run.pointer)
+        fork = TermStart(5, backup.commit.file.number, backup.segment.number)
+        for terms in (*backup.terms, fork), (fork,):  # whether its term began before the backup, or after
+            assert "gone on without" in word.against(replace(run.pointer, terms=terms))
+
+
+def test_a_stager_passes_on_what_a_trainer_was_told_in_a_term_that_the_run_never_had():
+    with story(homes=(0, 1)) as run:
+        run.loop("trainer-1").driver.machine.departure.founding ^= MARKS
+        run.break_links("trainer-1")
+        run.until("it is an error", lambda: any(each.message.error for each in run.seen(Unavailable)), 10)
+
+
+def test_a_witness_that_slept_through_more_terms_than_are_listed_stops_nothing():
+    terms = TermStart(1, 40, 9), TermStart(2, 50, 12)
+    assert not said.Testimony.of("", committed=40, segment=9, founding=5 + 7 * MARKS).is_of_a_lost_history(
+        terms
+    )
 
 
 def test_a_leader_steps_down_for_a_witness_that_only_a_standby_has_heard():

@@ -613,6 +613,22 @@ class EarlierRun(Struct, array_like=True, frozen=True):
     extent: tuple[int, int, int, int]  # at that close: see core/messages/testimony.py
 
 
+class TermStart(Struct, array_like=True, frozen=True):
+    """How far the run had got before a term's first segment. A run that goes back to a backup has others."""
+
+    mark: int  # from that segment's digest, below MARKS
+    committed: int
+    segment: int
+
+
+MARKS, MOST_TERM_STARTS = 1 << 31, 8
+
+
+def run_in(lineage: int) -> int:
+    """The part of a `CommitPointer.lineage`, or of its founding, that names the run."""
+    return lineage % MARKS
+
+
 class CommitPointer(Struct, frozen=True):
     """The run's one point of agreement. Every change to anything durable swaps this key in etcd.
 
@@ -637,11 +653,17 @@ class CommitPointer(Struct, frozen=True):
     # Tells apart runs that were begun from one run.toml: the first segment's digest, or 1 in an older run.
     founding: int = 0
     earlier: tuple[EarlierRun, ...] = ()  # oldest first
+    terms: tuple[TermStart, ...] = ()  # the latest few, oldest first
     format: int = FORMAT
 
     def is_of(self, run_id: int) -> bool:
         """False for one from a file that was copied from another run, whose checksum is sound."""
         return self.run == run_id or not (self.run and run_id)
+
+    @property
+    def lineage(self) -> int:
+        """What processes are told as the `founding`: it also has the mark of the latest of `terms`."""
+        return run_in(self.founding) + MARKS * (self.terms[-1].mark if self.terms else 0)
 
     @property
     def close(self) -> int | None:

@@ -108,10 +108,9 @@ class FollowerService:
             if run.link_key != self._run.link_key:
                 return KeepersWord(is_other_run=True)
             self._run = run
-        committed, version = self._member.standing.committed, self._delivery.version
-        told = Testimony.of(
-            f"A follower on {node_name()}", committed, version, founding=self._delivery.standing.founding
-        )
+        standing, version = self._member.standing, self._delivery.version
+        founding = standing.founding or self._delivery.standing.founding
+        told = Testimony.of(f"A follower on {node_name()}", standing.committed, version, founding=founding)
         scoring = (*self._postbox.scoring(), *[version] * (version >= 0)) if self._scorer else ()
         replies = ask(self._run, WantDonor("weights", failed, told, self._scorer, scoring), REPLY_S)
         is_due = self._only_checkpoints or self._unserved_s > CHECKPOINT_AFTER_S
@@ -143,7 +142,7 @@ class FollowerService:
             return found
         saved = pointer.commit.file.number
         version = pointer.decision.version if pointer.is_saved and not self._only_checkpoints else saved
-        found = found._replace(standing=Standing(saved, (version, saved), founding=pointer.founding))
+        found = found._replace(standing=Standing(saved, (version, saved), founding=pointer.lineage))
         if version <= self._delivery.version or not (is_due or is_over):
             return found
         contents = source.file(pointer.commit.file)

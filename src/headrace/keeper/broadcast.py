@@ -244,8 +244,9 @@ class Broadcaster(Receiver):
                     restore=self._restore,
                     is_final=trains_no_more and commit_log.pointer.is_saved,
                     has_replica=has_replica,
-                    founding=commit_log.pointer.founding,
+                    founding=commit_log.pointer.lineage,
                     earlier=commit_log.pointer.earlier,
+                    terms=commit_log.pointer.terms,
                     update_donors={
                         s.stager: d
                         for s in heard

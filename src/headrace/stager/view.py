@@ -23,8 +23,9 @@ from headrace.core.memory_budget import (
     shared_bytes,
 )
 from headrace.core.messages import Assignment, Hello, Lane
+from headrace.core.messages.assignment import RecoveryOrders
 from headrace.core.messages.testimony import Testimony, Witnesses
-from headrace.core.records import Phase
+from headrace.core.records import Phase, run_in
 from headrace.core.trace import Recorder
 from headrace.protocol.replica.session_events import RunFacts
 from headrace.protocol.round.transits import LinkLoad
@@ -75,18 +76,26 @@ class View:
             (self.assignment.term, self.assignment.recovery.founding) if self.assignment else (0, 0)
         )
         own = Testimony.of(f"Stager {name}", self.facts.committed, self.version, term=term, founding=founding)
-        earlier = self.assignment.recovery.earlier if self.assignment else ()
-        words = [word for word in self.trainers_know if not word.is_a_sleepers(founding, earlier)]
-        foreign = [word for word in words if word.founding not in (0, founding)]
-        return foreign[0] if foreign else reduce(Testimony.joined, words, own)
+        if doubted := self._doubted(self.assignment.recovery if self.assignment else RecoveryOrders()):
+            return max(doubted, key=lambda word: word.extent)
+        return reduce(
+            Testimony.joined, (w for w in self.trainers_know if not w.is_of_another_run(founding)), own
+        )
+
+    def _doubted(self, run: RecoveryOrders) -> list[Testimony]:
+        """What trainers were told of another run, or in a history that this one may not have."""
+        return [
+            word
+            for word in self.trainers_know
+            if run_in(word.founding) not in (0, run_in(run.founding)) or word.is_of_a_lost_history(run.terms)
+            if not word.is_a_sleepers(run.founding, run.earlier)
+        ]
 
     def is_behind_a_trainer(self, assignment: Assignment) -> bool:
         """If so, its leader may have begun from old disks, and must hear the testimony."""
         run, version = assignment.recovery, assignment.decision.version if assignment.decision else -1
-        return any(
-            word.version > version or word.is_of_another_run(run.founding)
-            for word in self.trainers_know
-            if not word.is_a_sleepers(run.founding, run.earlier)
+        return bool(self._doubted(run)) or any(
+            word.version > version and not word.is_of_another_run(run.founding) for word in self.trainers_know
         )
 
     @property

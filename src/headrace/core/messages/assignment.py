@@ -7,7 +7,7 @@ from headrace.core.eras import Past
 from headrace.core.messages.base import Message
 from headrace.core.messages.samples import Stocking
 from headrace.core.messages.trainers import LeaveAnswer
-from headrace.core.records import Decision, EarlierRun, FileRef, FirstWeights, Phase, Retraining
+from headrace.core.records import Decision, EarlierRun, FileRef, FirstWeights, Phase, Retraining, TermStart
 
 ATTEMPT_BITS = 36  # an attempt's number is its keeper's term, followed by a count of this many bits
 FORGOTTEN = -1  # in place of a verdict: only the ledger can still say whether that gradient is in a version
@@ -63,8 +63,9 @@ class RecoveryOrders(Struct, array_like=True):
     update_donors: dict[int, int] = {}  # 0 if nobody has the update that the member lacks
     snapshot_donors: dict[int, int] = {}  # 0 means the checkpoint
     leave_answers: dict[int, LeaveAnswer] = {}  # by trainer
-    founding: int = 0  # these two are as in CommitPointer
-    earlier: tuple[EarlierRun, ...] = ()
+    founding: int = 0  # CommitPointer.lineage
+    earlier: tuple[EarlierRun, ...] = ()  # these two are as in CommitPointer
+    terms: tuple[TermStart, ...] = ()
 
 
 class RunWeights(Struct, frozen=True, array_like=True):

@@ -59,7 +59,7 @@ class Standing(Message):
     committed: int = -1
     restore: tuple[int, int] = (0, 0)  # as in Assignment
     has_closed: bool = False
-    founding: int = 0  # as in CommitPointer
+    founding: int = 0  # CommitPointer.lineage
 
     def covers(self, version: int) -> bool:
         """Whether that version is known to be committed. Of the restores, it knows only the latest."""

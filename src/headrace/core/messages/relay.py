@@ -43,7 +43,7 @@ class FeederAssignment(Message):
     resumes: Natural = 0  # how often the run has closed and been opened again
     segment: Natural = 0  # the last one in the ledger
     open_s: Reading = 0.0  # the run was last opened at least this long ago
-    founding: int = 0  # as in CommitPointer
+    founding: int = 0  # CommitPointer.lineage
 
 
 class FeederReport(Struct, array_like=True):

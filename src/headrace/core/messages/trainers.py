@@ -290,7 +290,7 @@ class Committed(Message):
     restore: tuple[int, int] | None = (0, 0)  # as in Assignment; None if the sender does not know it
     state: int = 0  # the digest on record for `version`, or 0 if the sender does not know it
     replacement: int = 0  # as in the commit's FirstWeights
-    founding: int = 0  # as in CommitPointer
+    founding: int = 0  # CommitPointer.lineage
 
 
 class Dismiss(Message):

@@ -182,7 +182,7 @@ class Admission:
                 block_bytes=self._block_bytes(max(1, trainers)),
                 resumes=self._commit_log.log_state.resumes,
                 segment=published.pointer.segment.number if published.pointer.segment else 0,
-                founding=published.pointer.founding,
+                founding=published.pointer.lineage,
                 open_s=self._now() - self._open_since,
                 suspected=sorted(rounds.suspected | rounds.sidelined()),
                 durable={

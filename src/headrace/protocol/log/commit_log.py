@@ -26,6 +26,8 @@ from headrace.core.columns import checksum
 from headrace.core.config import TrainingSettings
 from headrace.core.layout import Layout
 from headrace.core.records import (
+    MARKS,
+    MOST_TERM_STARTS,
     Commit,
     CommitPointer,
     DecidedVersion,
@@ -41,6 +43,7 @@ from headrace.core.records import (
     Receipts,
     Scored,
     Segment,
+    TermStart,
     Version,
     scores_in,
 )
@@ -133,7 +136,7 @@ class CommitLog:
         self, contents: Contents, settings: TrainingSettings, now: float, earlier: tuple[EarlierRun, ...] = ()
     ) -> None:
         """`contents` is etcd as the swap that began this term left it. `earlier` is as in CommitPointer."""
-        (self._revision, keys), self._earlier = contents, earlier
+        (self._revision, keys), self._earlier, self._has_filed = contents, earlier, False
         self.pointer = migrations.decode(keys[POINTER_KEY], CommitPointer)
         self.log_state = LogState.unpack(keys)
         used, scores = self.log_state.used_by_commit, self.log_state.scores.values()
@@ -417,6 +420,8 @@ class CommitLog:
                 case NameArchive(archive):
                     pointer = replace(pointer, archive=archive)
                 case _Filing():
+                    if not self._has_filed:
+                        pointer, self._has_filed = _with_term_start(pointer, change.file), True
                     pointer = replace(_with_segment(pointer, change), earlier=self._earlier)
                     puts |= change.log_state
                     deletes += change.archived
@@ -473,6 +478,12 @@ def _with_pointer(state: PublishedState, pointer: CommitPointer) -> PublishedSta
 def _with_state(pointer: CommitPointer, version: int, state: int) -> CommitPointer:
     is_latest = pointer.decision and pointer.decision.version == version
     return replace(pointer, state=state) if is_latest else pointer
+
+
+def _with_term_start(pointer: CommitPointer, first: FileRef) -> CommitPointer:
+    committed = pointer.commit.file.number if pointer.commit else -1
+    start = TermStart(first.digest % MARKS, committed, first.number - 1)
+    return replace(pointer, terms=(*pointer.terms, start)[-MOST_TERM_STARTS:])
 
 
 def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:

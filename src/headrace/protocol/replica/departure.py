@@ -8,13 +8,14 @@ commits that it has heard of, and failing that asks the ledger (trainer/loop/end
 
 from headrace.core.messages import Committed, Leave, LeaveAnswer, Message
 from headrace.core.messages.trainers import VersionFate
+from headrace.core.records import run_in
 
 
 class Departure:
     def __init__(self) -> None:
         self.is_under_way = False
         self.version = self.committed = -1
-        self.founding = 0  # of the run that it first heard of
+        self.founding = 0  # of the run that it first heard of, as it was told with `committed`
         self.state = 0  # its own digest of that version; 0 until it has applied that update
         self.fate: VersionFate | None = None  # the leader's answer
         self.restored_to = 0  # the checkpoint of the latest restore
@@ -58,10 +59,10 @@ class Departure:
             if (news.version, news.state) == (self.version, self.state):
                 self.fate = news.fate
             return
-        self.founding = self.founding or news.founding
-        if news.founding not in (0, self.founding):  # another run's commits save nothing of this trainer's
-            return
-        self.committed = max(self.committed, news.version)
+        if self.founding and run_in(news.founding) not in (0, run_in(self.founding)):
+            return  # another run's commits save nothing of this trainer's
+        if news.version >= self.committed:
+            self.committed, self.founding = news.version, news.founding or self.founding
         if news.version == self.version:
             self._saved_through = max(self._saved_through, self.version)
         if news.state:
