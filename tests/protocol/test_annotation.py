@@ -4,7 +4,14 @@ import msgspec
 import pytest
 
 from headrace.core.layout import ModelSpec
-from headrace.core.measures import LARGEST_METRIC, MOST_METRICS, Measures, keep_latest, pool
+from headrace.core.measures import (
+    LARGEST_METRIC,
+    MOST_METRICS,
+    MOST_POOLED_METRICS,
+    Measures,
+    keep_latest,
+    pool,
+)
 from headrace.core.records import Contribution, Decision, EventBatch, Joined, PartialSum
 from headrace.protocol.log.log_state import LogState
 from headrace.protocol.round.annotation import annotate
@@ -29,10 +36,22 @@ def test_a_metric_is_the_mean_over_those_who_gave_it_and_is_recorded_once():
     assert recorded == [partial(1), partial(2), partial(3)]
 
 
+@pytest.mark.parametrize("trainers", [2, 17, 100])
+def test_a_version_has_the_names_of_many_trainers_and_always_one_that_all_give(trainers):
+    own = [tuple((f"error {n}.{k}", 1.0, 4) for k in range(15)) for n in range(trainers)]
+    pooled = pool(Measures((("watched", n, 4), *names)) for n, names in enumerate(own)).metrics
+    assert len(pooled) == min(15 * trainers + 1, MOST_POOLED_METRICS)
+    keep_latest(latest := {}, ((name, mean) for name, mean, _ in pooled))
+    assert latest["watched"] == (trainers - 1) / 2
+
+
 def test_pooled_measures_stay_within_the_bounds_of_a_message():
-    parts = [Measures(((f"{n:02}", LARGEST_METRIC, 1 << 48),)) for n in range(40)]
+    parts = [Measures(((f"{n:02}", LARGEST_METRIC, 1 << 48),)) for n in range(400)]
     pooled = pool(parts * 3)
-    assert len(msgspec.msgpack.decode(msgspec.msgpack.encode(pooled), type=Measures).metrics) == MOST_METRICS
+    assert (
+        len(msgspec.msgpack.decode(msgspec.msgpack.encode(pooled), type=Measures).metrics)
+        == MOST_POOLED_METRICS
+    )
     latest = {}
     for n in range(40):
         keep_latest(latest, [("steady", n), (f"passing {n}", n)])

@@ -14,6 +14,7 @@ from msgspec import Meta, Struct
 from headrace.core.bounds import Natural, Weight
 
 MOST_METRICS, LONGEST_METRIC_NAME, LARGEST_METRIC = 16, 64, 1e200
+MOST_POOLED_METRICS = 256  # since trainers may give different names
 MOST_MAXIMA, MOST_WEIGHT = 2048, 1 << 48
 MOST_RANGES, MOST_FIELDS = 8, 256  # in one message, and in a run
 
@@ -28,13 +29,16 @@ Maxima = Annotated[
 Ranges = Annotated[tuple[tuple[Natural, MetricValue, MetricValue], ...], Meta(max_length=MOST_RANGES)]
 # Named numbers: each with its mean, and how many samples that is over.
 Means = Annotated[tuple[tuple[MetricName, MetricValue, Weight], ...], Meta(max_length=MOST_METRICS)]
+PooledMeans = Annotated[
+    tuple[tuple[MetricName, MetricValue, Weight], ...], Meta(max_length=MOST_POOLED_METRICS)
+]
 # The root mean square of the weights, from a few of them, and 0 in most versions. See core/divergence.py.
 WeightSize = Annotated[float, Meta(ge=0, le=LARGEST_METRIC)]
 T = TypeVar("T")
 
 
 class Measures(Struct, frozen=True, array_like=True):
-    metrics: Means = ()  # the user's
+    metrics: PooledMeans = ()  # the user's
     maxima: Maxima = ()
     ranges: Ranges = ()  # the stager adds these
     weight_size: WeightSize = 0.0
@@ -55,13 +59,16 @@ def pool(parts: Iterable[Measures | None]) -> Measures | None:
         for field, low, high in part.ranges:
             _, least, most = ranges.get(field, (field, low, high))
             ranges[field] = field, min(low, least), max(high, most)
-    metrics = tuple((name, *_weighted_mean(given[name])) for name in sorted(given)[:MOST_METRICS])
+    metrics = tuple((name, *_weighted_mean(given[name])) for name in sorted(given))
+    if len(metrics) > MOST_METRICS:  # the most widely given come last, so no table drops one that all give
+        metrics = tuple(sorted(metrics, key=lambda each: each[2]))[-MOST_POOLED_METRICS:]
     pooled = Measures(metrics, tuple(sorted(maxima.items())), tuple(ranges.values())[:MOST_RANGES], size)
     return pooled if metrics or maxima or ranges or size else None
 
 
 def pool_means(*parts: Means) -> Means:
-    return (pool(map(Measures, parts)) or Measures()).metrics
+    """Held-out scores are pooled again and again, so any that are cut off must be the same each time."""
+    return tuple(sorted((pool(map(Measures, parts)) or Measures()).metrics))[:MOST_METRICS]
 
 
 def keep_latest(known: dict[str, T], news: Iterable[tuple[str, T]]) -> None:

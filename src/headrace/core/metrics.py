@@ -22,7 +22,7 @@ from pyroaring import BitMap
 from headrace.core import migrations
 from headrace.core.bounds import Amount, Int31, Name, Seconds
 from headrace.core.divergence import LossWatch
-from headrace.core.measures import keep_latest
+from headrace.core.measures import MOST_METRICS, keep_latest
 from headrace.core.records import (
     NOT_BLOCKED,
     Blocked,
@@ -380,7 +380,7 @@ class MetricsHistory(Struct):
         elif isinstance(entry, Version) and entry.decision.restores is None:
             self.training.add(entry.decision.version, entry.decision.loss)
             self.pace.add(entry)
-            for name, value in entry.decision.metrics:
+            for name, value in entry.decision.metrics[-MOST_METRICS:]:
                 curve = self.user_metrics.get(name) or Curve()
                 curve.add(entry.decision.version, value, most_bins=USER_CURVE_BINS)
                 keep_latest(self.user_metrics, [(name, curve)])

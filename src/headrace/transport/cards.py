@@ -65,10 +65,9 @@ class Cards:
 
         The cards' order is random, since the peer may have found one to be bad while we have not.
         """
-        paths = sorted(
-            self._paths_to(address), key=lambda path: (self.is_resting(path.card), random.random())
-        )
-        return [*paths, NetworkPath(usual)] if prefer_cards and self.own else [NetworkPath(usual), *paths]
+        paths = sorted(self._paths_to(address), key=lambda _: random.random())
+        paths.insert(len(paths) if prefer_cards and self.own else 0, NetworkPath(usual))
+        return sorted(paths, key=lambda path: self.is_resting(path.card))
 
     def to_stripe_over(self, address: str, first: NetworkPath) -> list[NetworkPath]:
         return (self._paths_to(address) if self.own else []) or [first]
@@ -89,6 +88,10 @@ class Cards:
             rest_s = min(2 * self._rests[card][1], LONGEST_REST_S) if card in self._rests else FIRST_REST_S
             self._rests[card] = now + rest_s, rest_s
         return self._rests[card][0] - now
+
+    def leave_out(self, card: str) -> None:
+        rest_s = self.rest(card)
+        log.warning("The way to the network card at %s is cut or slow: left out for %.0f s", card, rest_s)
 
     def has_rested(self, card: str) -> bool:
         return card in self._rests

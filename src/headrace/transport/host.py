@@ -8,6 +8,7 @@ from contextlib import suppress
 from random import Random
 
 from headrace.core.host import Link, Receiver
+from headrace.core.messages import OwnCards
 from headrace.core.run import Run
 from headrace.transport.cards import Cards
 from headrace.transport.detours import Detours
@@ -90,7 +91,9 @@ class RealHost:
             loop, run.link_key, contexts(run), run.config.run.lost_after_s, cards=Cards(cards)
         )
         self._bulk_under_tls = run.config.run.tls == "all"
-        self._names, self._detours = Names(loop), Detours(loop)
+        self._names, self._detours = Names(loop), Detours(loop, self._network.cards)
+        self._network.watch = self._detours.watch
+        self._own_cards: OwnCards | None = None
         self._listeners: list[Listener] = []
 
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
@@ -98,11 +101,13 @@ class RealHost:
         self._names.find(address, link.connect)
         if "," in address:
             self._detours.watch(link)
+            if self._own_cards:
+                link.send(self._own_cards)
         return link
 
     def failed_cards(self) -> list[str]:
         stripings = (link.striping for link in self._network.links if link.striping)
-        return sorted({card for striping in stripings for card in striping.failed_cards})
+        return sorted(self._detours.failed_cards.union(*(each.failed_cards for each in stripings)))
 
     def sockets(self) -> int:
         return sum(len(link.striping.stripes) if link.striping else 1 for link in self._network.links)
@@ -120,7 +125,11 @@ class RealHost:
         """As `listen`, at a free port of `ip` and of each network card. Returns an address of them all."""
         ips = [ip, *self._network.cards.own]
         bound = {each: self.listen(f"{each}:0", receiver, limit=limit) for each in dict.fromkeys(ips) if each}
-        return ",".join(bound.get(each, "") for each in ips)
+        address = ",".join(bound.get(each, "") for each in ips)
+        if len(ips) > 1 and not self._own_cards:  # the peer could not look a name up without waiting
+            usual_ip, port = resolve(address).target[:2]
+            self._own_cards = OwnCards(f"[{usual_ip}]:{port},{address.partition(',')[2]}")
+        return address
 
     def listen_as(self, names: RoleNames, receiver: Receiver, *, limit: int, share_fd: int) -> None:
         """As `listen`, at each of a role's names on its node."""

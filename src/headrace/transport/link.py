@@ -18,15 +18,18 @@ from typing import Any
 
 import numpy as np
 
-from headrace.core.columns import Bytes
-from headrace.core.host import Receiver
+from headrace.core.columns import Bytes, checksum
+from headrace.core.host import NOTHING, Receiver
 from headrace.core.messages import (
     AddStripe,
+    AvoidCard,
     Dismiss,
     Expelled,
     FeederJoin,
     FrameNumber,
     Message,
+    OwnCards,
+    Padding,
     Redirect,
     StagerJoin,
     Unavailable,
@@ -39,7 +42,7 @@ from headrace.transport.handshake import MAX_SIGNED_BYTES, Handshake, Refused, U
 from headrace.transport.logs import ThrottledLog, log
 from headrace.transport.loop import Loop
 from headrace.transport.rate_caps import BULK_BYTES, Flow, RateCaps
-from headrace.transport.stripe import TcpStripe, Traffic, traffic_of
+from headrace.transport.stripe import TcpStripe
 from headrace.transport.striping import Striping, StripingContext
 from headrace.transport.tls import Contexts, Stream
 
@@ -65,6 +68,7 @@ class LinkContext:
     links: set["SocketLink"] = field(default_factory=set)
     greetings: UnprovedGreetings = field(default_factory=UnprovedGreetings)
     cards: Cards = field(default_factory=Cards)
+    watch: Callable[["SocketLink"], None] = lambda _: None  # see detours.py
     rate_caps: RateCaps = field(init=False)
     striping: StripingContext = field(init=False)
 
@@ -72,11 +76,32 @@ class LinkContext:
         self.rate_caps = RateCaps(self.loop)
         self.striping = StripingContext(self.loop, self.cards, self.rate_caps)
 
-    def join(self, connection: "SocketLink", asked: AddStripe) -> None:
-        if connection.proved and (joined := self.striping.named.get(asked.link)):
-            joined.admit(connection, asked)
-        else:
-            connection.go_down("it would join a link that is gone")
+    def takes(self, link: "SocketLink", message: Message, is_first: bool) -> bool:
+        """Deals with a message that is about the link itself. False if it is for the link's receiver."""
+        match message:
+            case AddStripe(name) if is_first:
+                if link.proved and (joined := self.striping.named.get(name)):
+                    joined.admit(link, message)
+                else:
+                    link.go_down("it would join a link that is gone")
+            case Padding() if is_first:
+                link.send(Padding(checksum(NOTHING)))
+                link.finish()
+            case OwnCards(address) if is_first and link.proved and not link.paths:
+                with suppress(OSError):
+                    usual = sockets.resolve(address, look_up=False)
+                    link.paths = self.cards.in_order(address, usual, prefer_cards=False)
+                    link.usual_card = NetworkPath(usual).card
+                    self.watch(link)
+                    if self.cards.is_resting(link.card):
+                        link.send(AvoidCard())
+            case AvoidCard() if link.paths:
+                if not self.cards.is_resting(link.card):  # if it is, no other has answered
+                    self.cards.rest(link.card)
+                    link.go_down("the peer has left that network card out")
+            case _:
+                return False
+        return True
 
 
 class Ticker:
@@ -101,8 +126,7 @@ class SocketLink:
 
     def __init__(self, network: LinkContext, peer: str, receiver: Receiver, *, tls: bool = False) -> None:
         """`tls` is for a link that will `connect`. An accepted one does as its dialer asks."""
-        self.receiver = receiver
-        self.peer = peer
+        self.receiver, self.peer, self.usual_card = receiver, peer, ""
         self.proved = self.closed = False
         self._received = self._next_number = 0
         self._flow = Flow()
@@ -121,7 +145,7 @@ class SocketLink:
         self._parked = False  # held, and not watched
         self._wants_threads = False
         self._connecting: Connecting | None = None
-        self.paths: list[NetworkPath] = []  # by which it was dialled
+        self.paths: list[NetworkPath] = []  # that lead to the peer, if known
         self._path: NetworkPath | None = None  # the one that answered
         self.striping: Striping | None = None  # once its threads have the socket, `_sock` is None
         self._ticker = Ticker(self._loop)
@@ -145,9 +169,10 @@ class SocketLink:
             self._received = max(self._received, sum(s.traffic().received for s in self.striping.stripes))
         return self._received
 
-    def traffic(self) -> Traffic:
-        """Of its first connection."""
-        return traffic_of(next(iter(self.striping.stripes)).sock if self.striping else self._sock)
+    @property
+    def socks(self) -> list[Stream]:
+        """Its connections, the first one first."""
+        return [s.sock for s in self.striping.stripes] if self.striping else [*filter(None, [self._sock])]
 
     def send(self, message: Message, *payload: Any) -> None:
         if self._sending and self.striping:
@@ -228,6 +253,7 @@ class SocketLink:
         if isinstance(endpoint, OSError):
             self._loop.after(0, partial(self.go_down, endpoint))
         elif "," in self.peer:  # its owner may yet ask for threads
+            self.usual_card = NetworkPath(endpoint).card
             order = partial(self._network.cards.in_order, self.peer, endpoint)
             self._loop.soon(lambda: self._connect_by(order(prefer_cards=self._wants_threads)))
         else:
@@ -406,8 +432,8 @@ class SocketLink:
                 return self._refuse("there is no memory for what it would send")
             if arrived is None or not self._inbox:  # `place` may have closed the link
                 return
-            if not self._known and isinstance(arrived[0], AddStripe):
-                return self._network.join(self, arrived[0])
+            if self._network.takes(self, arrived[0], is_first=not self._known):
+                continue
             if isinstance(arrived[0], FrameNumber):
                 self._next_number = arrived[0].number + 1
             elif not isinstance(arrived[0], WantStripes):  # without threads a link stays one connection
@@ -416,7 +442,7 @@ class SocketLink:
             del arrived  # so that its memory can take the next payload
 
     def _place(self, message: Message, nbytes: int) -> Bytes:
-        self._known = True
+        self._known |= not isinstance(message, Padding)
         return self.receiver.place(self, message, nbytes)
 
     # Carrying frames on threads.
@@ -458,7 +484,7 @@ class SocketLink:
         return self.receiver.place(self, message, nbytes)
 
     def _on_frame(self, message: Message, payload: Bytes) -> None:
-        if not self.closed and not self._finishing:
+        if not (self.closed or self._finishing or self._network.takes(self, message, is_first=False)):
             self._received += 1 + len(payload)
             self.receiver.on_message(self, message, payload)
 

@@ -132,6 +132,12 @@ def close(sock: Stream) -> None:
         sock.close()
 
 
+def reset_at_close(sock: Stream) -> None:
+    """Or the peer would hear of the end only behind bytes that cannot reach it."""
+    with suppress(OSError):
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+
 def check_connected(sock: socket.socket) -> None:
     code = sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
     # Dialing a free port on this machine can reach the dialing socket itself.

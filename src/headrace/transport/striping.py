@@ -212,6 +212,5 @@ class Striping(Receiver):
 
     def _give_up_on(self, failed: set[str]) -> None:
         for card in failed:
-            rest_s = self._context.cards.rest(card)
-            log.warning("The way to the network card at %s is cut or slow: left out for %.0f s", card, rest_s)
+            self._context.cards.leave_out(card)
         self._ended(TimeoutError("a stripe is stuck"))

@@ -107,7 +107,7 @@ from headrace.core.messages.following import (
     WantHeldOut,
 )
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
-from headrace.core.messages.stripes import AddStripe, FrameNumber, WantStripes
+from headrace.core.messages.stripes import AddStripe, AvoidCard, FrameNumber, OwnCards, Padding, WantStripes
 
 __all__ = [
     "ATTEMPT_BITS",
@@ -121,6 +121,7 @@ __all__ = [
     "Ask",
     "Assignment",
     "Attach",
+    "AvoidCard",
     "BatchRef",
     "Begin",
     "Block",
@@ -165,6 +166,8 @@ __all__ = [
     "MeanWhole",
     "Message",
     "NewLayout",
+    "OwnCards",
+    "Padding",
     "Part",
     "PastBlock",
     "PastSent",

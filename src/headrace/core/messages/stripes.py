@@ -1,7 +1,7 @@
 """The messages by which a link takes on more connections. Only transport/striping.py sees them."""
 
-from headrace.core.bounds import Natural
-from headrace.core.messages.base import Message
+from headrace.core.bounds import Name, Natural
+from headrace.core.messages.base import Cargo, Message
 
 
 class WantStripes(Message):
@@ -21,3 +21,17 @@ class FrameNumber(Message):
 
     number: Natural
     is_end: bool = False
+
+
+class OwnCards(Message):
+    """The first message of a dialer that has cards, so that the listener can try the other ways to it."""
+
+    address: Name
+
+
+class AvoidCard(Message):
+    """Answers that, if the listener has found the way bad by which this link came."""
+
+
+class Padding(Cargo):
+    """The only message on a connection that tries a card. The listener answers with an empty one."""

@@ -1,7 +1,7 @@
 """For one round: whose gradients are worth planning for, and when to stop waiting. See waiting.py."""
 
 import statistics
-from collections.abc import Container
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from itertools import chain
 from typing import NamedTuple
@@ -15,6 +15,7 @@ from headrace.protocol.round.survey import Candidates, Planned, Surveyed
 GRACE_SHARE = 0.25  # of a gradient's usual time: how late a trainer may start and still be planned for
 LAST_CHANCE = 2  # times the longest that a round otherwise waits
 STEP_SHARE = 0.03  # of that time: a delay shorter than this is not worth telling from none
+FAR_SLOWER = 2  # from where the quicker of two nodes makes more gradients alone than both do in step
 GUESSED_BYTES_PER_S = 2e9  # for the cost of a second attempt, until one has been timed
 
 
@@ -48,6 +49,7 @@ class RoundDeadline:
         self._owed: set[int] = set()  # partial sums with a trainer whose last gradient missed
         self._missing_rounds: list[Status] = []  # of the stagers with such a trainer
         self._usual_due_at: float | None = None
+        self._usual: Callable[[list[float]], float] = statistics.median_high
         self._grace_s = least_grace_s
         self._spread_s = 0.0  # how long after the usual due time a round ends anyway
         self._gradient_s = 0.0  # the wait that one gradient is worth
@@ -89,9 +91,13 @@ class RoundDeadline:
         history.extensions.note_used(self._base, self._extended_s.keys(), now)
 
     def _estimate(self, survey: Surveyed, candidates: Candidates, now: float) -> None:
-        self.compute_s = statistics.median(
-            [*chain.from_iterable(row.computes_s for row in survey.rows)] or [0.0]
+        computes_s = [*chain.from_iterable(row.computes_s for row in survey.rows)] or [0.0]
+        # Of two nodes, every median is set by the slower.
+        is_uneven = (
+            len(computes_s) == 2 and max(computes_s) > FAR_SLOWER * min(computes_s) + survey.patience_s / 2
         )
+        self.compute_s = min(computes_s) if is_uneven else statistics.median(computes_s)
+        self._usual = statistics.median_low if is_uneven else statistics.median_high
         # Leaving a straggler out means summing again, so waiting is cheaper for at least that long.
         least_s = max(self._least_grace_s, survey.answer_s, min(self._history.redo_s(survey), self.compute_s))
         self._grace_s = max(least_s, GRACE_SHARE * self.compute_s)
@@ -105,7 +111,7 @@ class RoundDeadline:
         due_at = [at for at in map(self._due_at.get, candidates.stagers) if at is not None]
         self._heavy.hear(candidates.open, self._grace_s, now)
         heavy_at = [self._due_at[p] for p in self._heavy.awaited_until if p in candidates.stagers]
-        self._usual_due_at = max([statistics.median_high(due_at), *heavy_at]) if due_at else None
+        self._usual_due_at = max([self._usual(due_at), *heavy_at]) if due_at else None
         trainers = max(1, candidates.trainers + candidates.unannounced)
         worst_s = self._history.lateness.worst_of(trainers)
         self._spread_s = max(self._least_grace_s, survey.answer_s, SLIP_SHARE * self.compute_s, worst_s)
@@ -162,7 +168,7 @@ class RoundDeadline:
         if self._usual_due_at is None or not comes_at:
             return set()
         # If most have slipped, nobody is late.
-        usual_at = statistics.median_high([*comes_at.values(), *[now] * len(candidates.sealed)])
+        usual_at = self._usual([*comes_at.values(), *[now] * len(candidates.sealed)])
         ends_at = max(self._usual_due_at, usual_at) + self._spread_s
         redone_at = now + (planned.progress * self._history.redo_s(survey) if planned else 0.0)
         free_until = max(ends_at, redone_at)

@@ -91,6 +91,7 @@ class SlowNodes:
         self._silent_in: dict[int, int] = {}  # by stager: the last round, while that is recent
         self._silences_s: dict[int, float] = {}  # the longest of each of those
         self._silent: dict[int, float] = {}  # since when
+        self._heard: set[int] = set()  # of those: any that stays silent after that is not paused, but behind
         self._sealed_at: dict[int, float] = {}  # in the open round
         self._waited_s: dict[int, float] = {}  # by that round, for relieved stagers alone
         self._counted: set[float] = set()  # the transits that were last judged
@@ -109,9 +110,14 @@ class SlowNodes:
         if len(newly := silent - self._silent.keys()) <= max(1, stagers // 8):
             self._lost_s.update(dict.fromkeys(newly, lost_s))
         self._silent = {stager: self._silent.get(stager, now - lost_s) for stager in silent}
+        self._heard &= silent if len(silent) <= max(1, stagers // 8) else set()
+        self._lost_s.update(dict.fromkeys(self._heard, now - self._judged_at))
         for stager, since in self._silent.items():
             self._silent_in[stager] = self._rounds
             self._silences_s[stager] = max(now - since, self._silences_s.get(stager, 0.0))
+
+    def note_heard(self, statuses: list[Status]) -> None:
+        self._heard.update(status.stager for status in statuses if status.stager in self._silent)
 
     def note_left_out(self, suspected: set[int], stagers: int, patience_s: float) -> None:
         """Of the version just decided. Where links have no queues, these catch up before it matters."""
@@ -174,7 +180,7 @@ class SlowNodes:
         for stager in late_s.keys() | lost_s.keys():
             self._records.setdefault(stager, _Record())
 
-        limit_s, share = _limit_s(round_s), max(ALLOWANCE, 1 / max(1, len(members)))
+        limit_s, share = _limit_s(round_s), max(ALLOWANCE, 1 / max(3, len(members)))
         few = max(1, int(FEW * len(members)))
         latest = heapq.nlargest(few + 1, late_s.keys() - self.relieved, key=late_s.__getitem__)
         for stager, record in self._records.items():
@@ -216,9 +222,14 @@ class SlowNodes:
         )
 
     def _choose(self, members: Collection[int], now: float) -> None:
-        """Slow means slower than most, so only a minority can be. The sidelined have the first claim."""
+        """Only a minority can be slow, or one of two. The sidelined have the first claim."""
         self._records = records = {s: record for s, record in self._records.items() if s in members}
         serving = [stager for stager, record in records.items() if now < record.relieved.until]
         serving.sort(key=lambda s: (now >= records[s].sidelined.until, -records[s].relieved.began_at))
-        self.relieved = set(serving[: (len(members) - 1) // 2])
+        most = (len(members) - 1) // 2
+        if len(members) == 2:  # if both have been sidelined in turn, the network is slow for both
+            most = int(
+                sum(records[s].sidelined.began_at == records[s].relieved.began_at for s in serving) < 2
+            )
+        self.relieved = set(serving[:most])
         self.sidelined = {stager for stager in self.relieved if now < records[stager].sidelined.until}
