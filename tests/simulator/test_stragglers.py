@@ -55,6 +55,17 @@ def test_trainers_that_are_many_times_slower_contribute_and_cost_the_rest_little
         assert versions > 0.6 * 12 * usual
 
 
+@pytest.mark.parametrize("slowness", [4, 10])
+def test_nor_does_the_slower_of_only_two_set_the_pace(slowness: int):
+    with grid(2, compute_s=0.1, batch=2) as site:
+        _, usual = watch(site, 2)
+        site.posts["trainer-1"].program.slowness = slowness
+        site.world.run(3)
+        since = site.world.now
+        assert watch(site, 10)[1] > 0.7 * 5 * usual
+        assert contributions(site, "trainer-1", since)
+
+
 def outpace(site: Site, update_s: float = 0.3) -> None:
     """The optimizer's step is most of a round, and takes trainer-1 twice as long."""
     for n, post in enumerate(site.of("trainer")):
