@@ -8,7 +8,7 @@
 
 **Fix.** The stager says in its request whether that retrain is still to be made, and only then does the trainer load its source.
 
-**Options and wrong guesses.** Dropping the variable once the retrain has landed would not help a trainer that is started by hand, and the run needs it to tell an overtaken script.
+**Options and wrong guesses.** Dropping the variable once the retrain has landed would not help a trainer that is started by hand, and the run needs it to tell an overtaken script. The first fix loaded nothing but for a retrain, and so had a run from before formats had numbers begin from untrained weights, as independent testing found: its checkpoint is rewritten by the same path.
 
 **Cost.** One field in `Save`.
 

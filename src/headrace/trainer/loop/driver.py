@@ -310,7 +310,7 @@ class ReplicaDriver(Generic[BatchT]):
             case ev.LoadSnapshot(load):
                 replica.load(self._memory[load.offset : load.offset + load.nbytes])
             case ev.ReadDigest(message):
-                if isinstance(message, Save) and message.is_retrain:
+                if isinstance(message, Save) and (message.is_retrain or message.source):
                     self.prepare_offer(message.source)
                 state = replica.digest()
                 if isinstance(message, Load) and state != message.state and self.goes_by(message.state):
