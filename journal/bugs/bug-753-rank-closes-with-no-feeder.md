@@ -37,7 +37,7 @@ What is left: if the file system is that slow and the feeder dies before both th
 still writes its note itself, for as long as the file system takes. A write cannot be given up without a thread, and a rank starts none.
 The tests are `test_a_hung_run_directory_stops_no_feeder` and `test_a_rank_whose_step_is_out_of_time_still_gives_its_feeder_time_to_answer`.
 
-`tests/known/admitted/ending_is_lost_with_a_slow_note.py` shows the lost ending. If the feeder held its answer back until the note was written, the rank would write the note after 40 ms, and so wait
+The lost ending became [bug N64](bug-n64-ending-lost-with-a-slow-note.md). If the feeder held its answer back until the note was written, the rank would write the note after 40 ms, and so wait
 for that file system in every close. That would make [bug 761](bug-761-close-waits-for-the-disk.md) the rule.
 
 **A limit.** It is now described with its remedy in [the reference](../../docs/reference/simulation.md#limits), and its script is gone.

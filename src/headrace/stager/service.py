@@ -63,7 +63,7 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
     def in_touch() -> bool:
         nonlocal last_assignment
         before, last_assignment = last_assignment, stager.view.assignment
-        return last_assignment is not before
+        return last_assignment is not before or stager.trainers.last_checkpoint.is_coming
 
     CloseDetector(run).watch(world, in_touch, stager.end_at_close)
     ask_to_be_spared(world, lambda: stager.trainers.last_checkpoint.is_coming)

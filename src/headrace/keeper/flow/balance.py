@@ -98,14 +98,18 @@ def demand_weights(
 
 
 def find_laggards(statuses: dict[int, Status]) -> set[int]:
-    """Stagers whose trainers are so slow that the run's end should not wait for them to use their samples."""
+    """Stagers whose trainers are so slow, or so far behind, that the run's end should not wait for them."""
     times_s = {
         stager: status.gradients.batch_s
         for stager, status in statuses.items()
         if status.gradients.batch_s > 0
     }
     most_s = max(LAGGARD_S, LAGGARD_TIMES * median_low(times_s.values() or [0.0]))
-    return {stager for stager, batch_s in times_s.items() if batch_s > most_s}
+    foremost = max((status.node.holds for status in statuses.values()), default=0)
+    behind = {s for s, status in statuses.items() if status.node.active and status.node.holds < foremost - 1}
+    slow = {stager for stager, batch_s in times_s.items() if batch_s > most_s}
+    has_taker = any(status.node.active and s not in slow and s not in behind for s, status in statuses.items())
+    return slow | behind if has_taker else slow
 
 
 @dataclass(frozen=True)
