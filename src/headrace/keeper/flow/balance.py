@@ -108,7 +108,9 @@ def find_laggards(statuses: dict[int, Status]) -> set[int]:
     foremost = max((status.node.holds for status in statuses.values()), default=0)
     behind = {s for s, status in statuses.items() if status.node.active and status.node.holds < foremost - 1}
     slow = {stager for stager, batch_s in times_s.items() if batch_s > most_s}
-    has_taker = any(status.node.active and s not in slow and s not in behind for s, status in statuses.items())
+    has_taker = any(
+        status.node.active and s not in slow and s not in behind for s, status in statuses.items()
+    )
     return slow | behind if has_taker else slow
 
 
