@@ -66,8 +66,8 @@ class Apportioning:
         self._grounds, self._due_at = grounds, now + self._membership.reading_gap_s
         statuses = {status.stager: status for status in rounds.statuses()}
         laggards = sidelined | find_laggards(statuses) if last_samples else set()
-        answering = self._membership.answering(now) if last_samples and rounds.suspected else []
-        left_out = {status.stager: status for status in answering if status.stager not in statuses}
+        heard = rounds.last_statuses() if last_samples and rounds.suspected else []
+        left_out = {status.stager: status for status in heard if status.stager not in statuses}
         laggards |= left_out.keys()
         handovers = self._pairing.update(statuses | left_out, admission.stocks, laggards, now)
         wanted = admission.demand_weights({s: each for s, each in statuses.items() if s not in sidelined})
