@@ -1,12 +1,21 @@
 """A standby whose leader falls silent."""
 
+import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from headrace.core.messages import Heartbeat, LeaderReach
 from headrace.core.records import CommitPointer
-from headrace.protocol.log.election import SILENCE_S, Election, ElectionPhase, KeeperTicked, Lead, StepDown
-from headrace.protocol.log.peers import HeartbeatHeard, Learn, Peers
+from headrace.protocol.log.election import (
+    SILENCE_S,
+    Election,
+    ElectionPhase,
+    HolderRefused,
+    KeeperTicked,
+    Lead,
+    StepDown,
+)
+from headrace.protocol.log.peers import Advertise, HeartbeatHeard, Learn, Peers
 from headrace.protocol.log.swap import POINTER_KEY, CompareAndSwap, ReadStore, StoreRead, SwapEnded
 
 LAST_HEARD = CommitPointer(serial=10, term=3, keeper=0)
@@ -73,3 +82,40 @@ def test_a_large_runs_leader_may_be_silent_for_as_much_longer_as_it_said():
     election = Election(peers, resume=None, now=0.0)
     asks = [ReadStore in map(type, election.step(TICK, SILENCE_S + late_s)) for late_s in (0.49, 0.51)]
     assert asks == [False, True]
+
+
+def test_a_leader_that_is_heard_again_during_a_slow_read_stays_though_etcd_has_taken_no_swap():
+    standby, keys = Standby(), {POINTER_KEY: msgpack.encode(LAST_HEARD)}
+    for now in 3.0, 9.0:
+        standby.peers.step(HeartbeatHeard(Heartbeat(0, True, LAST_HEARD, 0), same_link=False), now)
+        assert CompareAndSwap not in standby.step(StoreRead((42, keys)), now)
+        assert ReadStore in standby.step(TICK, now + 2.5)
+
+
+def test_one_that_learns_from_others_that_its_bid_got_in_says_that_it_leads_while_etcd_has_yet_to_answer():
+    standby = Standby()
+    standby.read(LAST_HEARD)
+    assert not standby.step(TICK)[Advertise].leads
+    standby.peers.step(HeartbeatHeard(Heartbeat(2, False, CommitPointer(11, 4, 1), 0), same_link=False), 0.3)
+    assert standby.step(TICK)[Advertise].leads
+    standby.step(SwapEnded(0))
+    assert not standby.step(TICK)[Advertise].leads
+
+
+@pytest.mark.parametrize("was_alone", [True, False])
+def test_a_term_that_ended_in_a_cut_from_everybody_does_not_bar_it_from_saving_a_holder(was_alone):
+    def hear(now):
+        pointer = replace(LAST_HEARD, serial=12, term=5, keeper=2)
+        heartbeat = Heartbeat(2, True, pointer, 0, reach=LeaderReach(lacks_after=3))
+        standby.peers.step(HeartbeatHeard(heartbeat, same_link=False), now)
+
+    standby, deaf = Standby(), KeeperTicked(resigned=False, deaf=True, caught_up=True)
+    standby.read(LAST_HEARD)
+    standby.step(SwapEnded(43))
+    standby.step(deaf, 9.9 if was_alone else 0.4)
+    hear(10.0)
+    assert StepDown in standby.step(deaf, 10.0)
+    for now in 20.0, 21.5:
+        hear(now)
+        standby.step(HolderRefused(7, "node-0"), now)
+    assert (ReadStore in standby.step(TICK, 21.5)) == was_alone

@@ -97,6 +97,19 @@ def test_a_leader_that_hears_only_a_newcomer_makes_way_for_one_that_reaches_the_
         assert not run.restores and run.committed == run.version
 
 
+def test_nor_do_keepers_that_reach_either_the_latest_version_or_the_most_nodes():
+    with story(homes=(0, 1, 2, 3, 4), checkpoint_every_s=5.0) as run:
+        near, far, first = ["node-0", "node-1"], ["node-2", "node-3", "node-4"], run.leader
+        for machine in first, *near:
+            run.cut(machine, far)
+        for keeper in set(KEEPERS) - {first}:
+            run.cut(keeper, near)
+        run.wait(20.0)
+        term, version = run.pointer.term, run.version
+        run.wait(8.0)
+        assert run.pointer.term == term and run.version > version and not run.restores
+
+
 def test_keepers_do_not_take_turns_for_a_node_whose_trainers_hold_nothing():
     with story(homes=(0, 1), lost_after_s=1.0, waits={"wait_for_node_s": 8.0}) as run:
         run.cut("node-0", [run.leader, "node-1"])

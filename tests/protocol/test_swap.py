@@ -36,3 +36,11 @@ def test_a_swap_is_given_up_when_etcd_stays_silent():
         swap.step(SwapAnswered(None), 5.0) == swap.step(SwapAnswered(None), 5.0 + GIVE_UP_AFTER_S) == REQUEST
     )
     assert swap.step(SwapAnswered(None), 5.1 + GIVE_UP_AFTER_S) == SwapEnded(0)
+
+
+def test_the_slower_etcd_is_the_longer_a_swap_is_tried():
+    swap = Swap(REQUEST, sent_at=0.0)
+    assert [swap.step(SwapAnswered(None), now) for now in (5.0, 10.0, 15.0, 30.0)] == [
+        *[REQUEST] * 3,
+        SwapEnded(0),
+    ]

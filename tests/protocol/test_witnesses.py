@@ -64,7 +64,7 @@ def test_no_keeper_takes_charge_and_status_names_the_witness(survivor, witness, 
 
 
 @pytest.mark.parametrize(
-    ("survivor", "witness"), [("stager-0", "Stager"), ("trainer-0", "Trainer"), ("feeder-0", "The feeder")]
+    ("survivor", "witness"), [("stager-0", ""), ("trainer-0", "Trainer"), ("feeder-0", "The feeder")]
 )
 def test_what_it_was_told_is_missed_even_by_a_run_that_has_passed_its_numbers(survivor, witness):
     with story(homes=(0,), checkpoint_every_s=0.5) as run:
@@ -78,9 +78,11 @@ def test_what_it_was_told_is_missed_even_by_a_run_that_has_passed_its_numbers(su
         run.kill(*KEEPERS, *(others := [name for name in WORKERS if name != survivor]))
         run.start(*others)
         run.wait(2)
+        orders = run.hold(Assignment)
         run.start(*KEEPERS)
         kind = FeederJoin if survivor == "feeder-0" else StagerJoin
         word = run.next(kind, lambda join: join.testimony.witness.startswith(witness)).message.testimony
+        orders.release()
         run.train(30, 30)
         assert not word.against(run.pointer)
         fork = TermStart(5, backup.commit.file.number, backup.segment.number)
@@ -90,8 +92,18 @@ def test_what_it_was_told_is_missed_even_by_a_run_that_has_passed_its_numbers(su
 
 def test_a_stager_passes_on_what_a_trainer_was_told_in_a_term_that_the_run_never_had():
     with story(homes=(0, 1)) as run:
-        run.loop("trainer-1").driver.machine.departure.founding ^= MARKS
-        run.break_links("trainer-1")
+        run.pause("trainer-1")
+        run.restart("stager-1")
+        run.next(Assignment, to="stager-1", within_s=20)
+        departure = run.loop("trainer-1").driver.machine.departure
+        departure.founding, departure.committed = departure.founding ^ MARKS, run.committed
+        run.resume("trainer-1")
+        run.until("it is an error", lambda: any(each.message.error for each in run.seen(Unavailable)), 10)
+
+
+def test_so_it_does_its_own_if_the_leader_calls_it_first():
+    with story(homes=(0,)) as run:
+        run.site.posts["stager-0"].program.view.assignment.recovery.founding ^= MARKS
         run.until("it is an error", lambda: any(each.message.error for each in run.seen(Unavailable)), 10)
 
 

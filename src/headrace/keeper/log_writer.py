@@ -103,7 +103,7 @@ class SwapRunner:
     def __init__(
         self, host: Host, store: ConsensusStore, request: CompareAndSwap, done: Callable[[SwapEnded], None]
     ) -> None:
-        self._host, self._store, self._done, self._swap = host, store, done, Swap(request)
+        self._host, self._store, self._done, self._swap = host, store, done, Swap(request, host.now())
         self._carry_out(request)
 
     def _carry_out(self, effect: SwapEffect) -> None:

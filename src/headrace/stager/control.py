@@ -373,8 +373,10 @@ class Uplink(Receiver):
             return
         if before and assignment.term != before.term:
             view.event_buffer.resend(view.clock())
+        if before and assignment.recovery.founding != before.recovery.founding:
+            view.told_before.hear(view.testimony(self._member.name))  # a leader that calls has not heard it
         self._quickest = way
-        if not view.is_behind_a_trainer(assignment):
+        if not view.is_behind_a_witness(assignment):
             self._join_at, self._join_gap_s = view.clock() + SILENCE_S + 4 * assignment.heartbeat_s, 0.05
             self._searches_from = self._join_at
         self._on_assignment(assignment, layout)

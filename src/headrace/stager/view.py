@@ -69,7 +69,7 @@ class View:
         self.group = -1
         self.routes: Routes | None = None
         self.facts = RunFacts(me, config.run.lost_after_s, self.budget)  # for the machines
-        self.trainers_know = Witnesses()  # from before they attached to this stager
+        self.told_before = Witnesses()  # trainers before they attached, and this stager in earlier terms
 
     def testimony(self, name: str) -> Testimony:
         term, founding = (
@@ -79,23 +79,23 @@ class View:
         if doubted := self._doubted(self.assignment.recovery if self.assignment else RecoveryOrders()):
             return max(doubted, key=lambda word: word.extent)
         return reduce(
-            Testimony.joined, (w for w in self.trainers_know if not w.is_of_another_run(founding)), own
+            Testimony.joined, (w for w in self.told_before if not w.is_of_another_run(founding)), own
         )
 
     def _doubted(self, run: RecoveryOrders) -> list[Testimony]:
-        """What trainers were told of another run, or in a history that this one may not have."""
+        """What was told of another run, or in a history that this one may not have."""
         return [
             word
-            for word in self.trainers_know
+            for word in self.told_before
             if run_in(word.founding) not in (0, run_in(run.founding)) or word.is_of_a_lost_history(run.terms)
             if not word.is_a_sleepers(run.founding, run.earlier)
         ]
 
-    def is_behind_a_trainer(self, assignment: Assignment) -> bool:
+    def is_behind_a_witness(self, assignment: Assignment) -> bool:
         """If so, its leader may have begun from old disks, and must hear the testimony."""
         run, version = assignment.recovery, assignment.decision.version if assignment.decision else -1
         return bool(self._doubted(run)) or any(
-            word.version > version and not word.is_of_another_run(run.founding) for word in self.trainers_know
+            word.version > version and not word.is_of_another_run(run.founding) for word in self.told_before
         )
 
     @property

@@ -11,7 +11,8 @@ decide only how fast a silent leader is replaced, and how rarely a healthy one i
 A leader that is heard is replaced too, if the run cannot go on under it and a standby may do better: it is
 cut off from most trainers, from all that hold the latest version, or from all feeders, which keep calling the
 standby; it says that it cannot commit; or it takes no calls. Trainers count for more than feeders, so that
-keepers who each reach only one of the two do not take turns, and commit nothing.
+keepers who each reach only one of the two do not take turns, and commit nothing. Likewise, the latest
+version counts for more than the number of trainers, or than a leader's speed.
 
 A leader that a majority find slow is replaced as well, and so is etcd's (slow_keepers.py). In case leading is
 what makes a keeper slow, each such change puts the next off for twice as long.
@@ -60,7 +61,7 @@ JOINING_S = 1.0
 SEARCHING_S = 1.5  # a feeder asks every keeper within this, so one that takes longer is cut off
 MOST_KNOCKS = 2  # in a row that only the leader leaves unanswered
 STUCK_S = 1.0  # for a leader that cannot commit to notice if that has passed
-UNFIT_S = 120.0  # after leading without reaching the trainers, before a feeder or a holder is a reason again
+UNFIT_S = 120.0  # after leading without reaching the trainers, before callers or slowness are a reason again
 FIRST_RESPITE_S, LONGEST_RESPITE_S = 2.0, 3600.0
 RESPITE_MARGIN = 1000  # times the leader's `busy_s`, since a change costs a large run seconds
 LINGER_S = 1.5  # after the run has closed, to tell everybody
@@ -205,6 +206,7 @@ class Election:
         self._knocks = (0, 0)  # a term, and how many its leader has left unanswered in a row
         self._unstuck_at = now  # when the leader last could commit, or we could have done no better
         self._unfit_at = float("-inf")  # when a term of ours last ended with us cut off from the trainers
+        self._alone_at = float("-inf")  # when we last heard too few keepers for a majority
         # Our latest bid: its commit pointer, and etcd's keys if it gets in.
         self._bid, self._keys = CommitPointer(), dict[str, bytes]()
         self._reopened: int | None = None  # the close that our latest term began by opening
@@ -248,7 +250,9 @@ class Election:
     def _on_tick(self, tick: KeeperTicked, now: float) -> list[ElectionEffect]:
         peers, effects = self._peers, list[ElectionEffect]()
         is_open = peers.pointer.phase is not Phase.CLOSED
-        if not peers.leaders_reach(now).cannot_commit or 1 + len(peers.fresh(now)) < peers.copies:
+        if is_alone := 1 + len(peers.fresh(now)) < peers.copies:
+            self._alone_at = now
+        if is_alone or not peers.leaders_reach(now).cannot_commit:
             self._unstuck_at = now
         self._callers.tick(self.phase is ElectionPhase.LEADING, tick.reach, now)
         effects += self._mind_the_slow(tick.store_leader, now) if is_open else []
@@ -263,7 +267,8 @@ class Election:
         replaced = peers.pointer.term > self._bid.term or peers.objection
         if self.phase is ElectionPhase.LEADING and (tick.resigned or replaced or asked_late):
             self.phase = ElectionPhase.STANDING_BY
-            if tick.deaf or tick.reach.cannot_commit or tick.reach.lacks_after is not None:
+            is_unfit = tick.deaf or tick.reach.cannot_commit or tick.reach.lacks_after is not None
+            if is_unfit and now - self._alone_at > JOINING_S:  # or that cut is over by the time we can bid
                 self._unfit_at = now
             if peers.is_accused(now):  # or it would take the lead back as soon as the next is found slow
                 self._respite.begin(now, RESPITE_MARGIN * tick.reach.busy_s)
@@ -318,7 +323,10 @@ class Election:
     def _advertise(
         self, deaf: bool, whole: bool = False, progress: int = 0, reach: LeaderReach | None = None
     ) -> Advertise:
-        leads, resume = self.phase is ElectionPhase.LEADING, self._told_to_resume
+        # A slow etcd may show our bid to the others long before it answers us, and they would take over.
+        has_won = self.phase is ElectionPhase.SWAPPING and self._peers.pointer.term == self._bid.term
+        has_won &= self._peers.pointer.keeper == self._peers.index
+        leads, resume = has_won or self.phase is ElectionPhase.LEADING, self._told_to_resume
         return Advertise(leads, leads and deaf, resume, whole, progress, reach or LeaderReach())
 
     def _read(self, now: float) -> list[ElectionEffect]:
@@ -349,6 +357,7 @@ class Election:
         if self._knocks >= (pointer.term, MOST_KNOCKS) and pointer.phase is not Phase.CLOSED:
             return True
         is_slow = self._slow_term == pointer.term and self._peers.slow(now) == pointer.keeper
+        is_slow &= now - self._unfit_at > UNFIT_S  # or we would do worse
         if is_slow and now >= self._respite.until and pointer.phase in (Phase.RUNNING, Phase.DRAINING):
             return True
         if reach.cannot_commit and now - self._unstuck_at > STUCK_S * (1 + self._turn / 2):
@@ -362,7 +371,7 @@ class Election:
         # I20: a leader that hears other trainers would undo what only that node holds.
         if reach.lacks_after is not None and is_fit and is_holder_calling:
             return True
-        if self._callers.outnumber(reach, now):
+        if is_fit and self._callers.outnumber(reach, now):
             return True
         insistent = self._join_asked_at > self._joining_since + JOINING_S
         return self._peers.leader_is_deaf and insistent and now - self._join_asked_at < JOINING_S
@@ -387,7 +396,8 @@ class Election:
         # If it has swapped more often than that, it may be we who were cut off: see that it stands still now.
         is_still = now - self._unchanged_since >= STILL_SHARE * (now - self._heard_at)
         just_stopped &= pointer.serial <= peers.leaders_serial + 4 or is_still
-        vacant = pointer.keeper in (-1, peers.index) or now - self._unchanged_since > UNHEARD_SILENCE_S
+        vacant = pointer.keeper in (-1, peers.index)
+        vacant |= now - self._unchanged_since > UNHEARD_SILENCE_S and peers.leader_heard_at == self._heard_at
         still_cut_off = pointer.term <= peers.pointer.term and self._is_better_placed(now)
         if not (self._may_bid and (just_stopped or vacant or still_cut_off)):
             return [Learn(pointer)]

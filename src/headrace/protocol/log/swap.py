@@ -16,6 +16,8 @@ from headrace.core.columns import checksum
 
 POINTER_KEY = "head"
 GIVE_UP_AFTER_S = 3.0
+# A try's deadline grows with what etcd has lately taken. One that is slow for all is no reason to resign.
+LEAST_TRIES, LONGEST_TRY_S = 4, 5.0
 SLOW_SWAP_S = 0.01  # a quicker swap is not worth scheduling
 LONGEST_SWAP_S = 0.25  # that is allowed for: swaps also show the standbys that the leader is alive
 REMEMBERED = 9
@@ -79,9 +81,9 @@ SwapEffect = CompareAndSwap | ReadStore | SwapEnded
 
 
 class Swap:
-    def __init__(self, request: CompareAndSwap) -> None:
+    def __init__(self, request: CompareAndSwap, sent_at: float = float("inf")) -> None:
         """The request has just been sent."""
-        self.request = request
+        self.request, self._sent_at = request, sent_at
         self._doubted_at: float | None = None  # when etcd first failed to answer
 
     def step(self, event: SwapAnswered | StoreRead, now: float) -> SwapEffect:
@@ -104,7 +106,8 @@ class Swap:
     def _retry(self, effect: SwapEffect, now: float) -> SwapEffect:
         if self._doubted_at is None:
             self._doubted_at = now
-        return SwapEnded(0) if now - self._doubted_at > GIVE_UP_AFTER_S else effect
+        patience_s = max(GIVE_UP_AFTER_S, LEAST_TRIES * min(self._doubted_at - self._sent_at, LONGEST_TRY_S))
+        return SwapEnded(0) if now - self._doubted_at > patience_s else effect
 
 
 class SwapTiming:

@@ -188,7 +188,7 @@ class Trainers(Receiver):
 
     def _attach(self, link: Link, attach: Attach) -> None:
         view = self._view
-        view.trainers_know.hear(attach.testimony)
+        view.told_before.hear(attach.testimony)
         if attach.pins:  # for good: neither a closed link nor a death shows that its GPU has let go
             view.memory.keep_pages()
             self._keeps_pages = True
