@@ -15,3 +15,6 @@ With a snapshot of twice the size, the first version came only at 19.8 s. The lo
 **Cost.** Versions may stand still for longer than 8 s, while most stagers are catching up.
 
 **Test.** `test_a_trainer_that_was_left_alone_waits_for_the_rest_to_catch_up`, now on three seeds.
+
+**The 29 s have another cause, which is still open.** A node whose link carries updates more slowly than they are made never holds the current version, so its loop gets no batch, and no round waits for a sidelined node.
+It would need a snapshot and a rationed wait, as a trainer gets that applies updates too slowly. That was not tried. `tests/known` has the inbound case.

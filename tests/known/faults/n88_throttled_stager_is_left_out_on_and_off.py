@@ -2,7 +2,7 @@
 
 Promise (docs/reference/guarantees.md): a throttled node "does not set the others' pace".
 
-What happens, in the simulator: the seven other nodes keep under 0.9 of their gradients. The control has no pauses.
+What happens, in the simulator: the seven other nodes keep 0.83 to 0.89 of their gradients, and all if it is out. The control has no pauses.
 
 Cause: once it is sidelined no round waits for it, so it runs up no debt and comes back (protocol/round/slow_nodes.py).
 """
@@ -21,7 +21,7 @@ def check(top):
             grey.throttle(site, SLOW, 0.018, 0.002)
         site.world.run(3)
         kept = healthy_rate(site, 4) / calm
-    return kept < 0.9, f"the others kept {kept:.2f} of their gradients"
+    return kept < 0.95, f"the others kept {kept:.2f} of their gradients"
 
 
 main(check)
