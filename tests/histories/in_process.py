@@ -71,9 +71,9 @@ class Node:
             work, done = self.calls.pop()
             done(work())
 
-    def add(self, step, schema, chance):
+    def add(self, step, schema, chance, kind="k"):
         columns = Columns(schema, ROWS, np.zeros(64 * ROWS, np.uint8))
-        self.buffer.add(Span(PutId(0, 1, step, "k", ROWS), 0, ROWS), columns, 1, 0.0, chance)
+        self.buffer.add(Span(PutId(0, 1, step, kind, ROWS), 0, ROWS), columns, 1, 0.0, chance)
         self.buffer.reweigh(None)
         self.carry_over.note_fresh(self.buffer.schemas)
         self.carry_over.tick(has_trainers=False)

@@ -202,3 +202,24 @@ def test_a_stager_with_no_fresh_pair_goes_by_what_was_put(launch, schemas, steps
             node.carry_over.tick(has_trainers=False)
             node.wait_for_disk()
     assert (launch() if restarts else job).nodes[0].buffer.seen == steps * ROWS
+
+
+@pytest.mark.parametrize(("then", "are_back"), [(ONE, True), (FIVE, False), ("drain", True), ("stop", False)])
+def test_saved_pairs_are_not_served_before_their_kind_is_put(launch, tmp_path, then, are_back):
+    train(launch(), range(4), ONE)
+    with launch() as job:
+        node = job.nodes[0]
+        for step in range(4, 12):
+            node.view.clock = node.view.host.now = lambda now=10.0 * step: now
+            node.add(step, SCHEMA, 1.0, kind="plain")
+        job.train([])
+        assert min(step for _, batch in job.batches for (step, _), _ in batch) == 4
+        if then == "drain":
+            node.carry_over.follow(job.state.past.for_stagers(1, 30, 30), last_samples=True)
+            node.carry_over.tick(has_trainers=False)
+            node.wait_for_disk()
+        elif then != "stop":
+            node.add(12, then, 1.0)
+        assert node.buffer.reservoir.shapes.samples["k", ONE] == are_back * 4 * ROWS
+        job.stop()
+    assert saved_steps(tmp_path / "run") >= set(range(12))

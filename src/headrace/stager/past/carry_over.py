@@ -84,6 +84,7 @@ class CarryOver:
         view = self._view
         self._note_freeze()
         self.giver.tick()
+        self._files.outdated.tick(view.clock())
         if self._load and view.clock() > self._load.moved_at + view.config.staging.carry_over_s:
             self._give_up(self._load, "load")
         if self._files.outdated.to_read_again and not (self.is_loading or view.closing):

@@ -1,8 +1,9 @@
 """Keeps out of training the saved samples that mean something else than the fresh ones (core/meanings.py).
 
 A load mostly comes before the first fresh sample, so what it took may have to go, and what it passed over may
-have to be read again. Until then, no new model is given a pair of an earlier job. A sample that does not
-state its meaning is taken to have the present one.
+have to be read again. No saved pair is served before this job has put its kind, or its stream has ended:
+training waits a moment for that, and then goes on without them. A sample that does not state its meaning is
+taken to have the present one.
 """
 
 from collections import defaultdict
@@ -16,6 +17,8 @@ from headrace.core.messages.past import Label
 from headrace.stager.past.choices import Reservoirs
 from headrace.stager.samples.undone import UndoneSamples
 from headrace.storage.sample_files import FileName
+
+MEANINGS_AFTER_S = 3.0  # time for the feeders' word on their pairs to come round
 
 
 @dataclass
@@ -37,6 +40,8 @@ class OutdatedSamples:
         self._fresh_kinds: set[str] = set()
         self._named_kinds: set[str] = set()  # in a complaint
         self._expects_fresh = True
+        self._unput_kinds: set[str] = set()  # their saved pairs are left out, as this job has put none yet
+        self._waits_until: float | None = None  # set once there is something to train on
         self.files: defaultdict[FileName, FileContents] = defaultdict(FileContents)
         self.to_read_again: dict[FileName, set[Shape]] = {}
 
@@ -47,16 +52,23 @@ class OutdatedSamples:
         contents.shapes.add(shape)
         contents.worths[label.use, eras[place_of(eras, label.era)]][stated] += label.worth * len(label.span)
         self._meanings.note_saved(shape, name.job)
-        if stated and self._meanings.is_outdated(shape):
-            contents.left_out.add(shape)
         if self._meanings.is_recorded(shape):
-            self._fresh_kinds.add(shape[0])
-        if self._expects_fresh and shape[0] not in self._fresh_kinds and without_meaning(schema) != schema:
+            self._note_put({shape[0]}, has_news=False)
+        if stated and self._is_left_out(shape):
+            contents.left_out.add(shape)
+        elif self._expects_fresh and shape[0] not in self._fresh_kinds and without_meaning(schema) != schema:
             self._undone.held_back_kinds.add(shape[0])
+
+    def _is_unput(self, shape: Shape) -> bool:
+        return shape[0] in self._unput_kinds and without_meaning(shape[1]) != shape[1]
+
+    def _is_left_out(self, shape: Shape) -> bool:
+        return self._is_unput(shape) or self._meanings.is_outdated(shape)
 
     def admit(self, kind: str, columns: Columns, load: float) -> Columns | None:
         """These samples as they are to be kept, if they are."""
-        present = self._meanings.present((kind, columns.schema))
+        shape = kind, columns.schema
+        present = [] if self._is_unput(shape) else self._meanings.present(shape)
         if columns.schema in present:
             return columns
         if is_unstated(columns.schema, load):
@@ -70,23 +82,33 @@ class OutdatedSamples:
         return None
 
     def note_fresh(self, shapes: list[Shape]) -> None:
-        if self._meanings.note_fresh(shapes):
-            self._review()
-        self._fresh_kinds.update(kind for kind, _ in shapes)
-        self._undone.release(self._fresh_kinds)
+        self._note_put({kind for kind, _ in shapes}, self._meanings.note_fresh(shapes))
 
     def note_recorded(self, meanings: Sequence[Meaning]) -> None:
         if self._meanings.note_recorded(meanings):
-            self._review()
             shapes = {shape for contents in self.files.values() for shape in contents.shapes}
-            self._fresh_kinds.update(kind for kind, _ in filter(self._meanings.is_recorded, shapes))
-            self._undone.release(self._fresh_kinds)
+            self._note_put({kind for kind, _ in filter(self._meanings.is_recorded, shapes)}, has_news=True)
+
+    def _note_put(self, kinds: set[str], has_news: bool) -> None:
+        self._fresh_kinds |= kinds
+        if has_news or self._unput_kinds & kinds:
+            self._unput_kinds -= kinds
+            self._review()
+        self._undone.release(kinds)
+
+    def tick(self, now: float) -> None:
+        if self._fresh_kinds or self._undone.samples:
+            self._waits_until = self._waits_until or now + MEANINGS_AFTER_S
+            if now >= self._waits_until and (kinds := set(self._undone.held_back_kinds)):
+                self._unput_kinds |= kinds
+                self._review()
+                self._undone.release(kinds)
 
     def _review(self) -> None:
         self._sort_blocks()
         for name, contents in self.files.items():
             stated = {shape for worths in contents.worths.values() for shape in worths if shape}
-            outdated = set(filter(self._meanings.is_outdated, stated))
+            outdated = set(filter(self._is_left_out, stated))
             contents.left_out |= outdated
             if wanted := contents.left_out - outdated:
                 self.to_read_again[name] = wanted
@@ -94,7 +116,7 @@ class OutdatedSamples:
 
     def expect_no_fresh(self) -> None:
         self._expects_fresh = False
-        self._undone.release(set(self._undone.held_back_kinds))
+        self._note_put(self._unput_kinds | self._undone.held_back_kinds, has_news=False)
 
     def _sort_blocks(self) -> None:
         for reservoir in self._reservoirs:

@@ -23,7 +23,6 @@ STOCKED, STOCKED_AFTER_S = 0.7, 1.5  # of what the others hold; and time for a h
 # Without replays, the last versions of a drain would come from one or two trainers, and be noisier than the
 # rest. With no end to them, rounds of replays would outrun a slow trainer that holds the last fresh samples.
 DRAIN_VERSIONS = 24
-MEANINGS_AFTER_S = 3.0  # time for the feeders' word on their pairs to come round: see core/meanings.py
 # A batch is not too old for so long after it was served, or that share of `max_age_s`. Under overload nearly
 # every one has a sample that is about to be.
 SERVED_GRACE_S, SERVED_GRACE_SHARE = 1.0, 0.25
@@ -57,6 +56,8 @@ class BatchServer:
         if hungry:  # a block may have arrived too old, or have aged in a pause, since the last tick
             buffer.expire(view.host.now())
         if buffer.is_busy:  # what it would draw may be due to be dropped
+            return
+        if buffer.undone.held_back_kinds:  # or be about to prove outdated: see past/outdated.py
             return
         for session in sorted(hungry, key=lambda session: session.supply.wanted_at):
             waited_s = now - max(session.supply.wanted_at, self._empty_at)
@@ -126,13 +127,10 @@ class BatchServer:
     def _awaits_a_mix(self, waited_s: float) -> bool:
         """The first blocks to reach a stager are all from one region, however many they are.
 
-        So it waits for more, and if the others have a stock, for its part of that. Saved pairs may also be
-        about to prove outdated.
+        So it waits for more, and if the others have a stock, for its part of that.
         """
         assert self._view.assignment is not None
         stocking, buffer = self._view.assignment.samples.stocking, self._buffer
-        if buffer.undone.held_back_kinds and waited_s < MEANINGS_AFTER_S:
-            return True
         intake = stocking.intakes.get(self._view.me, math.inf)  # the leader may not know of our trainer yet
         if stocking.level_s and buffer.ready_bytes < STOCKED * stocking.level_s * intake:
             return waited_s < STOCKED_AFTER_S
