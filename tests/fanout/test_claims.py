@@ -328,3 +328,16 @@ def test_every_run_has_one_true_fate_for_every_sample_whatever_happens(seed, mon
         else:
             run.sends, run.files = random.random() < 0.6, random.random() < 0.6
     assert all(total(fates)["sent"] for fates in node.finish()[:1])
+
+
+@pytest.mark.parametrize(("room_mb", "lags"), [(200, False), (20, True)])
+def test_a_run_may_be_behind_by_half_of_the_room_that_the_rank_really_has(room_mb, lags, monkeypatch):
+    monkeypatch.setitem(globals(), "WORDS", 8192)
+    node = Node(0, steps_of_room=256 * MB // STEP_BYTES, slots=4096)
+    node.rank.writer.limit(room_mb * MB)
+    node.rank.writer.grow(room_mb * MB)
+    runs = [node.attach(), node.attach()]
+    runs[1].sends = False
+    node.advance(20)  # 60 MB
+    assert not any(receipt.dropped for receipt in node.receipts)
+    assert [total(fates)["lagged"] > 0 for fates in node.finish()] == [False, lags]

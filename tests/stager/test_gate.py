@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from headrace.core.config import MB
+from headrace.core.config import MB, Config
 from headrace.core.messages import Assignment
 from headrace.feeder.sender import PATIENCE_S
 from headrace.stager.samples.gate import Gate
@@ -19,6 +19,8 @@ class Rig:
         self.timers = sched.scheduler(lambda: self.now, self.sleep)
         view = SimpleNamespace(
             clock=lambda: self.now,
+            config=Config(),
+            budget=SimpleNamespace(unseen_bytes=200 * MB, transit_bytes=10 * MB),
             host=SimpleNamespace(after=lambda delay_s, action: self.timers.enter(delay_s, 0, action)),
             assignment=filled(Assignment, stocking=SimpleNamespace(step_s=step_s)),
         )
@@ -65,6 +67,8 @@ def test_the_credit_fills_a_link_of_any_speed_and_builds_only_a_short_queue(byte
 
 
 class HeldLink:
+    received = 0
+
     def hold(self, held):
         self.held = held
 
@@ -94,3 +98,20 @@ def test_a_large_block_makes_way_for_the_next(end):
     {"has come": rig.gate.end_turn, "is cut": rig.gate.forget, "stalls": lambda _: rig.sleep(1)}[end](first)
     rig.gate.admit(lambda _: 10 * MB)
     assert third.held and not second.held
+
+
+@pytest.mark.parametrize("trickle", [0, 1])
+def test_slow_blocks_take_only_what_the_buffer_lends_and_silent_ones_make_way(trickle):
+    rig = Rig(step_s=2)
+    links, cut = announcing(rig, [48] * 8, 10), []
+    for _ in range(100):
+        rig.sleep(1)
+        for link in links:
+            link.received += trickle * (not link.held)
+        rig.gate.admit(lambda _: 10 * MB)
+        for link in rig.gate.stuck():
+            rig.gate.forget(link)
+            cut.append(link)
+        read = sum(not link.held for link in links if link not in cut)
+        assert 48 * MB * (read - 1) <= rig.gate.borrowed_bytes <= 100 * MB
+    assert links[-1].held == (not cut) == bool(trickle)

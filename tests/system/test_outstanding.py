@@ -41,9 +41,9 @@ class Site:
 
 
 @pytest.fixture
-def site(tmp_path):
+def site(tmp_path, request):
     settings = {"simulation": {"ranks": 1}, "training": {"replay_share": 0.0}}
-    with headrace.LocalRun(tmp_path, settings=settings) as run:
+    with headrace.LocalRun(tmp_path, settings=settings | getattr(request, "param", {})) as run:
         site = Site(tmp_path, run)
         yield site
         site.producer.close()
@@ -232,3 +232,29 @@ def test_a_backward_pass_outlasts_a_version_that_comes_while_the_loop_fetches(si
     assert trainer.step(loss, first).status == "missed"
     other.close()
     assert trainer.step(backward(model, following[0]), following[0]).version == 2
+
+
+@pytest.mark.parametrize("site", [{"drops": {"max_age_s": 8.0}}], indirect=True)
+def test_what_a_loader_has_prefetched_goes_back_if_it_grew_too_old_while_the_loop_was_away(site):
+    def too_old():
+        return site.run.status()["samples"]["dropped"].get("too_old", 0)
+
+    def transform(batch):
+        """The first ends only once the second has been fetched."""
+        until(lambda: steps or len(trainer._outstanding.prefetched) > 1)
+        return batch
+
+    (model, trainer), steps = site.trainer(), []
+    trainer._supply.await_version()
+    site.put(64)
+    for batch in headrace.Loader(4, transform, trainer=trainer):
+        steps.append(int(min(each.step.min() for each in batch.kinds.values())))
+        trainer.step(backward(model, batch))
+        if len(steps) == 1:
+            until(too_old, "for the first step to expire")
+            before = too_old()
+            site.put(64)
+            until(lambda before=before: too_old() >= before + 64, "for the second step to expire")
+            site.put(4)
+            site.producer.close()
+    assert steps == [0, 2] and site.ledger().totals()["used"] == 8

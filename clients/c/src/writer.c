@@ -134,6 +134,7 @@ headrace_status hr_add_name(Writer *writer, const char *kind, const char *schema
 
 void hr_grow(Writer *writer, int64_t capacity) {
     writer->extents.capacity = MAX(writer->extents.capacity, MIN(capacity, writer->most_bytes));
+    store(&writer->ring->header.room, writer->extents.capacity);
 }
 
 void hr_limit(Writer *writer, int64_t bytes) {
@@ -141,6 +142,7 @@ void hr_limit(Writer *writer, int64_t bytes) {
     writer->most_bytes = MIN(bytes, writer->data_bytes);
     if (extents->capacity > writer->most_bytes) hr_reclaim(writer);
     extents->capacity = MIN(extents->capacity, MAX(extents->top, writer->most_bytes));
+    store(&writer->ring->header.room, extents->capacity);
 }
 
 double hr_keep_rate(const Writer *writer) {

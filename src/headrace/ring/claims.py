@@ -14,7 +14,6 @@ designs.
 from dataclasses import dataclass, field
 from math import inf, nextafter
 
-from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
 from headrace.core.records import Reason
 from headrace.core.samples import Permutation
@@ -199,8 +198,7 @@ class RingClaims:
         """The runs that must let go of samples, each of those that were put before the time given."""
         self.catch_up()
         first, found = self._first, dict[RingReader, float]()
-        room = max(ring.LEAST_ROOM_MB * MB, first.reserved_bytes, ring.STEPS_OF_ROOM * self._most_step_bytes)
-        half = min(room, first.capacity_bytes) // 2
+        half = min(max(0, self._ring.header[ring.ROOM]), first.capacity_bytes) // 2
         # After a pause of the feeder all runs are behind, and the first to catch up must not cut the others
         # short. They get a third of the time in which the other half fills.
         grace_s = max(self._step_s / 2, min(GRACE_S, self._step_s * half / max(1, 3 * self._most_step_bytes)))

@@ -32,6 +32,7 @@ LATEST_UNOPENED = 28  # the tally of the last of those that do not fit below
 START = 32  # the number in START_VARIABLE, or 0
 WARMED = 35  # the feeder's: the bytes of data that it touched before the first put
 TALLY_ID_KINDS = 36  # the rank's: as in TallyEntry
+ROOM = 39  # the rank's: the bytes of data that it would use just now
 UNOPENED = range(40, PAGE_BYTES // 8, 4)
 OPENED_NS, CLOSED_NS = 26, 27  # by the node's monotonic clock
 # The feeder's again: the earliest step that it let go of before its rows were durable. See claims.py.

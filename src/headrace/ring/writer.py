@@ -112,6 +112,7 @@ class RingWriter:
 
     def grow(self, capacity: int) -> None:
         self.extents.capacity = max(self.extents.capacity, min(capacity, self.most_bytes))
+        self._header[ring.ROOM] = self.extents.capacity
 
     def limit(self, nbytes: int) -> None:
         """What is in use beyond the limit stays, so call it again as that comes back."""
@@ -119,6 +120,7 @@ class RingWriter:
         if extents.capacity > self.most_bytes:
             self.reclaim()
         extents.capacity = min(extents.capacity, max(extents.top, self.most_bytes))
+        self._header[ring.ROOM] = extents.capacity
 
     def add_name(self, kind: str, schema: bytes) -> int:
         name = kind.encode()

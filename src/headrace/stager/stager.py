@@ -235,7 +235,6 @@ class Stager(Receiver):
         view.host.after(TICK_S, self._tick)
         has_shrunk = view.budget.unseen_bytes < buffer.capacity
         self._shuffler.resize()
-        view.memory.limit(view.shared_bytes)
         self._warm(has_shrunk)
         self._idle_memory.tick()
         holds = max(

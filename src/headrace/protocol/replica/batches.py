@@ -21,6 +21,7 @@ class Batches:
         self._next: BatchRef | None = None
         self._retries: list[BatchRef] = []  # their gradients overflowed, so they go before the next
         self.in_loop: dict[int, BatchRef] = {}  # handed to the loop, oldest first
+        self.too_old: set[int] = set()  # of those, the ones that have been recalled
         self._fillers = 0  # handed to the loop since it last put one of those down
 
     @property
@@ -63,6 +64,7 @@ class Batches:
 
     def recall(self, batch: int) -> BatchRef | None:
         """Returns it, if the loop has yet to take it."""
+        self.too_old = (self.too_old | {batch}) & self.in_loop.keys()
         if (ref := self._next) is None or ref.batch != batch:
             return None
         self._next = None
@@ -114,7 +116,7 @@ class Batches:
         self._retries.append(ref)
 
     def forget(self) -> None:
-        self._next, self._retries, self.in_loop = None, [], {}
+        self._next, self._retries, self.in_loop, self.too_old = None, [], {}, set()
 
 
 def samples_in(ref: BatchRef) -> int:

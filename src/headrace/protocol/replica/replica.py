@@ -126,6 +126,9 @@ class ReplicaMachine:
     def has_batch(self, batch: int | None) -> bool:
         return self._batches.has(batch)
 
+    def is_too_old(self, batch: int | None) -> bool:
+        return batch in self._batches.too_old
+
     def could_count(self, batch: int | None) -> bool:
         return self._gradients.could_count(batch)
 
@@ -310,7 +313,6 @@ class ReplicaMachine:
             state=self._held.state,
             orphaned_gradient=self._gradients.number if isinstance(phase, AwaitingVerdict) else 0,
             furthest=self._held.furthest,
-            pins=event.pins,
             sees_keepers=event.sees_keepers,
             state_bytes=event.state_bytes,
             orphaned_base=phase.base if isinstance(phase, AwaitingVerdict) else -1,

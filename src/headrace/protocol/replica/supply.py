@@ -24,7 +24,7 @@ class Supply:
         self.like_s = 0.0  # see RoundOrders; as it was when it last asked
         self.batches: dict[int, ServedBatch] = {}
         self._untaken: int | None = None  # the last, until it asks for another, as it does on taking one
-        self._recalled: int | None = None
+        self._recalled: set[int] = set()
         self.mark = mark  # see BatchRef
         self.scale, self.filled_share = 1.0, 0.0  # see BatchServed
 
@@ -64,10 +64,10 @@ class Supply:
         return [] if batch.revoked else [ev.DiscardSamples(batch.draws, Reason(abandon.why))]
 
     def recall(self, number: int) -> Recall | None:
-        """None if it has taken that batch, or has been told."""
-        if number != self._untaken or number == self._recalled:
+        """None if it has been told."""
+        if number in self._recalled:
             return None
-        self._recalled = number
+        self._recalled = self._recalled & self.batches.keys() | {number}
         return Recall(number)
 
     def revoke(self) -> Effects:

@@ -11,11 +11,13 @@ delays nothing. Without that, the network's queues hold a whole burst, and slice
 it. journal/full-size.md has the traces.
 
 Each link may send one block whatever its credit, and a block may be one large sample. So a link that
-announces such a block *waits*, unread, until the memory for blocks in transit has room for it.
+announces such a block *waits*, unread, until the memory for blocks in transit has room for it. One that
+is slow to arrive should hold up no other, so it borrows its room from the unseen buffer, as far as that goes.
 """
 
 import math
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from headrace.core.config import MB
 from headrace.core.host import Link
@@ -34,6 +36,15 @@ RATE_OVER_S, RATE_HALF_LIFE_S = 0.1, 30.0
 LARGE_BYTES = 2 * MB
 # A large block that arrives more slowly holds up no other: its sender may be paused, or its link poor.
 LEAST_BYTES_PER_S, LEAST_TURN_S = 50 * MB, 0.2
+MOST_BORROWED = 0.5  # of the unseen buffer
+
+
+@dataclass(slots=True)
+class LargeBlock:
+    nbytes: int
+    slow_from: float
+    received: int  # by its link, when that last changed
+    moved_at: float
 
 
 class Gate:
@@ -43,7 +54,7 @@ class Gate:
         self.oldest_s = 0.0  # of the blocks that have arrived since the metrics sampler was read
         self._links: dict[Link, None] = {}
         self.waiting: dict[Link, int] = {}  # with the bytes of its large block
-        self._arriving: dict[Link, tuple[int, float]] = {}  # the same, and until when they count
+        self._arriving: dict[Link, LargeBlock] = {}
         self._shuttings = 0
         self._backed_up_until = 0.0
         self._counted_from, self._counted_bytes, self._best_bytes_per_s = 0.0, 0, 0.0
@@ -71,11 +82,34 @@ class Gate:
         """Where there is any room, there is enough for one block."""
         now = self._view.clock()
         for link, nbytes in list(self.waiting.items()) if not self.shut else ():
-            taken = sum(size for size, until in self._arriving.values() if now < until)
+            slow = [each.nbytes for each in self._arriving.values() if now >= each.slow_from]
+            most = max([MOST_BORROWED * self._view.budget.unseen_bytes, *slow[:1]])
+            taken = self.arriving_bytes - min(sum(slow), most)
             if (taken + nbytes if taken else 0) <= room_bytes(link):
-                self._arriving[link] = nbytes, now + max(LEAST_TURN_S, nbytes / LEAST_BYTES_PER_S)
+                slow_from = now + max(LEAST_TURN_S, nbytes / LEAST_BYTES_PER_S)
+                self._arriving[link] = LargeBlock(nbytes, slow_from, link.received, now)
                 del self.waiting[link]
                 link.hold(False)
+
+    @property
+    def arriving_bytes(self) -> int:
+        return sum(each.nbytes for each in self._arriving.values())
+
+    @property
+    def borrowed_bytes(self) -> float:
+        budget, sizes = self._view.budget, [each.nbytes for each in self._arriving.values()]
+        beyond = sum(sizes) - max([budget.transit_bytes, *sizes])
+        return min(max(0.0, beyond), MOST_BORROWED * budget.unseen_bytes)
+
+    def stuck(self) -> list[Link]:
+        """The links to cut, as others wait for their room and their senders count as lost. Call it often."""
+        now = self._view.clock()
+        for link, block in self._arriving.items():
+            if link.received != block.received:
+                block.received, block.moved_at = link.received, now
+        lost_before = now - self._view.config.run.lost_after_s
+        silent = [link for link, block in self._arriving.items() if block.moved_at < lost_before]
+        return silent[1:] if self.waiting and not self.shut else []  # there is always room beside one
 
     def end_turn(self, link: Link) -> None:
         """Its block has come, or never will."""

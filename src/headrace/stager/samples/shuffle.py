@@ -273,6 +273,9 @@ class Shuffler:
         moving = (each for each in self._outlets.values() if view.clock() < each.waiting_since + STALLED_S)
         passing = sum(each.backlog for each in moving) + sum(len(each.columns.data) for each in self._queue)
         self.gate.admit(lambda link: room_bytes - passing * (link in self._feeder_links))
+        for link in self.gate.stuck():
+            link.close()
+            self.forget(link)
 
     def receive(self, arrival: Arrival) -> None:
         self.gate.end_turn(arrival.inlet.link)
@@ -294,13 +297,15 @@ class Shuffler:
         def room(size_bytes: float, set_mb: float, held_bytes: int, blocks: int) -> float:
             return room_for(size_bytes, self._view.headroom if set_mb else 1, held_bytes, blocks)
 
+        unseen_bytes = budget.unseen_bytes - self.gate.borrowed_bytes
         buffer.resize(
-            room(budget.unseen_bytes, staging.unseen_mb, buffer.unseen_bytes, buffer.blocks),
+            room(unseen_bytes, staging.unseen_mb, buffer.unseen_bytes, buffer.blocks),
             room(budget.reservoir_bytes, staging.reservoir_mb, seen.nbytes, seen.nblocks),
         )
         held_out.capacity = room(
             budget.held_out_bytes, staging.held_out_mb, held_out.nbytes, held_out.nblocks
         )
+        self._view.memory.limit(self._view.shared_bytes - self.gate.arriving_bytes)  # see TRUSTED_BYTES
 
     def tick(self, idle: bool, pause_s: float = 0.0) -> None:
         """`idle` says that no trainer here is taking samples. `pause_s` is as in `ArrearsPlan.tick`."""

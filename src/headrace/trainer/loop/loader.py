@@ -108,3 +108,4 @@ class Loader:
                 # A loop inside this one, as for a plot, leaves behind what it had prefetched.
                 if strays := prefetched.copy().keys() - {own for own, _ in queue}:
                     trainer._supply.put_back([*strays])
+                trainer._supply.put_back_too_old()

@@ -109,6 +109,18 @@ class BatchSupply:
                     self._outstanding.put_down(batch, "unused")
             self.resume()
 
+    @outside_modes
+    def put_back_too_old(self) -> None:
+        """Of the batches that a `Loader` has prefetched. The loop may have been away since it last read."""
+        driver, outstanding = self._driver, self._outstanding
+        if not (self._parts.run.config.drops.max_age_s and (prefetched := list(outstanding.prefetched))):
+            return
+        if len(prefetched) == len(outstanding.batches):  # an update would spoil a gradient that is under way
+            self.refuse_unshared_change()
+            self.put_back([])  # which reads what has come
+            if old := [batch for batch in prefetched if driver.machine.is_too_old(driver.number_of(batch))]:
+                self.put_back(old)
+
     def resume(self) -> None:
         """If the loop has its next batch already, it computes as soon as we return, so catch up first."""
         driver = self._driver
