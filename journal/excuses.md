@@ -15,7 +15,7 @@ Only 10 and 12 were run again. No judge was changed.
 | 7 | A keeper exits with 3, if its node was struck within 5 s of the others' exit (described in c23b85a0) | `check/judge/processes.py`, `_missed_the_close` | R6: "A keeper whose copy is not whole exits with 3." One that was cut off at the close cannot know that its copy is whole, and P4 prefers a loud stop. Only a cut's smaller side is excused. | Yes | |
 | 8 | Any error of a team in which a trainer was killed (957ddc19) | `check/judge/processes.py`, `_exit` | T15: "If one teammate dies, the others end within 30 s." That allows any error after the kill. The judge compares no times, so it also excuses one from before. | **No,** not before the kill | Raise nothing in a team until a teammate has died. No such error is known: it is the judge that should compare the times. |
 | 9 | The time to exit counts from when a slow disk's queue has emptied (f75bdab4) | `tests/simulator/story.py`, `_play` | R6: "Each role exits with 0 once the run has closed". It names no time, and a keeper must read its copy to call it whole. The wait is still bounded. | Yes. But seed 175727, which fc017ab0 took off the list, was its test. | |
-| 10 | Replays may stray by 0.08, for 0.04, and the first half of the run is not judged (b46aaad0) | `tests/stager/test_shortlist.py` | "What is kept, and each trainer's mix of it, match what was offered: by region, time, size and kind." The measure is what was offered, not what was used, and no start is exempt. | **No** | Replay each size within 0.04 of its offered share, over the whole run. Judged so, two cases still fail: 0.584 and 0.675, for 0.625. |
+| 10 | Replays may stray by 0.08, for 0.04, and the first half of the run is not judged (b46aaad0) | `tests/stager/test_shortlist.py` | "What is kept, and each trainer's mix of it, match what was offered: by region, time, size and kind." The measure is what was offered, not what was used, and no start is exempt. | **No** | Replay each size within 0.04 of its offered share, over the whole run. The strict test is back, and passes: the largest error is now 0.027. No change was made for that, so other draws may fail it again. |
 | 11 | The cost of replays is summed over six seeds (95df5ba3) | `tests/simulator/test_replay.py` | The test's own claim, that under overload replays take no time from fresh samples, is of a mean. The bound of 0.97 stayed, the seeds are the first six, and one alone varies by 6%. | Yes | |
 | 12 | The thin link is outbound, not inbound (cb6b8636) | `tests/simulator/test_grey.py` | P5: "Trainers join and leave". And "a trainer that is always slow still contributes". Neither names a direction. | **No** | Let a trainer behind a thin inbound link catch up and contribute now and then. It still fails: at version 303 of 522, it had not contributed for 29 s, and its loop never came round to leaving. A `close` from outside the loop does work, in 0.4 s. |
 | 13 | A test counts as hung after 900 s, for 300 (d81a6464, bad95a02) | `pyproject.toml` | No promise bounds a test's time, and these commits changed no wait on the product. | Yes | |

@@ -34,3 +34,21 @@ That gives up the draw over the whole run for the mix of sizes, so it was not bu
 | `ProgressLR(steps=)` in an ensemble | Fixed with [5020](bugs/bug-5020-ensembles-schedule.md). |
 | `SavedSamples` has neither attributes nor member | No document says that it has. |
 | `Samples.position` of an uncut pair | Not tried. |
+
+## A second look
+
+These options were weighed on paper, and none was built. Each bug has a script in `tests/known`.
+
+| Bug | Option | Why not |
+|---|---|---|
+| 4002 | Set aside every saved sample that a killed stager may have served again | The new model would lose the run's whole past for the sake of a flag. |
+| | Serve those as replays | The ledger would call samples `rolled_back` that the model has learnt. |
+| | Note each use in a file beside the save | The last batch, and format 6, stay in doubt. |
+| | Ask the ledger | It is exact, also for format 6. But every stager would read the whole ledger, outside `memory_mb`. A keeper that answers for a list of puts is the design to try. |
+| 8016 | The new stager counts the old arena against its buffers | It would load the saved samples into a tiny reservoir, and lose the rest. |
+| | It empties the old file, but for stamped slots | A trainer may yet read a batch or a snapshot there, and would get zeros. |
+
+**`thinned` under a light load on crowded cores** did not repeat in one run of the meshes' test on one core beside twelve busy loops. By the code it takes 30 s in which the trainers really are slower than the load, so it is a case of N102.
+
+**`test_under_overload_replays_take_no_time_from_fresh_samples` fails by chance.** Over 96 seeds, a run used 1,333 fresh samples with replays and 1,339 without, with deviations of 71 and 93. So the ratio over 24 seeds is 0.995, give or take 0.018, and is below the test's 0.97 about once in twelve.
+The mean hides two effects. In the first 10 s replays gain 9%, and in the last 10 s they cost 5%: 831 against 877. That cost was not traced.

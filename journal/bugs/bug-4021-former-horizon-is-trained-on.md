@@ -15,3 +15,11 @@ A kind that a job first puts later than that is replayed with its saved meaning 
 **Cost.** One field each in an event batch, the log state and an assignment, and that wait. If the only stager is lost with every sample of the new meaning, training on has nothing left, and the job fails.
 
 **Test.** `tests/histories/test_histories.py`: `test_a_stager_with_no_fresh_pair_goes_by_what_was_put`.
+
+## The second attempt
+
+**Fix.** When the 3 s are up, the saved pairs of a kind that has not been put are left out, as outdated ones are: their files are kept, and read again once the kind is put or the stream has ended. Until then the stager serves no batch, also if its load came late.
+
+**Cost.** What was rejected above is now accepted: a kind of pairs or halos that a job never puts is not replayed or evaluated until the drain, and `status` says so. A rank may declare a kind at any time, so no rule has both, and a wrong target is the worse.
+
+**Test.** `test_saved_pairs_are_not_served_before_their_kind_is_put`.

@@ -15,3 +15,15 @@ Several slow or paused senders can still each have part of a large block here, a
 **Cost.** Large samples may arrive one at a time, and a stager at its limit touches pages again. Neither was timed. A buffer of tiny blocks holds a third as many, unless run.toml sets its size and the node has room.
 
 **Test.** `tests/stager/test_gate.py`, `tests/transport/test_memory.py` and `tests/core/test_memory_budget.py`.
+
+## The second attempt
+
+**Fix.** A slow block no longer stops counting. It borrows its room from the unseen buffer, up to half of that, and the arena's limit falls by what is arriving. Beyond that the next block waits, and a link that has been silent for `lost_after_s` is cut. For CUDA, see [N106](bug-n106-pinned-pages.md).
+
+With ten senders of 32 MB samples on a shared link of 240 Mbit/s, and `memory_mb = 400`, the peak fell from 511 MB to PEAK.
+
+**What failed.** At first it stayed at 395 to 405 MB, and I blamed a rule that always had room for one slow block. The cause was that warmed pages heeded no limit, and no sweep knew of them. Both now do.
+
+**Cost.** Paused senders whose blocks fill that half hold up other large blocks for `lost_after_s`. A full buffer drops more while it lends.
+
+**Test.** `test_slow_blocks_take_only_what_the_buffer_lends_and_silent_ones_make_way`, `test_what_is_warmed_keeps_to_the_limit` and `test_a_lower_limit_takes_effect_though_nothing_more_is_taken`.

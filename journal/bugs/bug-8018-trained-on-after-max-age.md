@@ -13,3 +13,11 @@
 **Cost.** One more message. A batch has a grace of a quarter of `max_age_s`, or 1 s if that is less, since under overload nearly every one has a sample that is about to expire.
 
 **Test.** `tests/protocol/test_max_age.py`.
+
+## The second attempt
+
+**Fix.** Every batch that is too old is recalled. A `Loader` reads its link after each batch, and gives back those that it has only prefetched. It never does so with one that it has just fetched, or a slow transform would yield nothing. A batch in the hand of the script, or of Lightning, is still trained on.
+
+**Cost.** With `max_age_s`, a `Loader` makes two more of the loop's calls for each batch.
+
+**Test.** `tests/system/test_outstanding.py`: `test_what_a_loader_has_prefetched_goes_back_if_it_grew_too_old_while_the_loop_was_away`.

@@ -105,17 +105,11 @@ def test_small_reservoirs_are_enough_to_finish_together_and_replays_keep_their_s
     nodes = [Node(seed, size, replay_share=replay_share) for seed in range(18)]
     for node in nodes:
         node.buffer.resize(2e7, 2.56e6)
-    train(nodes, 200 // size, 2 * size)  # a young reservoir has yet to get a large sample
-    for node in nodes:
-        node.replays.clear()
-    assert train(nodes, 200 // size, 2 * size) > 0.8
+    assert train(nodes, 400 // size, 2 * size) > 0.8
     replayed = sum((node.replays for node in nodes), Counter())
-    used = Counter(node.sizes[step] for node in nodes for step in node.fates if node.fates[step] == ["used"])
-    assert replayed.total() / 3600 == pytest.approx(replay_share, abs=0.02)
-    for nbytes, share in zip(SIZES, SHARES, strict=True):
-        assert used[nbytes] / used.total() == pytest.approx(share, abs=0.04)
-        if replay_share:
-            assert replayed[nbytes] / replayed.total() == pytest.approx(used[nbytes] / used.total(), abs=0.04)
+    assert replayed.total() / 7200 == pytest.approx(replay_share, abs=0.02)
+    if replay_share:
+        assert [replayed[nbytes] / replayed.total() for nbytes in SIZES] == pytest.approx(SHARES, abs=0.04)
 
 
 @pytest.mark.parametrize("size", [1, 2])

@@ -20,6 +20,7 @@ CHORES = {
 @pytest.mark.parametrize("chore", CHORES)
 def test_many_blocks_are_dealt_with_a_few_at_a_time(chore, monkeypatch):
     monkeypatch.setattr(unseen_buffer, "BLOCKS_A_TURN", 50)
+    monkeypatch.setattr(unseen_buffer, "SET_APART_A_TURN", 50)
     shop = Shop()
     buffer, left = shop.buffer, [1000]
     for step in range(1000):
@@ -43,3 +44,12 @@ def test_while_a_backlog_grows_short_and_long_blocks_are_used_alike(count, block
             shop.buffer.queue.postpone(step + tick / 10, 2)
             used.update(rank for rank, _, _ in priorities(shop.buffer.queue.draw(32, {})))
     assert used[1] / 100 == pytest.approx(used[0] / count, rel=0.15)
+
+
+def test_a_first_thinning_of_the_usual_size_takes_several_turns():
+    shop = Shop()
+    for step in range(18):
+        shop.add(0, step, 800, 8, width=8)
+    shop.buffer.queue.postpone(30, 2)
+    shop.buffer.thin_backlog_to(100)
+    assert shop.buffer.is_busy and 0 < len(shop.dropped) < 600

@@ -256,3 +256,13 @@ def test_a_lower_limit_takes_effect_though_nothing_more_is_taken():
     filled(arena, 64 * MIB)
     arena.limit(40 * MIB)
     assert resident(arena) <= 40 * MIB and kept.all()
+
+
+@pytest.mark.parametrize("first_limit", [40 * MIB, 400 * MIB])
+def test_what_is_warmed_keeps_to_the_limit(first_limit):
+    arena = Arena()
+    arena.limit(first_limit)
+    arena.warm(64 * MIB)
+    arena._warmer.join()
+    arena.limit(40 * MIB)
+    assert resident(arena) <= 40 * MIB

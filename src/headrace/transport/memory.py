@@ -194,6 +194,8 @@ class Arena:
         return array
 
     def limit(self, nbytes: float) -> None:
+        if self._warmer and self._warmer.is_alive() and nbytes < self._warmed:
+            return  # it would bring pages back, so the next call does it
         before, self._limit = self._limit, max(nbytes, LEAST_FILE_BYTES)
         if self._limit < min(before, self._reach):
             self._collect()
@@ -262,9 +264,10 @@ class Arena:
         return offset
 
     def warm(self, nbytes: int) -> None:
-        nbytes = min(nbytes, RAM_BYTES // 2) // WARM_BYTES * WARM_BYTES
+        nbytes = min(nbytes, RAM_BYTES // 2, int(self._limit)) // WARM_BYTES * WARM_BYTES
         if nbytes > self._warmed and not (self._warmer and self._warmer.is_alive()):
             offsets, self._warmed = range(self._warmed, nbytes, WARM_BYTES), nbytes
+            self._reach = max(self._reach, nbytes)
             self._warmer = threading.Thread(target=_touch, args=(self._map, offsets), daemon=True)
             self._warmer.start()
 

@@ -82,9 +82,8 @@ class Gate:
         """Where there is any room, there is enough for one block."""
         now = self._view.clock()
         for link, nbytes in list(self.waiting.items()) if not self.shut else ():
-            slow = [each.nbytes for each in self._arriving.values() if now >= each.slow_from]
-            most = max([MOST_BORROWED * self._view.budget.unseen_bytes, *slow[:1]])
-            taken = self.arriving_bytes - min(sum(slow), most)
+            slow = sum(each.nbytes for each in self._arriving.values() if now >= each.slow_from)
+            taken = self.arriving_bytes - min(slow, MOST_BORROWED * self._view.budget.unseen_bytes)
             if (taken + nbytes if taken else 0) <= room_bytes(link):
                 slow_from = now + max(LEAST_TURN_S, nbytes / LEAST_BYTES_PER_S)
                 self._arriving[link] = LargeBlock(nbytes, slow_from, link.received, now)
@@ -109,7 +108,7 @@ class Gate:
                 block.received, block.moved_at = link.received, now
         lost_before = now - self._view.config.run.lost_after_s
         silent = [link for link, block in self._arriving.items() if block.moved_at < lost_before]
-        return silent[1:] if self.waiting and not self.shut else []  # there is always room beside one
+        return silent if self.waiting and not self.shut else []
 
     def end_turn(self, link: Link) -> None:
         """Its block has come, or never will."""

@@ -362,7 +362,8 @@ class Shuffler:
         def work() -> None:
             self._work_due = False
             self.buffer.work()
-            self._goes_on_with_chores()
+            if not self._goes_on_with_chores():
+                self._on_samples()  # no batch was served meanwhile
 
         if self.buffer.is_busy and not self._work_due:
             self._work_due = True

@@ -2,7 +2,7 @@
 
 When it is full, or is thinned, the blocks with the worst priorities go (see sampling.py), and are reported.
 To drop some hundred thousand takes seconds, in which a silent stager would be declared lost. So such work is
-a *chore*, of which a few thousand blocks are done at a time.
+a *chore*, of which a few hundred blocks are done at a time.
 """
 
 from collections import deque
@@ -31,7 +31,8 @@ from headrace.stager.samples.sizes import Overflows
 from headrace.stager.samples.unseen_queue import UnseenQueue
 
 SPARED = 1e9  # a weight in the drop policy
-BLOCKS_A_TURN = 4096
+BLOCKS_A_TURN = 512  # about 15 ms
+SET_APART_A_TURN = 4096  # each turn of that searches all blocks
 
 Chore = Iterator[None]  # it yields after each block
 
@@ -136,8 +137,8 @@ class UnseenBuffer:
     def _set_apart(self, now: float) -> Chore:
         """A block's age says in which queue it is, so the oldest go first."""
         while True:
-            births = nsmallest(BLOCKS_A_TURN, (block.born for block in self.queue if block.born <= now))
-            until = births[-1] if len(births) == BLOCKS_A_TURN else now
+            births = nsmallest(SET_APART_A_TURN, (block.born for block in self.queue if block.born <= now))
+            until = births[-1] if len(births) == SET_APART_A_TURN else now
             blocks = [block for block in self.queue if block.born <= until]
             for block in blocks:
                 block.chance, block.thinnings = self._chance(block), self._thresholds.count
