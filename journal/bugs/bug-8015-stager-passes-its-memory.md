@@ -20,7 +20,7 @@ Several slow or paused senders can still each have part of a large block here, a
 
 **Fix.** A slow block no longer stops counting. It borrows its room from the unseen buffer, up to half of that, and the arena's limit falls by what is arriving. Beyond that the next block waits, and a link that has been silent for `lost_after_s` is cut. For CUDA, see [N106](bug-n106-pinned-pages.md).
 
-With ten senders of 32 MB samples on a shared link of 240 Mbit/s, and `memory_mb = 400`, the peak fell from 511 MB to PEAK.
+With ten senders of 32 MB samples on a shared link of 240 Mbit/s, and `memory_mb = 400`, the peak fell from 511 MB to 359.
 
 **What failed.** At first it stayed at 395 to 405 MB, and I blamed a rule that always had room for one slow block. The cause was that warmed pages heeded no limit, and no sweep knew of them. Both now do.
 

@@ -53,6 +53,8 @@ def test_arrears_get_their_share_and_what_the_others_leave_and_no_thinning_takes
     assert sum(step < 10 for _, step, _ in priorities(draws)) == len(priorities(draws)) / 4
     shop.buffer.thin_to(0)
     shop.buffer.give_back(draws)
+    while shop.buffer.is_busy:
+        shop.buffer.work()
     assert sorted(step for _, step, _ in priorities(draw for draw, _ in shop.dropped)) == [
         step for step in range(10, 20) for _ in range(400)
     ]

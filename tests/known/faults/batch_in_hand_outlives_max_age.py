@@ -31,7 +31,10 @@ def check(top):
         status = trainer.step(loss).status
         batches.close()
         trainer.close()
-    return status == "applied" and age_s > 8, f"the gradient of a batch that was {age_s:.0f} s old was {status}"
+    return (
+        status == "applied" and age_s > 8,
+        f"the gradient of a batch that was {age_s:.0f} s old was {status}",
+    )
 
 
 main(check)

@@ -15,8 +15,13 @@ def check(top):
     from headrace.core.config import Config, TrainingSettings
     from headrace.core.samples import Holdout, PutId
 
-    training = TrainingSettings(held_out_share=0.1, held_out_steps=20 if CONTROL else 1, held_out_draw="lattice")
-    holdout, puts = Holdout(Config(training=training)), [PutId(0, 1, step, "pairs", 1) for step in range(2000)]
+    training = TrainingSettings(
+        held_out_share=0.1, held_out_steps=20 if CONTROL else 1, held_out_draw="lattice"
+    )
+    holdout, puts = (
+        Holdout(Config(training=training)),
+        [PutId(0, 1, step, "pairs", 1) for step in range(2000)],
+    )
     held_out = sum(put in holdout and not holdout.splits(put, 1, 1) for put in puts)
     return held_out < 100, f"of {len(puts)} pairs, {held_out} are held out"
 

@@ -20,7 +20,12 @@ def check(top):
             run.restart("stager-1")
         run.wait(8)
         scores = run.close_and_audit().ledger.held_out_losses()
-    taken = sum(len(part.span) for each in run.site.truth.evaluations if each.version == version for part in each.parts)
+    taken = sum(
+        len(part.span)
+        for each in run.site.truth.evaluations
+        if each.version == version
+        for part in each.parts
+    )
     recorded = sum(each.samples for each in scores if each.version == version)
     return recorded < taken, f"version {version} was scored on {taken} samples, and the ledger has {recorded}"
 

@@ -17,7 +17,12 @@ def check(top):
     run = Run(top, simulation__ranks=1)
     run.keeper(), run.service("feeder", "s"), run.service("stager", "t")
     until(lambda: run.status().get("open_feeders"), "the feeder")
-    plan = {"at": time.time() + 6, "seconds": 60, "puts": "[('x', 4, 256)]", "wait": "0.5" if CONTROL else "60"}
+    plan = {
+        "at": time.time() + 6,
+        "seconds": 60,
+        "puts": "[('x', 4, 256)]",
+        "wait": "0.5" if CONTROL else "60",
+    }
     rank = run.rank(0, "s", own_bytes=200 << 20, **plan)
     until(lambda: run.notes("rank"), "a put")
     time.sleep(20)
