@@ -18,7 +18,7 @@ Several slow or paused senders can still each have part of a large block here, a
 
 ## The second attempt
 
-**Fix.** A slow block no longer stops counting. It borrows its room from the unseen buffer, up to half of that, and the arena's limit falls by what is arriving. Beyond that the next block waits, and a link that has been silent for `lost_after_s` is cut. For CUDA, see [N106](bug-n106-pinned-pages.md).
+**Fix.** A slow block no longer stops counting. It borrows its room from the unseen buffer, up to half of that, and the arena's limit falls by what is arriving. Beyond that the next block waits, and a link that has been silent for `lost_after_s` is cut. The case of CUDA stays open, as [N106](bug-n106-pinned-pages.md).
 
 With ten senders of 32 MB samples on a shared link of 240 Mbit/s, and `memory_mb = 400`, the peak fell from 511 MB to 359.
 

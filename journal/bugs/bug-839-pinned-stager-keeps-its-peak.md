@@ -8,4 +8,6 @@
 
 **Fix.** None. Trainers would have to unpin each tract at the stager's request, and a mistake in that gives wrong gradients. It was not tried, as no GPU was at hand to test it.
 
-It was fixed later, as [N106](bug-n106-pinned-pages.md).
+**Test.** `tests/known/admitted/pinned_stager_keeps_its_peak.py`, which is expected to fail.
+
+**A limit.** It is now described with its remedy in [the reference](../../docs/reference/guarantees.md#further-promises), and its script is gone.

@@ -15,7 +15,7 @@ from headrace.core.samples import PutId, Span
 from headrace.trainer.batch import Batch
 from headrace.trainer.cuda.gpu import Gpu
 from headrace.trainer.cuda.int8 import DeviceBlocks
-from headrace.trainer.cuda.pinning import Pinning
+from headrace.trainer.cuda.pinning import TRACT_BYTES, Pinning
 from headrace.trainer.cuda.writer import DeviceGradients, DeviceWriter
 from headrace.trainer.gradients.gradients import Gradients
 from headrace.trainer.gradients.writer import HostWriter
@@ -46,6 +46,7 @@ def write(gradients, vector):
 
 
 def download(pinning, source, target):
+    pinning.pin(target)
     _, done = pinning.start_download([(source, target)], source[0])
     done.synchronize()
 
@@ -78,41 +79,34 @@ def test_a_gradient_that_could_spoil_a_sum_is_noticed(device, bad):
 
 
 def test_a_vector_of_several_tracts_is_copied_whole_and_nothing_beside_it(device):
-    sent, pinning = torch.randn((8 << 20) + 3, device=device), Pinning(device)
+    sent, pinning = torch.randn(TRACT_BYTES // 2 + 3, device=device), Pinning(device)
     room = np.zeros(len(sent) + 2, np.float32)
     download(pinning, sent, room[1:-1])
     pinning.upload(room[1:-1], back := torch.empty_like(sent))
     assert torch.equal(back, sent) and np.array_equal(room, np.pad(sent.cpu(), 1))
 
 
-def test_a_slot_is_pinned_until_it_ends_or_its_stager_is_left(gpu):
+def test_vectors_cross_tracts_of_a_stagers_memory_which_is_pinned_until_it_is_left(gpu):
     arena, pinning = Arena(), Pinning(gpu)
     memory = ArenaView(arena.fd).data
     pinning.share(memory)
-    for take, nbytes in (arena.slot, 33 << 20), (arena.take, 20 << 20), *[(arena.slot, 1 << 20)] * 2:
-        start = arena.locate(own := take(nbytes))
+    for start, nbytes in ((TRACT_BYTES - 64, 128), (192, 2 * TRACT_BYTES), (TRACT_BYTES - 64, 128)):
         vector, sent = memory[start : start + nbytes].view(np.float32), torch.randn(nbytes // 4, device=gpu)
-        pinning.pin(start) if take == arena.slot else pinning.unpin_ended()
-        assert start <= 1 << 16 and torch.from_numpy(vector[-8:]).is_pinned() == (take == arena.slot)
         download(pinning, sent, vector)
-        assert np.array_equal(own.view(np.float32), sent.cpu())
-        own.view(np.float32)[:] *= 2
         pinning.upload(vector, back := torch.empty_like(sent))
-        assert torch.equal(back, 2 * sent)
-        del own
-        arena.trim(), arena.trim(), arena._remover.join()
+        assert torch.equal(back, sent) and np.array_equal(vector, sent.cpu())
+    tracts = [torch.from_numpy(memory[number * TRACT_BYTES :][:8]) for number in range(4)]
+    assert [tract.is_pinned() for tract in tracts] == [True, True, True, False]
     pinning.share(NOTHING)
-    assert not torch.from_numpy(vector).is_pinned()
+    assert not any(tract.is_pinned() for tract in tracts)
 
 
 def test_memory_that_cannot_be_pinned_is_still_copied(gpu, caplog):
     arena, first, second = Arena(), Pinning(gpu), Pinning(gpu)
     memory, sent = ArenaView(arena.fd).data, torch.randn(1 << 20, device=gpu)
-    start = arena.locate(slot := arena.slot(sent.nbytes))
-    vector = memory[start : start + len(slot)].view(np.float32)
+    vector = memory[: sent.nbytes].view(np.float32)
     for pinning in (first, second):  # CUDA refuses to register the same memory twice
         pinning.share(memory)
-        pinning.pin(start)
         download(pinning, sent.neg_(), vector)
         assert np.array_equal(vector, (sent * 1).cpu())
     first.share(NOTHING)

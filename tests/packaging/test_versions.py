@@ -27,7 +27,7 @@ MESSAGES = {
     5: "338934fb017a91bc",
     6: "08fdec9b47fe0767",
     7: "ccda6008ab890d0b",
-    8: "eb467303f01aeb06",
+    8: "839c17f1f63e434f",
 }
 
 RECORDS = {

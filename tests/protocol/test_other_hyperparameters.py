@@ -55,7 +55,7 @@ def test_an_old_trainer_that_joins_during_the_change_does_not_lock_the_new_one_o
 
 def test_a_replica_that_was_away_reloads_rather_than_apply_an_update_made_under_other_settings():
     trainer = Trainer(version=1)
-    trainer.step(ev.Attached(replace(MODEL, fingerprint=OLD), 0))
+    trainer.step(ev.Attached(replace(MODEL, fingerprint=OLD), False, 0))
     trainer.step(Update(Decision(2, trainer.state, fingerprint=OLD), 0, newest=3))
     trainer.step(Update(Decision(3, trainer.state, fingerprint=NEW), 0, newest=3))
     assert [message.version for message in trainer.sent if isinstance(message, Reached)] == [1, 2, -1]

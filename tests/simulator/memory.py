@@ -59,7 +59,7 @@ class Memory:
     def age(self) -> None:
         """The poison already stands for whatever may become of a free page."""
 
-    shed = trim = age
+    shed = trim = keep_pages = age
 
     def abandon(self) -> None:
         """The stager has died, and its trainers may go on reading what it left."""

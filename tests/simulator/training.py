@@ -171,7 +171,7 @@ class TrainingLoop(Receiver):
             return
         if found := self._find_stager():
             self._link, self.has_attached = self._process.dial(found[0], self), True
-            self.driver.connected(self._link.send, found[1])
+            self.driver.connected(self._link.send, found[1], pins=False)
         elif self._truth.pointer.phase is Phase.CLOSED and len(self._truth.closes) > self._earlier_closes:
             self._process.finished = True
             self._process.exit()  # as the real one does, once its CloseDetector finds the close on the disk

@@ -23,6 +23,8 @@ with headrace.Producer() as out:
 """
 TRAINING = """
 import headrace, os, torch
+from headrace.trainer.device import Device
+Device.pins = os.environ["HEADRACE_NAME"] == "trainer-0"  # all that a stager can tell of a GPU
 model = torch.nn.Linear(512, 512)  # 1 MiB
 trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters(), 1e-4))
 for batch in trainer.batches(4):
@@ -58,7 +60,7 @@ def see_both_train(run, versions):
     until(lambda: (now := run.status()).get("trainers") == 2 and now["version"] > start + versions)
 
 
-def test_what_a_pause_needed_goes_back(tmp_path):
+def test_what_a_pause_needed_goes_back_unless_a_trainer_pins(tmp_path):
     with headrace.LocalRun(
         tmp_path,
         simulation=[sys.executable, "-c", SIMULATION],
@@ -72,6 +74,10 @@ def test_what_a_pause_needed_goes_back(tmp_path):
         },
     ) as run:
         see_both_train(run, 50)
+        level_before_a_pause(run, 0)  # first, so that it has had the longer to go back
+        pinned = shared_bytes(run.pid("stager-0"))
+        see_both_train(run, 30)
         usual = min(level_before_a_pause(run, 1), RISEN - 12 * MIB)
         until(lambda: shared_bytes(run.pid("stager-1")) < usual + 4 * MIB, "for memory to go back")
         see_both_train(run, 10)
+        assert shared_bytes(run.pid("stager-0")) >= pinned

@@ -177,7 +177,7 @@ def test_damage_between_the_last_check_and_the_copy_does_not_confirm_itself(dama
     base, saved = replica.digest(), replica.save()
     driver = ReplicaDriver(1, "trainer", replica, lambda: 0.0, None, None, None, lambda: None)
     memory = np.frombuffer(bytearray(mean.tobytes() + saved), np.uint8)
-    driver.connected(lambda message, *_: sent.append(message), memory)
+    driver.connected(lambda message, *_: sent.append(message), memory, False)
     driver.on_message(Load(1, base, mean.nbytes, len(saved)), b"")
 
     def damage_and_copy():

@@ -32,7 +32,7 @@ def test_an_interrupt_does_not_turn_a_dismissal_into_a_close(why, monkeypatch):
     monkeypatch.setattr(ending, "check_saved", Mock())
     replica = Mock(digest=lambda: 7, is_mid_gradient=lambda: False, update_under_way=None)
     driver = ReplicaDriver(1, "trainer", replica, lambda: 0.0, lambda ref, memory: object(), None)
-    driver.connected(Mock(), np.zeros(64, np.uint8))
+    driver.connected(Mock(), np.zeros(64, np.uint8), False)
     driver.on_message(Keep(3, 7), b"")
     driver.machine.departure.committed = 3
     outstanding, tracer = Outstanding(replica, driver, None), Tracer(lambda: 3)

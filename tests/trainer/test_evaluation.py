@@ -31,7 +31,7 @@ def sit(model, evaluate, version=20):
     replica, sent = TorchReplica(model, torch.optim.SGD(model.parameters(), 0.1)), []
     evaluator = evaluator_for(model, evaluate, TrainingSettings(held_out_share=0.1))
     driver = ReplicaDriver(1, "t", replica, time.monotonic, lambda ref, memory: X, None, evaluator)
-    driver.connected(sent.append, NOTHING)
+    driver.connected(sent.append, NOTHING, pins=False)
     driver.want(4)
     driver.on_message(Keep(20, replica.digest()), NOTHING)
     driver.on_message(EvalBatch(version, BatchRef(0, [], {})), NOTHING)

@@ -53,7 +53,7 @@ def spoil_again_and_again(by_the_loop):
     replica, sent = Replica(), []
     driver = ReplicaDriver(1, "trainer", replica, lambda: 0.0, None, None, None, lambda: None)
     for version in range(10):
-        driver.connected(lambda message, *_: sent.append(message), np.zeros(4096, np.uint8))
+        driver.connected(lambda message, *_: sent.append(message), np.zeros(4096, np.uint8), False)
         driver.on_message(Load(version, GOOD, 0, 0), b"")
         if by_the_loop:
             replica.state = SPOILED
@@ -61,7 +61,7 @@ def spoil_again_and_again(by_the_loop):
             with pytest.raises(KeyboardInterrupt):
                 driver.on_message(Update(Decision(version + 1, GOOD), 0, version + 1, 0), b"")
         driver.disconnected()
-        driver.connected(lambda message, *_: sent.append(message), np.zeros(4096, np.uint8))
+        driver.connected(lambda message, *_: sent.append(message), np.zeros(4096, np.uint8), False)
         driver.on_message(Save(False, WHOLE, 0, 4096), b"")
         assert sent[-1] == Saved(version, GOOD, 8, 1)  # from its copy
 

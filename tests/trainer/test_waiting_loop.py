@@ -51,7 +51,7 @@ def test_a_save_is_answered_while_the_loop_waits(waits_for, holds_a_batch):
     replica.update_under_way = None
     replica.begin_save.return_value.done = lambda: stager.silences >= POLLS_TO_SAVE
     driver = ReplicaDriver(1, "trainer", replica, lambda: 0.0, lambda ref, memory: object(), None)
-    driver.connected(stager.send, np.zeros(64, np.uint8))
+    driver.connected(stager.send, np.zeros(64, np.uint8), False)
     driver.on_message(Keep(VERSION, STATE), b"")
     driver.want(1)
     outstanding, tracer = Outstanding(replica, driver, None), Tracer(lambda: VERSION)

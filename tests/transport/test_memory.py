@@ -1,4 +1,3 @@
-import mmap
 import os
 import queue
 import threading
@@ -160,8 +159,7 @@ def test_slots_that_a_burst_pushed_up_do_not_keep_the_room_that_was_warmed_for_t
         slot[:] = 7
     held.clear()
     pass_time(arena, IDLE_AGES + 3)
-    assert resident(arena) == 10 * MIB + len(log) * mmap.PAGESIZE  # a page for each stamp
-    assert all((slot == 7).all() for slot in log)
+    assert resident(arena) == 10 * MIB and all((slot == 7).all() for slot in log)
 
 
 def test_what_was_warmed_for_a_burst_goes_back_though_nobody_took_it():
@@ -170,6 +168,16 @@ def test_what_was_warmed_for_a_burst_goes_back_though_nobody_took_it():
     arena._warmer.join()
     arena.cool(2 * MIB)
     pass_time(arena, IDLE_AGES + 2)
+    assert resident(arena) == 2 * MIB
+
+
+def test_nothing_goes_back_once_pages_must_stay_not_even_what_was_due():
+    arena = Arena()
+    filled(arena, 2 * MIB)
+    for _ in range(IDLE_AGES + 1):
+        arena.age()
+    arena.keep_pages()
+    pass_time(arena, 2 * IDLE_AGES)
     assert resident(arena) == 2 * MIB
 
 
@@ -189,7 +197,8 @@ def test_no_piece_ever_loses_a_byte_and_in_the_end_every_page_goes():
     assert resident(arena) == 0
 
 
-def test_a_files_pages_go_back_as_soon_as_its_last_view_is_gone():
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_a_files_pages_go_back_as_soon_as_its_last_view_is_gone(is_pinned):
     def settle():
         for thread in set(threading.enumerate()) - others:
             thread.join()
@@ -204,9 +213,11 @@ def test_a_files_pages_go_back_as_soon_as_its_last_view_is_gone():
     del file
     settle()
     assert (view == 7).all()
+    if is_pinned:
+        arena.keep_pages()
     del view
     settle()
-    assert os.fstat(arena.fd).st_blocks * 512 <= 32 * MIB
+    assert (os.fstat(arena.fd).st_blocks * 512 > 32 * MIB) == is_pinned
     assert before.all() and after.all() and arena.in_use < MIB
 
 

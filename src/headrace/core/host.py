@@ -140,6 +140,9 @@ class Memory(Protocol):
     def shed(self) -> None:
         """Give back a few of the pages that have been free for IDLE_AGES whole stretches, unless warmed."""
 
+    def keep_pages(self) -> None:
+        """From now on give none back, ever: a device that has pinned a page would go on using the old one."""
+
 
 class AwakeClock:
     """Seconds in which this process was running, so that one that wakes from a pause accuses nobody.

@@ -60,7 +60,7 @@ class Device:
     This is the CPU's way, which is also right for any other place, by copying. `cuda/` has a GPU's.
     """
 
-    pins = False  # whether it may pin the memory that is shared with it
+    pins = False  # whether it may pin the memory that is shared with it, whose pages must then stay
 
     def gradients(self, parameters: list[Tensor], sparse: set[Tensor], wire_dtype: str) -> Gradients:
         return Gradients(parameters, sparse, wire_dtype)
@@ -78,12 +78,6 @@ class Device:
 
     def share(self, memory: Bytes) -> None:
         """Vectors will now lie in this memory, and no longer in the last."""
-
-    def pin(self, offset: int) -> None:
-        """A vector that lies here in that memory is about to be read or written."""
-
-    def unpin_ended(self) -> None:
-        """Call it before acting on a message, which may name memory in which vectors used to lie."""
 
     def busy(self) -> bool:
         """Whether work that the user's code began is still going on, with this thread free."""

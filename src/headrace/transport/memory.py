@@ -5,10 +5,7 @@ the last process that holds it. Python's reference counts say when a piece is fr
 buffer, a batch and a link all hold needs no bookkeeping by any of them.
 
 What a burst needed goes back once it has lain unused. That is done in small parts on the thread that takes,
-so no page is ever on its way out while a piece is taken.
-
-A GPU goes on using a page that it has pinned, even if that has gone back since. So a trainer pins nothing but
-slots, whose pages stay for as long as the *stamp* before them does: see trainer/cuda/pinning.py.
+so no page is ever on its way out while a piece is taken, or once `keep_pages` has returned.
 """
 
 import contextlib
@@ -17,13 +14,11 @@ import errno
 import fcntl
 import mmap
 import os
-import struct
 import threading
 import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from itertools import count
 from typing import Any
 
 import numpy as np
@@ -49,7 +44,6 @@ LEAST_FILE_BYTES = 32 << 20  # a smaller one is not worth a thread
 SWEEPS = 32  # while the pages may be beyond their limit: in the time in which that many bytes are taken
 MAP_FIXED, MAP_NORESERVE = 0x10, 0x4000
 SPREAD = 17 / 16  # the gaps between pieces explain this much
-STAMP, STAMPED = struct.Struct("<8s2Q"), b"HEADSLOT"  # then the slot's bytes, and a number that no other has
 
 _libc = ctypes.CDLL(None)
 _madvise = _libc.madvise
@@ -161,7 +155,7 @@ class Arena:
         self._warmer: threading.Thread | None = None
         self._idle_grains = IdleGrains()
         self._peak = 0  # in use, in this age
-        self._serials = count()
+        self._keeping = False
         self._spent: deque[Bytes] = deque()  # the rooms of files that nothing refers to any more
         self._slots, self._scratch = BufferPool(self._take_slot), BufferPool(_private)
         self._slot_bytes: dict[int, int] = {}  # by offset
@@ -185,7 +179,7 @@ class Arena:
         self._idle_grains.note(offset, nbytes)
         self._peak = max(self._peak, self._extents.in_use)
         self._reach, self._unswept = max(self._reach, self._extents.top), self._unswept + nbytes
-        if self._reach > self._limit and self._unswept * SWEEPS > self._limit:
+        if self._reach > self._limit and self._unswept * SWEEPS > self._limit and not self._keeping:
             self._sweep()
         # Built on the mapping, not sliced from a larger array: only then do its views keep it alive.
         array: Bytes = np.ndarray(nbytes, np.uint8, self._map, offset)
@@ -197,7 +191,7 @@ class Arena:
         if self._warmer and self._warmer.is_alive() and nbytes < self._warmed:
             return  # it would bring pages back, so the next call does it
         before, self._limit = self._limit, max(nbytes, LEAST_FILE_BYTES)
-        if self._limit < min(before, self._reach):
+        if self._limit < min(before, self._reach) and not self._keeping:
             self._collect()
             self._sweep()
 
@@ -216,16 +210,9 @@ class Arena:
         self._reach, self._unswept = kept, 0
 
     def _take_slot(self, nbytes: int) -> Bytes:
-        """It has whole pages of its own, since no page can be pinned twice."""
-        offset = self.locate(room := self.take(nbytes + mmap.PAGESIZE))
-        self._slot_bytes[offset], skipped = len(room), mmap.PAGESIZE - offset % mmap.PAGESIZE
-        STAMP.pack_into(self._map, offset + skipped - STAMP.size, STAMPED, nbytes, next(self._serials))
-        return room[skipped : skipped + nbytes]
-
-    def _end_idle_slots(self) -> list[Bytes]:
-        for slot in (idle := self._slots.trim()):
-            STAMP.pack_into(self._map, self.locate(slot) - STAMP.size, b"", 0, 0)
-        return idle
+        room = self.take(nbytes)
+        self._slot_bytes[self.locate(room)] = nbytes
+        return room
 
     def slot(self, nbytes: int) -> Bytes:
         return self._slots.take(nbytes) if nbytes >= LEAST_POOLED_BYTES else self.take(nbytes)
@@ -235,7 +222,7 @@ class Arena:
 
     def file(self, nbytes: int, warm: bool = False) -> Bytes:
         room = self.take(nbytes)
-        if nbytes < LEAST_FILE_BYTES:
+        if nbytes < LEAST_FILE_BYTES or self._keeping:
             return room
         array: Bytes = np.frombuffer(room.data, np.uint8)  # as in `BufferPool.take`
         weakref.finalize(array, self._spent.append, room).atexit = False
@@ -255,7 +242,7 @@ class Arena:
 
     def trim(self) -> None:
         self._scratch.trim()
-        self._remove_beside(self._end_idle_slots)
+        self._remove_beside(self._slots.trim)
 
     def locate(self, array: np.ndarray[Any, Any]) -> int:
         offset = _address(array) - self._start
@@ -277,14 +264,15 @@ class Arena:
             self._warmed = nbytes
 
     def age(self) -> None:
-        self._collect()
-        needed, self._peak = max(self._warmed, self._peak), self._extents.in_use
-        # After a burst, new pieces are steered to low offsets so that high pages fall idle. At other
-        # times that only does harm, since blocks would split the holes that vectors need.
-        self._extents.draw_line(needed if self._extents.top > SPREAD * needed else RAM_BYTES)
-        free = list(self._extents.free(GRAIN_BYTES))
-        self._idle_grains.age(free)
-        self._floor = self._find_floor(free)
+        if not self._keeping:
+            self._collect()
+            needed, self._peak = max(self._warmed, self._peak), self._extents.in_use
+            # After a burst, new pieces are steered to low offsets so that high pages fall idle. At other
+            # times that only does harm, since blocks would split the holes that vectors need.
+            self._extents.draw_line(needed if self._extents.top > SPREAD * needed else RAM_BYTES)
+            free = list(self._extents.free(GRAIN_BYTES))
+            self._idle_grains.age(free)
+            self._floor = self._find_floor(free)
 
     def _find_floor(self, free: list[range]) -> int:
         """Slots stay where they lie. Once a burst has pushed them up, their warmed room is spare."""
@@ -298,12 +286,20 @@ class Arena:
 
     def shed(self) -> None:
         self._remove_beside(lambda: [self._spent.pop() for _ in range(len(self._spent))])
-        for idle in self._idle_grains.due(min(self._warmed, self._floor), SHED_BYTES):
-            with contextlib.suppress(OSError):  # a sandbox may refuse, and then the pages stay
-                self._map.madvise(mmap.MADV_REMOVE, idle.start, len(idle))
+        if self._keeping:
+            self._spent.clear()
+        else:
+            for idle in self._idle_grains.due(min(self._warmed, self._floor), SHED_BYTES):
+                with contextlib.suppress(OSError):  # a sandbox may refuse, and then the pages stay
+                    self._map.madvise(mmap.MADV_REMOVE, idle.start, len(idle))
+
+    def keep_pages(self) -> None:
+        self._keeping = True
+        if self._remover:
+            self._remover.join()
 
     def _remove_beside(self, rooms: Callable[[], list[Bytes]]) -> None:
-        if not (self._remover and self._remover.is_alive()) and (idle := rooms()):
+        if not self._keeping and not (self._remover and self._remover.is_alive()) and (idle := rooms()):
             self._remover = threading.Thread(target=_remove, args=(idle,), daemon=True)
             self._remover.start()
 
@@ -353,12 +349,6 @@ def _let_go_in_child() -> None:
 os.register_at_fork(after_in_child=_let_go_in_child)
 
 
-def slot_at(memory: Bytes, offset: int) -> tuple[int, int] | None:
-    """The bytes and the number of the slot that begins here in an arena, if one does."""
-    mark, nbytes, serial = STAMP.unpack_from(memory.data, max(0, offset - STAMP.size))
-    return (nbytes, serial) if mark == STAMPED else None
-
-
 def private_view(fd: int, offset: int, nbytes: int) -> Bytes:
     """Part of another process's arena, copied on write: what is written to it, nobody else sees."""
     skipped = offset % mmap.ALLOCATIONGRANULARITY
@@ -382,8 +372,8 @@ def _touch(mapping: mmap.mmap, offsets: range) -> None:
         for offset in left:
             _advise(start + offset, start + offset + WARM_BYTES, MADV_POPULATE_WRITE)
 
-    threads = min(len(offsets) * WARM_BYTES // WARMER_BYTES, MOST_WARMERS, len(os.sched_getaffinity(0)) // 2)
-    others = [threading.Thread(target=touch, daemon=True) for _ in range(threads - 1)]
+    count = min(len(offsets) * WARM_BYTES // WARMER_BYTES, MOST_WARMERS, len(os.sched_getaffinity(0)) // 2)
+    others = [threading.Thread(target=touch, daemon=True) for _ in range(count - 1)]
     for thread in others:
         thread.start()
     touch()

@@ -32,6 +32,7 @@ class Attach(Message):
     state: int
     orphaned_gradient: int  # a gradient whose verdict it never heard, or 0
     furthest: int = -1  # the latest version that it has ever held
+    pins: bool = True  # it may pin the shared memory, though not before it is told an offset
     state_bytes: Natural = 0  # of its weights and its optimizer's state
     orphaned_base: int = -1  # the version that `orphaned_gradient` builds on
     has_copy: bool = False  # see Reached, as for the next

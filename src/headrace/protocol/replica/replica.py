@@ -314,6 +314,7 @@ class ReplicaMachine:
             orphaned_gradient=self._gradients.number if isinstance(phase, AwaitingVerdict) else 0,
             furthest=self._held.furthest,
             sees_keepers=event.sees_keepers,
+            pins=event.pins,
             state_bytes=event.state_bytes,
             orphaned_base=phase.base if isinstance(phase, AwaitingVerdict) else -1,
             has_copy=self._moves.repeats.can_repeat(self.version),

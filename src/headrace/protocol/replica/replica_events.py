@@ -32,6 +32,7 @@ class Attached:
     """There is a new link to a stager. The fields are those of `Attach`."""
 
     model: ModelSpec
+    pins: bool
     state_bytes: int
     weights: FirstWeights = field(default_factory=FirstWeights)
     joins: bool = False

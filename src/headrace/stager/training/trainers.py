@@ -88,7 +88,7 @@ class Trainers(Receiver):
         self._last_gradients: deque[tuple[int, int]] = deque(maxlen=MOST_LINKS_RECALLED)  # of lost links
         self.kept_means: dict[int, tuple[KeptMean, Bytes]] = {}  # by checksum, until their round has ended
         self._wake_at = 0.0
-        self._has_served_model = False
+        self._has_served_model = self._keeps_pages = False
         self._count_alive = count_alive
         self._unattached: list[tuple[int, float]] = []  # the run's version and the time when each was missed
         self._count_at = 0.0  # it takes some time, so it is done only while one may be unattached
@@ -189,6 +189,9 @@ class Trainers(Receiver):
     def _attach(self, link: Link, attach: Attach) -> None:
         view = self._view
         view.trainers_know = view.trainers_know.joined(attach.testimony)
+        if attach.pins:  # for good: neither a closed link nor a death shows that its GPU has let go
+            view.memory.keep_pages()
+            self._keeps_pages = True
         for old in [old for old, session in self.sessions.items() if session.trainer == attach.trainer]:
             old.close()  # it hung up before it dialled again, so what is unread there must stay so
             self.on_down(old)
@@ -292,7 +295,7 @@ class Trainers(Receiver):
 
     def load(self, snapshot: Snapshot, data: Bytes, is_passed_on: bool) -> None:
         wanting, offset = self.wanting_snapshot(), self._view.memory.locate(data)
-        is_own = len(wanting) == 1 and not is_passed_on
+        is_own = len(wanting) == 1 and not (is_passed_on or self._keeps_pages)
         if is_own:
             self._view.memory.unmap(data)
         for session in wanting:

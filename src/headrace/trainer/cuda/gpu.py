@@ -145,12 +145,6 @@ class Gpu(Device):
     def share(self, memory: Bytes) -> None:
         self._pinning.share(memory)
 
-    def pin(self, offset: int) -> None:
-        self._pinning.pin(offset)
-
-    def unpin_ended(self) -> None:
-        self._pinning.unpin_ended()
-
     def busy(self) -> bool:
         return not torch.cuda.current_stream(self._device).query()
 

@@ -1,15 +1,13 @@
 """Copies between a GPU and the stager's memory, which is pinned so that nothing is copied on the way.
 
 That memory is a sparse file as large as RAM, and vectors turn up anywhere in the part that is in use.
-So it is registered with CUDA a slot at a time, when a vector first lies there. The stager may end a slot that
-it has not lent, and give its pages back. A copy from that place would then read the old pages, so such a slot
-is unregistered before any memory that is lent later is touched.
-
-An upload is over when its call returns, since the stager may then reuse the memory.
+So it is registered with CUDA a tract at a time, when a vector first lies there. One copy must not span
+two registrations. An upload is over when its call returns, since the stager may then reuse the memory.
 A download runs on a side stream, and whoever starts one must wait for its event before giving the memory up.
 """
 
 import logging
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import cached_property
 from typing import Any
@@ -21,18 +19,18 @@ from torch import Tensor
 
 from headrace.core.columns import Bytes
 from headrace.core.host import NOTHING
-from headrace.transport.memory import slot_at
 
 log = logging.getLogger(__name__)
 
-LEAST_BYTES = 256 << 10  # a smaller vector would never repay its pinning
+TRACT_BYTES = 16 << 20
+LEAST_BYTES = 256 << 10  # a smaller vector would never repay the pinning of its tract
 
 
 class Pinning:
     def __init__(self, device: torch.device) -> None:
         self.device = device
         self._memory = NOTHING  # held, so that it stays mapped for as long as it is registered
-        self._pinned: dict[int, tuple[int, int]] = {}  # each slot as `slot_at` gave it, by its offset
+        self._pinned: set[int] = set()  # the tracts' addresses
         self._refused = False
         self._api: Any = torch.get_device_module(device)  # a CPU has stand-ins for streams and events
         self._last_download: Any = None
@@ -42,26 +40,19 @@ class Pinning:
         return self._api.Stream(self.device)
 
     def share(self, memory: Bytes) -> None:
-        self._unpin(list(self._pinned))
-        self._memory = memory
-
-    def pin(self, offset: int) -> None:
-        """Register the slot that begins here, if there is one and that has not been done."""
-        slot = slot_at(self._memory, offset) if len(self._memory) else None
-        if slot and slot[0] >= LEAST_BYTES and slot != self._pinned.get(offset):
-            self.unpin_ended()
-            self._pin(offset, slot)
-
-    def unpin_ended(self) -> None:
-        if ended := [at for at, slot in self._pinned.items() if slot_at(self._memory, at) != slot]:
-            self._unpin(ended)
-
-    def _unpin(self, offsets: list[int]) -> None:
         if self._last_download:
             self._last_download.synchronize()
-        for offset in offsets:
-            self._call("cudaHostUnregister", self._memory.ctypes.data + offset)
-            del self._pinned[offset]
+        while self._pinned:
+            self._call("cudaHostUnregister", self._pinned.pop())
+        self._memory = memory
+
+    def pin(self, array: NDArray[Any]) -> None:
+        """Register the tracts in which it lies, unless that has been done or it is not the stager's."""
+        base, size = self._memory.ctypes.data, len(self._memory)
+        start = array.ctypes.data - base
+        if 0 <= start < size and array.nbytes >= LEAST_BYTES:
+            for tract in range(start // TRACT_BYTES * TRACT_BYTES, start + array.nbytes, TRACT_BYTES):
+                self._pin(base + tract, min(TRACT_BYTES, size - tract))
 
     def start_download(self, pairs: list[tuple[Tensor, NDArray[Any]]], extra: Tensor) -> tuple[Tensor, Any]:
         """Queue a copy of each tensor to its array, behind the work that the current stream has now.
@@ -72,7 +63,8 @@ class Pinning:
         stream.wait_stream(self._api.current_stream(self.device))
         with self._api.stream(stream):
             for source, target in pairs:
-                _as_bytes(target).copy_(source.view(torch.uint8), non_blocking=True)
+                for on_device, on_host in self._pieces(source, target):
+                    on_host.copy_(on_device, non_blocking=True)
             copy = extra.to("cpu", non_blocking=True)
             done.record(stream)
         if extra.is_cuda:  # or its memory could be handed out again before the side stream has read it
@@ -81,13 +73,24 @@ class Pinning:
         return copy, done
 
     def upload(self, source: NDArray[Any], target: Tensor) -> None:
-        target.view(torch.uint8).copy_(_as_bytes(source))
+        self.pin(source)
+        for on_device, on_host in self._pieces(target, source):
+            on_device.copy_(on_host)
 
-    def _pin(self, offset: int, slot: tuple[int, int]) -> None:
-        if self._refused:
+    def _pieces(self, tensor: Tensor, array: NDArray[Any]) -> Iterator[tuple[Tensor, Tensor]]:
+        """The same bytes of each, in pieces that lie within one tract."""
+        on_device, on_host = tensor.view(torch.uint8), torch.from_numpy(array.view(np.uint8))
+        start, at = on_host.data_ptr() - self._memory.ctypes.data, 0
+        while at < len(on_host):
+            stop = ((start + at) // TRACT_BYTES + 1) * TRACT_BYTES - start
+            yield on_device[at:stop], on_host[at:stop]
+            at = stop
+
+    def _pin(self, address: int, nbytes: int) -> None:
+        if address in self._pinned or self._refused:
             return
-        if self._call("cudaHostRegister", self._memory.ctypes.data + offset, slot[0], 0):
-            self._pinned[offset] = slot
+        if self._call("cudaHostRegister", address, nbytes, 0):
+            self._pinned.add(address)
         else:
             self._refused = True
             log.warning("CUDA cannot pin the stager's memory, so gradients will travel more slowly.")
@@ -101,7 +104,3 @@ class Pinning:
             with suppress(RuntimeError):
                 torch.ones(1, device=self.device)
         return False
-
-
-def _as_bytes(array: NDArray[Any]) -> Tensor:
-    return torch.from_numpy(array.view(np.uint8))

@@ -168,6 +168,7 @@ class DeviceWriter:
         runs = _runs([gradients.padded(gradients.places[number]) for number in numbers])
         norms = torch._foreach_norm([gradients.flat[run.start : run.stop] for run in runs])
         squares = torch.stack(norms).square().sum()
+        gradients.pinning.pin(values)  # a copy into memory that is not pinned would hold up the host
         pieces = [(gradients.narrow(run, self._seed), values[gradients.entries(run)]) for run in runs]
         squares, done = gradients.pinning.start_download(pieces, squares)
         self._copies.append(_Copy(factors if remember else {}, numbers, squares, done))

@@ -103,7 +103,6 @@ class ReplicaDriver(Generic[BatchT]):
         self.prepare_offer: Callable[[FileRef | None], None] = lambda source: None
         self.goes_by: Callable[[int], bool] = lambda digest: False  # see state/other_digests.py
         self.give_back: Callable[[Bytes], None] = lambda memory: None
-        self.pin: Callable[[int], None] = lambda offset: None  # see Device
         self._copies: dict[int, BatchT] = {}  # by the batch's number
         self.means = MeanKeeper()
         self._draft: Draft | None = None
@@ -142,6 +141,7 @@ class ReplicaDriver(Generic[BatchT]):
         self,
         send: Callable[..., None],
         memory: Bytes,
+        pins: bool,
         private: Callable[[int, int], Bytes] | None = None,
     ) -> None:
         """`private(offset, nbytes)` gives that part of the memory such that no write to it is shared."""
@@ -150,6 +150,7 @@ class ReplicaDriver(Generic[BatchT]):
         self._step(
             ev.Attached(
                 self._replica.spec,
+                pins,
                 self._replica.state_bytes,
                 self.weights,
                 self.joins,
@@ -393,5 +394,4 @@ class ReplicaDriver(Generic[BatchT]):
 
     def _vector(self, offset: int) -> NDArray[Any]:
         spec = self._replica.spec
-        self.pin(offset)
         return self._memory[offset : offset + spec.nbytes].view(spec.dtype)

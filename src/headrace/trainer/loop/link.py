@@ -48,7 +48,6 @@ class StagerLink:
     def __init__(self, parts: Parts) -> None:
         self._parts, self._access, self._driver = parts, parts.access, parts.driver
         self._device, self._driver.give_back = parts.replica.device, give_back
-        self._driver.pin = self._device.pin
         self._close_detector = CloseDetector(
             parts.run, f"`headrace stager` on node {parts.node}", has_command_joined()
         )
@@ -158,7 +157,7 @@ class StagerLink:
         self._driver.sees_keepers = all(
             os.path.exists(run.keeper_lock(n)) for n in range(len(run.config.run.keepers))
         )
-        self._driver.connected(self._send, memory, private)
+        self._driver.connected(self._send, memory, self._device.pins, private)
         return True
 
     def pause_before_dialling(self) -> None:
@@ -183,7 +182,6 @@ class StagerLink:
 
     def _handle(self, message: Message, payload: Bytes) -> None:
         parts = self._parts
-        self._device.unpin_ended()
         if finished := parts.tracer.note(message):
             self._send(finished)
         match message:
