@@ -1,10 +1,10 @@
 # A ring that no feeder reads, and a large first step
 
-Bugs 2023, 2024, 3020 and N45 are still open. This is what was weighed, and measured.
+Bug 2023 and a part of 3020 are still open. This is what was weighed, and measured.
 
 ## A rank that ends while no feeder has its ring
 
-The ring goes with the last process that holds it. The ledger then has an open range, and no count. None of these was built:
+The ring goes with the last process that holds it. The ledger then has an open range, and no count. At first none of these was built. The third then was: see [bug 2024](bugs/bug-2024-ring-with-no-feeder.md).
 
 | Option | Against it |
 |---|---|
@@ -23,5 +23,8 @@ Two tries of each, on a busy machine, with a deadline of 400 ms:
 | Copies, as now | 0.95, 0.98 |
 | Makes huge pages just ahead of the copy | 3.5, 1.5 |
 | Writes with `pwrite` | 0.55, 0.57 |
+
+A later try, three times each: the plain copy took 0.85 to 0.93 s, and 0.06 s into pages that were there. A second thread that touched pages from the far end gave 0.49 to 0.56, with or without huge pages.
+So the kernel makes under 1 GB a second on each core, and a rank that is bound to one core cannot have 800 MB in time.
 
 None fits, so none was taken. [first-step.md](first-step.md) has what does help.

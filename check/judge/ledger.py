@@ -225,20 +225,21 @@ def _open_ranges(ev: Evidence) -> None:
     ranges = [row for row in ev.final["open"] if row[0] in ev.rank_of.values()]
     if ev.mix["calm"]:
         ev.check("D8", not ranges, f"open ranges with no fault: {ranges[:5]}")
-    feeders = [e for e in ev.events["exit"] if e["life"].startswith("feeder")]
-    if (
-        len(feeders) == ev.mix["feeders"]
-        and not any(e["code"] for e in feeders)
-        and not ev.mix["closing_fault"]
-    ):
-        # A rank that ran on past the close may have gone back to an earlier step since.
-        named = {rank for rank, inc, _ in ranges if inc}
-        vague = ({rank for rank, *_ in ranges} - named) & {key[0] for key in ev.fates}
-        ev.check("D8", not vague, f"no feeder died, yet ranks {vague} may have had starts with no record")
-        ran_on = {ev.node_of[life] for life, rank in ev.rank_of.items() if rank in named}
-        doubted = _doubted(ev.final) - ran_on
-        ev.check(
-            "D8",
-            not doubted,
-            f"no feeder died, yet the nodes {doubted} are said to have had starts that left no record",
-        )
+    if ev.mix["closing_fault"]:
+        return
+    codes = defaultdict(list)
+    for e in ev.events["exit"]:
+        if e["life"].startswith("feeder"):
+            codes[ev.node_of[e["life"]]].append(e["code"])
+    struck = {ev.node_of[life] for life in ev.node_of if life.startswith("feeder")}
+    struck = {node for node in struck if len(codes[node]) != 1 or any(codes[node])}
+    # A rank that ran on past the close may have gone back to an earlier step since.
+    named = {rank for rank, inc, _ in ranges if inc}
+    excused = named | {rank for life, rank in ev.rank_of.items() if ev.node_of[life] in struck}
+    vague = ({rank for rank, *_ in ranges} - excused) & {key[0] for key in ev.fates}
+    ev.check(
+        "D8", not vague, f"their feeder never died, yet ranks {vague} may have had starts with no record"
+    )
+    ran_on = {ev.node_of[life] for life, rank in ev.rank_of.items() if rank in named}
+    doubted = _doubted(ev.final) - ran_on - struck
+    ev.check("D8", not doubted, f"their feeder never died, yet {doubted} may have had starts with no record")

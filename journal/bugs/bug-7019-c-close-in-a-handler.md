@@ -14,4 +14,4 @@
 
 **A wrong guess.** We thought that a handler which interrupts the program's own `malloc` could not be told from ordinary code. But it runs with its signal blocked. So a close also takes that way if a signal that has a handler is blocked, and was not as the producer opened.
 
-**What is left.** A handler that was installed with `SA_NODEFER` shows nothing.
+**Another.** We thought that a handler with `SA_NODEFER` shows nothing. But the unwinder marks a signal's frame, and takes no memory. So in a program that has such a handler, a close walks its own stack. That needs the unwind tables that compilers write by default. The same test now has such a handler too.

@@ -2,6 +2,7 @@
 #include <headrace.h>
 #include <signal.h>
 #include <stddef.h>
+#include <string.h>
 #include <unistd.h>
 
 void *__libc_calloc(size_t, size_t), *__libc_malloc(size_t);
@@ -32,7 +33,7 @@ static void handle(int number) {
 
 int main(int count, char **arguments) {
     if (headrace_open(&out, arguments[1], 0, "node") || headrace_put(out, 0, NULL, &field, 1, NULL)) return 5;
-    signal(SIGUSR1, handle);
+    sigaction(SIGUSR1, &(struct sigaction){.sa_handler = handle, .sa_flags = strchr(arguments[2], ' ') ? SA_NODEFER : 0}, NULL);
     is_armed = 1;
     if (!(is_in_put = arguments[2][0] == 'p')) return calloc(1, 1) ? is_armed : 7;
     headrace_receipt receipt;

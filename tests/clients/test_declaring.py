@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from hypothesis import HealthCheck, assume, given, settings
 
-from headrace import Ragged
+from headrace import Producer, Ragged
 from headrace.core.records import Offered
 from headrace.ring.declaration import read_recipe
 from headrace.ring.reader import RingReader
@@ -123,3 +123,15 @@ def test_a_paired_step_is_copied_only_if_it_is_kept_or_awaited(world):
         out.put(step, kind="k", x=np.ones((8, 8)))
         copied.append(reader.next()[1].first_chunk >= 0)
     assert copied == [False, True, False, True, False, False]
+
+
+@pytest.mark.parametrize("text", [b'{"unit": "m"}', b'{"b":{"y":1e0,"x":"\\u00e9"},"a":[1.50]}', b"{ }"])
+def test_attributes_arrive_alike_however_a_rank_spelt_them(world, text):
+    world.feeder()
+    python = Producer(world.directory, rank=1, node="node")
+    for out, attributes in (world.producer(), text), (python, json.loads(text)):
+        with out:
+            out.declare("k", attributes=attributes)
+            receipt = out.put(0, kind="k", x=np.ones(3))
+            world.until(lambda receipt=receipt: receipt.staged)
+    assert len({block.schema for stager in world.stagers for block, _ in stager.blocks}) == 1

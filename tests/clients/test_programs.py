@@ -336,7 +336,7 @@ def test_a_fortran_ranks_failure_does_not_pass_to_the_next_in_its_variable(world
 
 
 @pytest.mark.parametrize("has_feeder", [True, False])
-@pytest.mark.parametrize("under", ["put", "calloc"])
+@pytest.mark.parametrize("under", ["put", "calloc", "calloc with SA_NODEFER"])
 def test_a_handler_closes_under_a_c_put_without_taking_memory_and_that_put_fails(
     world, clients, has_feeder, under
 ):

@@ -22,6 +22,7 @@ from headrace.core.run import Run, create_secret
 from headrace.core.samples import Permutation
 from headrace.feeder.service import FeederService
 from headrace.producer.producer import Producer
+from headrace.ring.holder import end_holder, find_held_rings
 from headrace.transport.host import RealHost
 from tests.clients.native import NativeProducer
 
@@ -194,6 +195,11 @@ class World:
             service.close()
             host.close()
         self.host.close()
+        self.end_holders()
+
+    def end_holders(self):
+        for *_, sign in find_held_rings(self.run, "node"):
+            end_holder(self.run, sign)
 
 
 def _rings():

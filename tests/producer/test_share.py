@@ -65,7 +65,7 @@ def test_the_marks_of_attached_runs_come_out_of_the_memory_setting_but_not_of_th
 ):
     def kept_mb(attached):
         others = _rings()
-        with world.producer(attached) as out:
+        with world.producer(attached, f"node{attached or ''}") as out:  # a holder keeps the first one's ring
             [path] = [path for inode, path in _rings().items() if inode not in others]
             with path.open("r+b") as file:
                 memory = mmap.mmap(file.fileno(), Geometry().data_at)

@@ -63,6 +63,17 @@ def test_a_ring_of_another_version_is_reported(world):
     assert world.keeper.of(Started) == [Started(0, 0)]
 
 
+def test_what_was_put_in_a_ring_of_another_version_is_counted(world):
+    world.feeder()  # which runs only when the world does
+    out, path = world.producer_and_ring()
+    first, *_, last = [out.put(step, x=X).incarnation for step in [8, 9, *range(5000)]]  # some get no slot
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 8) as header:
+        header[:] = b"HEADRNG0"
+    world.until(lambda: world.keeper.of(Unrecorded))
+    counted = {(r.incarnation, r.first_step, r.last_step, r.samples) for r in world.keeper.of(Unrecorded)}
+    assert counted == {(first, 8, 9, 6), (last, 0, 4999, 15000)} and world.keeper.counts["offered"] == 15006
+
+
 def test_a_rank_that_rewinds_with_no_slot_left_is_counted_and_then_in_doubt(world):
     world.feeder()  # which does not run until the rank has ended
     with world.producer() as out:

@@ -21,6 +21,7 @@ enum { LEAST_ADDRESS_BYTES = 1 << 30 }; /* as in producer/errands.py */
 struct Errand {
     atomic_int owners; /* its thread, and whoever started it */
     _Atomic int64_t sum;
+    void (*work)(void *), *argument; /* of one that is no note */
     char folder[PATH_MAX], path[PATH_MAX];
     char line[]; /* to append; empty for a sum */
 };
@@ -54,7 +55,8 @@ static int64_t sum_of(const char *path) {
 
 static void *carry_out(void *argument) {
     Errand *errand = argument;
-    if (*errand->line) append(errand, errand->line);
+    if (errand->work) errand->work(errand->argument);
+    else if (*errand->line) append(errand, errand->line);
     else errand->sum = sum_of(errand->path);
     hr_release_errand(errand);
     unfinished--;
@@ -78,14 +80,26 @@ static bool name_paths(Errand *errand, const char *directory, const char *name) 
     return snprintf(errand->path, PATH_MAX, "%s/logs/%s", directory, name) < PATH_MAX;
 }
 
-static Errand *start(const char *directory, const char *name, const char *line) {
-    Errand *errand = calloc(1, sizeof *errand + strlen(line) + 1);
-    if (!errand || !name_paths(errand, directory, name)) return free(errand), NULL;
-    strcpy(errand->line, line);
+static Errand *send_off(Errand *errand) {
     errand->owners = 2;
     unfinished++;
     if (!hr_start_thread(carry_out, errand)) carry_out(errand);
     return errand;
+}
+
+static Errand *start(const char *directory, const char *name, const char *line) {
+    Errand *errand = calloc(1, sizeof *errand + strlen(line) + 1);
+    if (!errand || !name_paths(errand, directory, name)) return free(errand), NULL;
+    strcpy(errand->line, line);
+    return send_off(errand);
+}
+
+void hr_start_errand(void (*work)(void *), void *argument) {
+    Errand *errand = calloc(1, sizeof *errand + 1);
+    if (!errand) return work(argument);
+    errand->work = work;
+    errand->argument = argument;
+    hr_release_errand(send_off(errand));
 }
 
 void hr_start_appending(const char *directory, const char *name, const char *line) {

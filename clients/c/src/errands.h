@@ -14,6 +14,8 @@ Errand *hr_start_summing(const char *directory, const char *name);
 int64_t hr_errand_sum(const Errand *errand);
 void hr_release_errand(Errand *errand);
 
+void hr_start_errand(void (*work)(void *), void *argument);
+
 void hr_await_errands(double most_s);
 void hr_await_errands_at_exit(void);
 void hr_forget_errands(void); /* in the child of a fork, which has none of their threads */

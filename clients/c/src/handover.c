@@ -3,8 +3,10 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/sockios.h>
+#include <poll.h>
 #include <stddef.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -17,6 +19,9 @@
 
 #include "status.h"
 #include "stopwatch.h"
+
+#define RUNNING "-" /* before the text of a rank's sign, */
+#define HELD "="    /* and of a holder's */
 
 static void close_descriptor(int *descriptor) {
     if (*descriptor >= 0) close(*descriptor);
@@ -52,7 +57,7 @@ static bool map_new_file(Handover *handover, int64_t bytes) {
 headrace_status hr_create_ring(Handover *handover, const Settings *settings, int64_t least_bytes,
                                int64_t most_bytes) {
     struct stat facts;
-    *handover = (Handover){.file = -1, .socket = -1, .sign = -1, .pipe = -1,
+    *handover = (Handover){.file = -1, .socket = -1, .sign = -1, .pipe = -1, .holder = {-1, -1},
                            .address_key = settings->address_key};
     while (most_bytes >= least_bytes && !map_new_file(handover, most_bytes)) most_bytes /= 2;
     if (handover->file < 0 || fstat(handover->file, &facts))
@@ -86,20 +91,31 @@ static void take_down_sign(Handover *handover) {
     close_descriptor(&handover->pipe);
 }
 
+static bool name_sign(const Handover *handover, int sign, const char *whose, int pid, int pipe) {
+    Key proof;
+    char suffix[80]; /* at most 63 letters, which fit in an address, since a pid has at most 7 digits */
+    int length = sprintf(suffix, "%s%d-%d-%d-", whose, pid, handover->file, pipe);
+    if (hr_sign(&proof, &handover->token, KEY_BYTES, suffix + 1, (size_t)length - 2)) return false;
+    write_half_in_hex(suffix + length, &proof);
+    struct sockaddr_un address;
+    socklen_t address_length = make_address(&handover->address_key, suffix, &address);
+    return !bind(sign, (struct sockaddr *)&address, address_length);
+}
+
 static bool put_up_sign(Handover *handover) {
     int ends[2];
     if (pipe2(ends, O_CLOEXEC)) return false;
     close(ends[0]);
     handover->pipe = ends[1];
-    Key proof;
-    char suffix[80]; /* at most 63 letters, which fit in an address, since a pid has at most 7 digits */
-    int length = sprintf(suffix, "-%d-%d-%d-", getpid(), handover->file, handover->pipe);
-    if (hr_sign(&proof, &handover->token, KEY_BYTES, suffix + 1, (size_t)length - 2)) return false;
-    write_half_in_hex(suffix + length, &proof);
-    struct sockaddr_un address;
-    socklen_t address_length = make_address(&handover->address_key, suffix, &address);
     handover->sign = new_socket();
-    return !bind(handover->sign, (struct sockaddr *)&address, address_length);
+    return name_sign(handover, handover->sign, RUNNING, getpid(), handover->pipe);
+}
+
+void hr_put_up_holders_sign(const Handover *handover, int sign, int pid) { name_sign(handover, sign, HELD, pid, 0); }
+
+static void leave_holder(Handover *handover) {
+    close_descriptor(&handover->holder[1]);
+    close_descriptor(&handover->holder[0]);
 }
 
 static bool is_same_user(int peer) {
@@ -188,21 +204,39 @@ static double worked_s(void) {
     return (double)worked.tv_sec + (double)worked.tv_nsec * 1e-9;
 }
 
-Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings, double most_s) {
+/* Whether the rank has gone, of the holder with this true sign. */
+static bool is_left(const char *sign) {
+    char path[64];
+    sprintf(path, "/proc/%d/fd/0", atoi(sign));
+    struct pollfd pipe = {.fd = open(path, O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
+    bool has_broken = poll(&pipe, 1, 0) > 0;
+    close_descriptor(&pipe.fd);
+    return has_broken;
+}
+
+static Neighbours find_signs(const Handover *handover, const Settings *settings, double most_s, bool of_holders) {
     Neighbours found = {0};
     char line[256], prefix[64];
-    strcpy(write_half_in_hex(stpcpy(prefix, "@headrace-"), &handover->address_key), "-");
+    strcpy(write_half_in_hex(stpcpy(prefix, "@headrace-"), &handover->address_key), of_holders ? HELD : RUNNING);
     double give_up_at = worked_s() + most_s;
     FILE *listing = fopen("/proc/net/unix", "re");
     if (!listing) return found;
     for (int lines = 1; fgets(line, sizeof line, listing) && (lines % 64 || worked_s() < give_up_at); lines++) {
         const char *sign = strstr(line, prefix);
         int64_t bytes = sign ? signed_ring_bytes(handover, settings, sign + strlen(prefix)) : -1;
-        if (bytes >= 0) found.ranks++, found.bytes += bytes;
+        if (bytes >= 0 && (!of_holders || is_left(sign + strlen(prefix)))) found.ranks++, found.bytes += bytes;
     }
     found.are_all = feof(listing);
     fclose(listing);
     return found;
+}
+
+Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings, double most_s) {
+    return find_signs(handover, settings, most_s, false);
+}
+
+int64_t hr_held_bytes(const Handover *handover, const Settings *settings, double most_s) {
+    return find_signs(handover, settings, most_s, true).bytes;
 }
 
 bool hr_ring_doorbell(Handover *handover) {
@@ -211,6 +245,7 @@ bool hr_ring_doorbell(Handover *handover) {
     bool was = hr_may_sleep(true); /* it should not, but then the audit must see it */
     close_descriptor(&handover->socket);
     bool is_offered = offer(handover);
+    if (is_offered && handover->holder[1] >= 0 && write(handover->holder[1], "\n", 1) == 1) leave_holder(handover);
     hr_may_sleep(was);
     return is_offered;
 }
@@ -259,6 +294,7 @@ void hr_let_go_of_header(const Handover *handover) {
 }
 
 void hr_hang_up(Handover *handover) {
+    leave_holder(handover); /* first, so that a feeder that starts just now finds one sign or the other */
     take_down_sign(handover);
     close_descriptor(&handover->socket); /* second, so that the feeder is still looking if that took long */
     close_descriptor(&handover->file);

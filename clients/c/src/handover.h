@@ -8,6 +8,7 @@ typedef struct {
     char *memory;
     int64_t bytes;
     int file, socket, sign, pipe; /* -1 when closed */
+    int holder[2];                /* both ends of its pipe, so that writing draws no signal; or -1 */
     Key address_key, token;
 } Handover;
 
@@ -28,6 +29,10 @@ typedef struct {
 } Neighbours;
 
 Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings, double most_s);
+
+/* The memory in the rings that holders keep, of ranks that have gone. */
+int64_t hr_held_bytes(const Handover *handover, const Settings *settings, double most_s);
+void hr_put_up_holders_sign(const Handover *handover, int sign, int pid);
 
 /* As let_go_of_header in ring/handover.py. */
 void hr_let_go_of_header(const Handover *handover);

@@ -96,6 +96,7 @@ static void look(Share *share, const Settings *settings) {
 
 void hr_read_notes(Share *share, const Settings *settings) {
     if (share->handover->socket >= 0) share->left_bytes = hr_sum_bytes_left_behind(settings);
+    else share->held_bytes = hr_held_bytes(share->handover, settings, LOOK_S);
 }
 
 static void count_marks(Share *share, const Ring *ring) {
@@ -108,12 +109,14 @@ int64_t hr_most_bytes(Share *share, const Settings *settings, const Writer *writ
     int64_t top = writer->extents.top;
     count_marks(share, writer->ring);
     bool is_stale = !share->looked_at || now_s() - share->looked_at > LOOK_EVERY_S;
-    if (share->counts_ranks && (is_stale || top > share->top + MB)) {
+    if (is_stale || top > share->top + MB) {
         share->looked_at = now_s();
         share->top = MAX(top, share->top);
-        look(share, settings);
+        if (share->counts_ranks) look(share, settings);
+        if (share->held_bytes) share->held_bytes = hr_held_bytes(share->handover, settings, LOOK_S);
     }
-    if (share->handover->socket < 0 || load(&writer->ring->header.feeder)) return share->bytes;
-    int64_t untaken = MAX(share_of(share, share->ranks), share->bytes) - hr_errand_sum(share->left_bytes) / share->ranks;
+    int64_t left_bytes = share->held_bytes + (share->handover->socket < 0 ? 0 : hr_errand_sum(share->left_bytes));
+    if (!left_bytes || load(&writer->ring->header.feeder)) return share->bytes;
+    int64_t untaken = MAX(share_of(share, share->ranks), share->bytes) - left_bytes / share->ranks;
     return MAX(0, MIN(share->bytes, untaken));
 }

@@ -13,12 +13,13 @@ typedef struct {
     double looked_at;
     int64_t top;                     /* the ring's highest at any look */
     Errand *left_bytes;              /* by earlier starts and members */
+    int64_t held_bytes;              /* likewise, while there is no feeder */
     bool heeds_node;                 /* unless `ring_mb` alone is set */
 } Share;
 
 void hr_start_share(Share *share, const Settings *settings, const Handover *handover);
 
-/* As the rank opens. It only starts an errand. */
+/* As the rank opens. It waits for no file system. */
 void hr_read_notes(Share *share, const Settings *settings);
 
 /* For the step that begins, as in producer/share.py. */

@@ -6,8 +6,9 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
+#include <unwind.h>
 
-#include "handover.h"
+#include "holder.h"
 #include "memory.h"
 #include "rank.h"
 #include "status.h"
@@ -283,9 +284,11 @@ static headrace_status put(headrace *out, int64_t step, const char *kind, const 
                            const headrace_field *fields, int field_count, headrace_receipt *receipt) {
     bool new_step = step != out->rank.step;
     TRY(hr_put(&out->rank, step, kind, origin, origin_axes, fields, field_count, receipt));
-    int64_t puts = out->rank.crowds.looked_at;
-    if (!out->rank.was_only_counted && (puts < RINGING_PUTS || !(puts % RINGING_PUTS))) hr_ring_doorbell(&out->handover);
     const Writer *writer = &out->rank.writer;
+    int64_t puts = out->rank.crowds.looked_at;
+    if (!out->rank.was_only_counted && (puts < RINGING_PUTS || !(puts % RINGING_PUTS)) &&
+        !hr_ring_doorbell(&out->handover) && !load(&writer->ring->header.stopped) && hr_start_holder(&out->handover, false))
+        hr_await_errands(MIN(ERRAND_S, hr_left_s(out)));
     int64_t warmed = MIN(load(&writer->ring->header.warmed), out->handover.bytes - (int64_t)offsetof(Ring, data));
     hr_note_footprint(&out->footprint, new_step, writer->extents.top, out->rank.stopwatch.since, warmed);
     Extent idle = hr_left_s(out) > SHRINK_S ? hr_take_idle_pages(&out->footprint) : (Extent){0, 0};
@@ -331,16 +334,25 @@ bool headrace_staged(headrace *out, const headrace_receipt *receipt) {
     return false;
 }
 
-/* A handler runs with its signal blocked. To take other code for one costs only a thread for the notes. */
+static _Unwind_Reason_Code seek_signals_frame(struct _Unwind_Context *frame, void *is_found) {
+    _Unwind_GetIPInfo(frame, is_found);
+    return *(int *)is_found ? _URC_END_OF_STACK : _URC_NO_REASON;
+}
+
+/* A handler runs with its signal blocked or, with SA_NODEFER, shows only on the stack. */
 static bool seems_in_handler(const headrace *out) {
     sigset_t blocked;
     pthread_sigmask(SIG_BLOCK, NULL, &blocked);
+    int may_hide = 0, is_found = 0;
     for (int number = 1; number < NSIG; number++) {
         struct sigaction action;
-        if (sigismember(&blocked, number) <= sigismember(&out->blocked, number) || sigaction(number, NULL, &action)) continue;
+        if (sigaction(number, NULL, &action)) continue;
+        may_hide |= action.sa_flags & SA_NODEFER;
+        if (sigismember(&blocked, number) <= sigismember(&out->blocked, number)) continue;
         if (action.sa_handler == SIG_DFL ? action.sa_flags & (int)SA_RESETHAND : action.sa_handler != SIG_IGN) return true;
     }
-    return false;
+    if (may_hide) _Unwind_Backtrace(seek_signals_frame, &is_found);
+    return is_found;
 }
 
 headrace_status headrace_close(headrace *out, headrace_ending how) {
@@ -366,6 +378,7 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     if (!hr_is_answered(&out->handover, answer_by) && !load(&header->refused)) {
         hr_leave_ending(&out->rank.settings, header);
         if (has_feeder) hr_leave_bytes(&out->rank.settings, &out->handover);
+        else if (out->rank.step != NO_STEP && !load(&header->stopped)) hr_start_holder(&out->handover, true);
         hr_await_errands(MIN(ERRAND_S, last_wait_at - now_s()));
     }
     hr_may_sleep(false); /* so short a nap is never taken for a freeze */

@@ -19,12 +19,13 @@ from headrace.core.layout import Layout
 from headrace.core.memory_budget import share_bytes
 from headrace.core.messages import FeederAssignment, FeederReport
 from headrace.core.messages.relay import cycle_s
-from headrace.core.records import Ended, Followed, Phase, Reason, Sighting, Started
+from headrace.core.records import Ended, Followed, Phase, Reason, Sighting, Started, Unrecorded
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.sender import Sender
 from headrace.feeder.source import RingSource, news_of_ending
 from headrace.feeder.uplink import FeederUplink
 from headrace.ring.endings import LastWords
+from headrace.ring.layout import TallyEntry
 from headrace.ring.reader import RingReader
 
 LINGER_S = 0.2  # for the last assignment to reach the children
@@ -80,6 +81,8 @@ class Feeder:
         self._most_ring_bytes = 0  # that running ranks have had room for at one time
         # Refuses further rings, so that their ranks leave notes, and attaches those that have been offered.
         self.take_last_rings: Callable[[], None] = lambda: None
+        # Attaches the rings of ranks that went before it came. Only news of the run tells which belong to it.
+        self.take_held_rings: Callable[[], None] = lambda: None
         # Asked once the stream has stopped: whether the attached runs, which end with this, are done.
         self.are_others_done: Callable[[], bool] = lambda: True
 
@@ -146,6 +149,15 @@ class Feeder:
         for start in starts:
             self._event_buffer.write(start)
 
+    def report_unreadable(self, rank: int, counts: Iterable[TallyEntry]) -> None:
+        """What was put in a ring of another version."""
+        for count in () if self._event_buffer.signed_off else counts:
+            self._event_buffer.write(Unrecorded(rank, *count[:4]))
+            self._event_buffer.counts.update(
+                dict.fromkeys(("offered", f"dropped/{Reason.RING_FULL}"), count.samples)
+            )
+            self._event_buffer.note_put(rank, count.first_step, count.samples, 0, 0.0, 0.0)
+
     def report_endings(self, endings: list[tuple[LastWords, bool]], on_filed: Callable[[], None]) -> None:
         """Those of ranks that closed before this feeder came, as `endings_of_node` gives them."""
         self._endings, self._on_endings_filed = endings, on_filed
@@ -157,15 +169,20 @@ class Feeder:
         self._noted.add(source)
         return True
 
-    def _write_endings(self, news: FeederAssignment) -> None:
+    def is_of_this_stream(self, words: LastWords, is_dated: bool = True) -> bool:
+        """An ending from before the run was resumed must not end the new stream."""
+        assert self._news
+        age_s = max(0.0, self._host.now() - max(words.opened_ns, words.closed_ns) / 1e9)
+        is_recent = not words.opening and is_dated and age_s * (1 + DRIFT) < self._news.open_s
+        return is_recent or max(1, words.opening) == 1 + self._news.resumes
+
+    def _write_endings(self) -> None:
         attached = {(source.reader.rank, source.reader.opened_ns) for source in self._sources}
         for words, is_dated in self._endings:
             how = news_of_ending(words.how, was_told=bool(words.stopped))
             now = self._host.now()
             clock, at = self.clock if is_dated else None, min(now, words.closed_ns / 1e9)
-            # An ending from before the run was resumed must not end the new stream.
-            is_recent = not words.opening and is_dated and (now - at) * (1 + DRIFT) < news.open_s
-            if is_recent or max(1, words.opening) == 1 + news.resumes:
+            if self.is_of_this_stream(words, is_dated):
                 self._event_buffer.write(Ended(words.rank, words.incarnation, words.how))
                 start = words.rank, words.incarnation, words.opened_ns
                 self._event_buffer.note_sighting(
@@ -191,6 +208,7 @@ class Feeder:
     def hung_up(self, source: RingSource) -> None:
         """The rank has closed its socket, or died."""
         source.hung_up = True
+        source.reader.note_left()
         if source in self._sources:
             self._left_at[source] = self._host.now()
         self.wake()
@@ -257,8 +275,9 @@ class Feeder:
             source.confirm()
             if is_new_leader:
                 source.meet_leader()
+        self.take_held_rings()
         if self._endings and not self._event_buffer.signed_off:
-            self._write_endings(news)
+            self._write_endings()
         elif (self._endings_in or self._noted) and self._endings_in <= self._event_buffer.durable:
             self._noted = {source for source in self._noted if not source.has_filed_ending}
             if not self._noted and not self._endings:

@@ -27,6 +27,8 @@ from headrace.feeder.warmer import Warmer
 from headrace.ledger.traces import note_idle, swap_trace
 from headrace.ring.endings import clock_of_node, endings_of_node, forget_bytes
 from headrace.ring.handover import OtherSettings, count_foreign_ranks, find_rings, receive_ring
+from headrace.ring.holder import end_holder, find_held_rings
+from headrace.ring.layout import count_in_any_version
 from headrace.ring.notes import notes_of_node
 from headrace.ring.reader import OtherVersion, RingReader
 from headrace.transport import local
@@ -37,6 +39,7 @@ from headrace.transport.role_names import RoleNames
 
 MAX_UNPROVED, PROOF_S = 64, 5.0
 ACCEPT_PAUSE_S = 0.5
+LAST_PUT_S = 1.0  # for a put that was under way when its ring was refused
 SIGNAL_S, FOREIGN_S = 0.2, 2.0  # between looks for each
 EMPTIED_AT_ONCE_BYTES = 16 << 20
 
@@ -68,6 +71,8 @@ def _serve(run: Run, node: str | None, host: str | None, detector: CloseDetector
     detector.watch(real, lambda: not uplink.searching, real.stop, lambda: uplink.has_had_farewell)
     try:
         real.run()
+        for *_, sign in () if service.feeder.is_outdated else find_held_rings(run, node):
+            end_holder(run, sign)  # the run has closed
     finally:
         service.close()
         real.close()
@@ -102,12 +107,15 @@ class FeederService:
         self._unproved: dict[socket.socket, None] = {}  # oldest first
         self._ranks: dict[Line, RingSource] = {}
         self._collected: dict[int, tuple[RingSource, Line]] = {}  # by inode, until the rank offers it
+        self._held: list[tuple[mmap.mmap, str]] = []  # with their holders' signs, until the run is heard of
+        self._unreadable: list[OtherVersion] = []  # until they are counted
         self._complain = ThrottledLog()
         self._notes, self._warmer = NoteTaker(run, node), Warmer(host, run.config)
         self.feeder = Feeder(host, run.config, node_name(node), on_closed, launched_ranks(run))
         self.feeder.clock = clock_of_node(node_name(node)) or self.feeder.id
         self.feeder.ring_memory = RingMemory.of(run.config, node_bytes())
         self.feeder.take_last_rings = self._take_last_rings
+        self.feeder.take_held_rings = self._take_held_rings
         self.outlets = Outlets(host, run, node, ip, self.feeder)
         # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
         self.feeder.report_starts(notes_of_node(run, node))
@@ -130,6 +138,22 @@ class FeederService:
                 self._collected[inode] = source, peer
                 self._admit(peer, source)
                 self._host.watch(peer.fileno(), partial(self._on_readable, peer))
+        for inode, memory, sign in find_held_rings(self._run, self._node):
+            if inode in self._collected:
+                end_holder(self._run, sign)
+            else:
+                self._held.append((memory, sign))
+
+    def _take_held_rings(self) -> None:
+        held, self._held = self._held, []
+        for memory, sign in held:
+            end_holder(self._run, sign)
+            try:
+                reader = self._open(memory)
+                if not reader.was_left and self.feeder.is_of_this_stream(reader.last_words):
+                    self.outlets.hung_up(self._attach(memory))
+            except ValueError as error:
+                self._complain("a ring", str(error))
 
     def look_for_foreign_ranks(self) -> None:
         """Until a rank of its own comes, since the user may be waiting for those ranks' samples."""
@@ -180,6 +204,8 @@ class FeederService:
             self._shut(listener)
         for peer in list(self._unproved):
             self._last_chance(peer)
+        for ring in self._unreadable.copy():
+            self._count_unreadable(ring)
 
     def _accept(self, listener: socket.socket, is_last_try: bool = False) -> bool:
         """Returns whether anybody was there."""
@@ -265,13 +291,25 @@ class FeederService:
     def _admit(self, peer: Line, source: RingSource) -> None:
         self._ranks[peer], source.has_gone = source, partial(_has_hung_up, peer)
 
-    def _attach(self, memory: mmap.mmap) -> RingSource:
+    def _open(self, memory: mmap.mmap) -> RingReader:
         self._idle = False
         try:
-            reader = RingReader(memory)
+            return RingReader(memory)
         except OtherVersion as ring:  # its rank is told at its next call, and has put for nothing until then
             self.outlets.report_start(Started(ring.rank, 0))
+            if ring.is_news:
+                self._unreadable.append(ring)
+                self._host.after(LAST_PUT_S, partial(self._count_unreadable, ring))
             raise
+
+    def _count_unreadable(self, ring: OtherVersion) -> None:
+        if ring in self._unreadable:
+            self._unreadable.remove(ring)
+            self.feeder.report_unreadable(ring.rank, count_in_any_version(ring.buffer))
+            ring.buffer = None
+
+    def _attach(self, memory: mmap.mmap) -> RingSource:
+        reader = self._open(memory)
         if reader.last_feeder == self.feeder.id:  # its data is emptied once the rank is taken for gone
             raise ValueError("its rank has hung up once already")
         return self.outlets.attach(reader, partial(self._empty, memory, reader))

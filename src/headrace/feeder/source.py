@@ -37,7 +37,7 @@ from headrace.feeder.demand import Demand
 from headrace.feeder.held_put import HeldChunk, HeldPut
 from headrace.feeder.windows import WholeCopy, Windows
 from headrace.ring.claims import own_part, step_of
-from headrace.ring.declaration import Recipe, read_recipe
+from headrace.ring.declaration import Recipe, canonical_schema, read_recipe
 from headrace.ring.layout import (
     CUT_REASONS,
     NO_SLOT,
@@ -355,7 +355,7 @@ class RingSource:
         if recipe:
             self._take_whole(place, entry, put, recipe, unsent, on_gone)
         elif unsent:
-            held = HeldPut(event_buffer, reader, put, schema, entry, unsent, on_gone)
+            held = HeldPut(event_buffer, reader, put, canonical_schema(schema), entry, unsent, on_gone)
             self._backlog.add(held)
         else:
             on_gone(True)

@@ -29,6 +29,7 @@ from headrace.producer.share import RingShare
 from headrace.ring import declaration
 from headrace.ring.endings import leave_bytes, leave_ending
 from headrace.ring.handover import Doorbell, create_ring_file
+from headrace.ring.holder import Holder
 from headrace.ring.layout import (
     CLOSED_NS,
     MAX_RELAYED,
@@ -139,6 +140,7 @@ class Producer:
                 f"Cannot make this rank's shared memory ({error.strerror}): raise the limits in `ulimit -a`."
             ) from None
         self._doorbell = doorbell = Doorbell(opened, node, fd)
+        self._holder = Holder(doorbell, start_errand)
         self._lock = lock = threading.RLock()
         self._busy = False
 
@@ -167,6 +169,8 @@ class Producer:
             start_errand(partial(leave_note, opened, node, rank, self._rank.incarnation))
         if doorbell.is_connected:
             start_errand(share.read_notes)
+        else:
+            share.count_held_rings()
         await_errands()
 
     @property
@@ -308,7 +312,10 @@ class Producer:
 
     def _after_put(self) -> float:
         if (puts := self._rank.budget.puts + 1) < RINGING_PUTS or not puts % RINGING_PUTS:
-            self._doorbell.ring(self._stopwatch.watched)
+            if self._doorbell.ring(self._stopwatch.watched):
+                self._holder.dismiss()
+            elif not self._rank.writer.stopped and self._holder.start(is_closing=False):
+                await_errands(min(ERRAND_S, self._rank.budget.left_s))
         writer = self._rank.writer
         self._footprint.note(
             self._rank.step or 0, writer.extents.top, self._stopwatch.since, writer.warmed_bytes
@@ -367,9 +374,13 @@ class Producer:
                     start_errand(partial(self._leave_ending, writer.last_words))
                     if has_feeder:
                         start_errand(partial(self._leave_bytes, self._doorbell.resident_bytes))
+                    elif self._rank.step is not None and not writer.stopped:
+                        self._holder.start(is_closing=True)
                     await_errands(min(ERRAND_S, last_wait_at - time.monotonic()))
             while not self._doorbell.ring(self._stopwatch.watched) and time.monotonic() < give_up_at:
                 time.sleep(RETRY_S)  # so short a nap is never taken for a freeze
+            if self._doorbell.is_connected:
+                self._holder.dismiss()
             self._rank.spend()
             # The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it.
             with self._stopwatch.watched():
@@ -384,6 +395,7 @@ class Producer:
 
     def _disown(self, refusal: str) -> None:
         self._refusal = refusal
+        self._holder.close()  # first, so that a feeder that starts just now finds one sign or the other
         self._doorbell.close()
         _open_producers.discard(self)
 

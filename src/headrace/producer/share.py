@@ -3,7 +3,8 @@
 A node has one memory setting, and no process that is sure to be awake to divide it. So each rank looks for
 the others by itself. Those that run show by their signs (ring/handover.py), which matters if no launcher has
 said how many there are. Those that have gone show by their notes (ring/endings.py), for as long as their
-rings wait for a paused feeder. The marks of attached runs come out of the share too.
+rings wait for a paused feeder, or by their holders' signs (ring/holder.py) while there is no feeder. The
+marks of attached runs come out of the share too.
 
 clients/c/src/memory.c does the same.
 """
@@ -16,6 +17,7 @@ from headrace.core.memory_budget import LEAST_RING_BYTES, ring_bytes, share_byte
 from headrace.core.run import Run
 from headrace.ring.endings import bytes_left_behind
 from headrace.ring.handover import Doorbell, list_signs, signed_ring_bytes
+from headrace.ring.holder import held_bytes
 from headrace.ring.layout import LEAST_ROOM_MB
 from headrace.ring.writer import RingWriter
 from headrace.transport.machine import knows_local_ranks, local_ranks, node_bytes
@@ -40,12 +42,16 @@ class RingShare:
         self._others: dict[str, int] = {}  # the bytes that each running rank's ring takes, by its sign
         self._looked_at, self._top = -math.inf, 0
         self._marks_bytes = 0  # of attached runs, as far as `_tables_bytes` has them
-        self._left_bytes = 0  # by earlier starts and members
+        self._left_bytes = self._held_bytes = 0  # by earlier starts and members
         self._share_bytes = self._share_of(self._told_ranks)
 
     def read_notes(self) -> None:
         """An errand for a rank, as it opens beside a feeder."""
         self._left_bytes = bytes_left_behind(self._run, self._node)
+
+    def count_held_rings(self) -> None:
+        """As a rank opens with no feeder, and then for as long as there are any."""
+        self._held_bytes = held_bytes(self._run, self._node, LOOK_S)
 
     def most_bytes(self, writer: RingWriter) -> int:
         """For the step that begins. It may read /proc, but nothing there that waits for a disk or a peer."""
@@ -53,12 +59,16 @@ class RingShare:
         if more := writer.marks_bytes - self._marks_bytes:
             self._marks_bytes, self._tables_bytes = self._marks_bytes + more, self._tables_bytes + more
             self._share_bytes = min(self._share_bytes, self._share_of(self._ranks))
-        if self._counts_ranks and (now - self._looked_at > LOOK_EVERY_S or top > self._top + MB):
+        if now - self._looked_at > LOOK_EVERY_S or top > self._top + MB:
             self._looked_at, self._top = now, max(top, self._top)
-            self._look()
-        if self._left_bytes and self._doorbell.is_connected and not writer.is_taken:
+            if self._counts_ranks:
+                self._look()
+            if self._held_bytes:
+                self.count_held_rings()
+        left_bytes = self._held_bytes + self._left_bytes * self._doorbell.is_connected
+        if left_bytes and not writer.is_taken:
             by_node = share_bytes(self._run.config, self._node_bytes, self._ranks, self._tables_bytes)
-            untaken = max(by_node, self._share_bytes) - self._left_bytes // self._ranks
+            untaken = max(by_node, self._share_bytes) - left_bytes // self._ranks
             return max(0, min(self._share_bytes, untaken))
         return self._share_bytes
 

@@ -15,7 +15,15 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from headrace.core.columns import LENGTH, POSITION, Field, encode_schema, parse_schema, with_meaning
+from headrace.core.columns import (
+    LENGTH,
+    POSITION,
+    Field,
+    encode_schema,
+    parse_attributes,
+    parse_schema,
+    with_meaning,
+)
 from headrace.core.handlers import raise_if_a_handlers
 
 MAX_AXES = 8
@@ -272,6 +280,19 @@ def _as_json(attributes: Any) -> bytes:
 def _canonical(attributes: dict[str, Any]) -> bytes:
     """So that ranks agree."""
     return msgspec.json.encode(attributes, order="sorted")
+
+
+@lru_cache(maxsize=1024)
+def canonical_schema(schema: bytes) -> bytes:
+    """Of a kind that is not cut. A C rank's attributes are spelt as its user gave them."""
+    try:
+        members = msgspec.json.decode(schema, type=dict[str, msgspec.Raw])
+        attributes = parse_attributes(schema)
+        return Declaration(attributes=_canonical(attributes) if attributes else b"").schema(
+            bytes(members["fields"])
+        )
+    except (ValueError, RecursionError):  # it is only a list of fields, or is later refused
+        return schema
 
 
 class Recipe(NamedTuple):

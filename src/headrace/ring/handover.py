@@ -40,6 +40,7 @@ NAP_S = 0.001
 UNPROVED = "it did not prove that it knows the secret, the seed and ranks_per_member"
 HUGE_PAGE_BYTES = 2 << 20
 MAP_FIXED = 0x10
+RUNNING, HELD = "-", "="  # before the text of a rank's sign, and of a holder's (holder.py)
 
 _libc = ctypes.PyDLL(None)  # its calls keep the interpreter lock, which a busy thread would keep for 5 ms
 
@@ -76,7 +77,7 @@ class Sign:
             held.enter_context(io.FileIO(writing, "w"))
             place = f"{os.getpid()}-{ring_fd}-{writing}"
             self.text = f"{place}-{_proof(token, place)}"
-            held.enter_context(socket.socket(socket.AF_UNIX)).bind(f"{address}-{self.text}")
+            held.enter_context(socket.socket(socket.AF_UNIX)).bind(address + RUNNING + self.text)
             self.close = held.pop_all().close
 
 
@@ -104,6 +105,13 @@ class Doorbell:
     @property
     def resident_bytes(self) -> int:
         return 512 * os.fstat(self._file.fileno()).st_blocks
+
+    @property
+    def ring_fd(self) -> int:
+        return self._file.fileno()
+
+    def holders_sign(self, place: str) -> str:
+        return f"{self._address}{HELD}{place}-{_proof(self._token, place)}"
 
     def ring(
         self, watched: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext
@@ -214,12 +222,11 @@ def find_rings(run: Run, node: str | None) -> Iterator[tuple[io.FileIO, int, mma
     A rank that /proc hides, as in a container of its own, is passed over.
     """
     for sign in list_signs(run, node, math.inf)[0]:
-        place, _, proof = sign.rpartition("-")
         with contextlib.suppress(OSError, ValueError):
-            yield _open_ring(run, place, proof)
+            yield open_ring(run, sign)
 
 
-def list_signs(run: Run, node: str | None, most_s: float) -> tuple[set[str], bool]:
+def list_signs(run: Run, node: str | None, most_s: float, whose: str = RUNNING) -> tuple[set[str], bool]:
     """Those that are found in so much processor time, and whether that is all. Anybody can put one up."""
     parts, part, nbytes, give_up_at = [], ctypes.create_string_buffer(1 << 16), 1, time.thread_time() + most_s
     if (fd := _libc.open(b"/proc/net/unix", os.O_RDONLY | os.O_CLOEXEC)) < 0:
@@ -232,7 +239,7 @@ def list_signs(run: Run, node: str | None, most_s: float) -> tuple[set[str], boo
             parts.append(ctypes.string_at(part, nbytes))
     finally:
         _libc.close(fd)
-    pattern = rf"@{socket_address(run, node)[1:]}-(\d+-\d+-\d+-[0-9a-f]+)\n"
+    pattern = rf"@{socket_address(run, node)[1:]}{whose}(\d+-\d+-\d+-[0-9a-f]+)\n"
     return {sign.decode() for sign in re.findall(pattern.encode(), b"".join(parts))}, nbytes == 0
 
 
@@ -260,7 +267,8 @@ def signed_ring_bytes(run: Run, sign: str) -> int | None:
     return None
 
 
-def _open_ring(run: Run, place: str, proof: str) -> tuple[io.FileIO, int, mmap.mmap]:
+def open_ring(run: Run, sign: str) -> tuple[io.FileIO, int, mmap.mmap]:
+    place, _, proof = sign.rpartition("-")
     pid, ring_fd, pipe_fd = place.split("-")
     path = Path("/proc", pid, "fd", ring_fd)
     if path.lstat().st_uid != os.geteuid() or not os.readlink(path).startswith("/memfd:"):

@@ -17,7 +17,7 @@ from headrace.core.records import Reason
 
 MAGIC = int.from_bytes(b"HEADRNG8", "little")  # a new one for every change of layout
 OTHER_SETTINGS = 1  # in REFUSED, where otherwise the feeder's MAGIC would be
-PAGE_BYTES = 4096
+PAGE_BYTES, MAX_SLOTS = 4096, 1 << 16
 LEAST_ROOM_MB, STEPS_OF_ROOM = 64, 3  # that a rank uses of its ring, if it may
 START_VARIABLE, MAX_START = "HEADRACE_START", (1 << 48) - 1  # see protocol/run/rank_order.py
 
@@ -32,6 +32,7 @@ LATEST_UNOPENED = 28  # the tally of the last of those that do not fit below
 START = 32  # the number in START_VARIABLE, or 0
 WARMED = 35  # the feeder's: the bytes of data that it touched before the first put
 TALLY_ID_KINDS = 36  # the rank's: as in TallyEntry
+LEFT = 37  # the feeder's: it has seen the rank go, and may since have emptied any of the data
 UNOPENED = range(40, PAGE_BYTES // 8, 4)
 OPENED_NS, CLOSED_NS = 26, 27  # by the node's monotonic clock
 # The feeder's again: the earliest step that it let go of before its rows were durable. See claims.py.
@@ -221,6 +222,26 @@ class Ring:
         at = 8 * (slot * SLOT_WORDS + BODY)
         body = bytes(self._table_bytes[at : at + layout.size])
         return kind(*layout.unpack(body)) if self.get(slot, CHECK) == _check(body, serial) else None
+
+
+def count_in_any_version(buffer: Any) -> list[TallyEntry]:
+    """What was put in a ring that no feeder has read, by incarnation, from words that all versions share."""
+    words = np.frombuffer(buffer, "<i8", len(buffer) // 8)
+    header = words[: PAGE_BYTES // 8].tolist()
+    table = words[len(header) + header[SLOTS] :][: SLOT_WORDS * min(max(0, header[SLOTS_USED]), MAX_SLOTS)]
+    parts = [[header[word] for word in (INCARNATION, TALLY_FIRST, TALLY_LAST, TALLY_SAMPLES)]]
+    for slot in table[: len(table) - len(table) % SLOT_WORDS].reshape(-1, SLOT_WORDS).tolist():
+        kind = _TYPES.get(slot[TYPE]) if 0 < slot[SERIAL] <= header[PUBLISHED] else None
+        if kind is PutEntry:
+            parts.append([slot[BODY + word] for word in (0, 1, 1, 2)])
+        elif kind is TallyEntry:
+            parts.append(slot[BODY : BODY + 4])
+    counts: dict[int, TallyEntry] = {}
+    for life, first, last, samples in parts:
+        if life > 0 and 0 <= first <= last and 0 < samples < 1 << 46 and not header[FEEDER]:
+            _, earliest, latest, before, _ = counts.get(life) or TallyEntry(life, first, last, 0)
+            counts[life] = TallyEntry(life, min(first, earliest), max(last, latest), before + samples)
+    return list(counts.values())
 
 
 def _check(body: bytes, serial: int) -> int:

@@ -15,7 +15,6 @@ from headrace.ring import layout as ring
 from headrace.ring.endings import LastWords
 from headrace.ring.layout import ChunkEntry, Ending, Entry, Geometry, OpenEntry, PutEntry, Ring, TallyEntry
 
-MAX_SLOTS = 1 << 16
 WHOLE_SHARE = 1 << 52  # a share is stored as a whole number of these parts,
 STOPPED_SHARE, PASSED_OVER = -1, -2  # or as one of these
 
@@ -38,9 +37,9 @@ class Sharing(Protocol):
 
 
 class OtherVersion(ValueError):
-    def __init__(self, rank: int) -> None:
+    def __init__(self, rank: int, buffer: Any, is_news: bool) -> None:
         super().__init__("it is not a ring of this version")
-        self.rank = rank
+        self.rank, self.buffer, self.is_news = rank, buffer, is_news
 
 
 class RingReader:
@@ -53,11 +52,13 @@ class RingReader:
         self.geometry = geometry = Geometry(header[ring.SLOTS], header[ring.NAMES_BYTES])
         self.rank = header[ring.RANK]
         if header[ring.VERSION] != ring.MAGIC:
+            is_news = not header[ring.REFUSED]
             header[ring.REFUSED] = ring.MAGIC  # so that the rank's next call can say what is wrong
             if bytes(buffer[:7]) == ring.MAGIC.to_bytes(8, "little")[:7] and 0 <= self.rank <= MAX_COUNT:
-                raise OtherVersion(self.rank)
+                raise OtherVersion(self.rank, buffer, is_news)
             raise ValueError("it is not a ring of this version")
-        if not 0 < geometry.slots <= MAX_SLOTS or geometry.names_bytes < 0 or geometry.data_at > len(buffer):
+        slots, names_bytes = geometry
+        if not 0 < slots <= ring.MAX_SLOTS or names_bytes < 0 or geometry.data_at > len(buffer):
             raise ValueError("its parts do not fit in it")
         if not 0 <= self.rank <= MAX_COUNT:
             raise ValueError("its rank makes no sense")
@@ -326,6 +327,14 @@ class RingReader:
         """Its rank has not put, reserved or closed."""
         header = self._header
         return header[ring.PUBLISHED] <= 1 and not (header[ring.RESERVED] or header[ring.CLOSED])
+
+    @property
+    def was_left(self) -> bool:
+        """To an earlier feeder, so its data cannot be trusted."""
+        return bool(self._header[ring.LEFT])
+
+    def note_left(self) -> None:
+        self._header[ring.LEFT] = 1
 
     def note_warmed(self, nbytes: int) -> None:
         self._header[ring.WARMED] = max(self._header[ring.WARMED], nbytes)
