@@ -51,6 +51,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     using PluginEngineInterface::PluginEngineInterface;
 
     void Init() override {
+        if (std::lock_guard lock(process.mutex); process.heed_environment()) flushed.clear();
+        earlier_ranks = process.earlier_ranks;
         attempt([&] {
             static bool is_prepared = false;
             if (!std::exchange(is_prepared, true)) {
@@ -140,7 +142,9 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
             double allowed_s = process.gathering_allowance_s(settings);
             blocks.may_buy_s = std::max(0.0, allowed_s - 2 * passing_s);
             blocks.stop_at = began - process.spent_s + passing_s + allowed_s + blocks.bought_s();
-            work();
+            if (earlier_ranks != process.earlier_ranks)
+                process.give_up("Close each of a member's files before one opens with another HEADRACE_MEMBER.");
+            if (!process.has_given_up() || even_if_given_up) work();
         } catch (const std::exception &error) {
             process.give_up(error.what());
         }
@@ -422,6 +426,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     // The engines whose iterations have all been performed and not yet ended, and in which thread.
     inline static auto &flushed = *new std::map<Engine *, std::thread::id>;
     Process &process = Process::get();
+    size_t earlier_ranks = 0; // as it opened
     Settings settings;
     Blocks blocks;
     std::set<std::string>

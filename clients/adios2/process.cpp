@@ -82,6 +82,23 @@ Process &Process::get() {
     return process;
 }
 
+bool Process::heed_environment() {
+    auto wanted = opened_for;
+    for (const char *name : {"HEADRACE_RUN", "HEADRACE_MEMBER"})
+        if (const char *value = std::getenv(name); value && *value) wanted[name] = value;
+    bool is_another = (out || gave_up) && wanted != opened_for;
+    if (is_another) {
+        close(HEADRACE_FINISHED);
+        Process next;
+        next.earlier_ranks = earlier_ranks + 1;
+        next.turns = std::move(turns); // engines point into it
+        for (auto &entry : next.turns) entry.second = Turns();
+        *this = std::move(next);
+    }
+    opened_for = wanted;
+    return is_another;
+}
+
 void Process::open(const Settings &settings) {
     lap(); // or the library, as it starts its own stopwatch, forgets the waits for a core so far
     if (!out) check(headrace_open(&out, nullptr, HEADRACE_ANY_RANK, nullptr));

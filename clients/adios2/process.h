@@ -4,6 +4,8 @@
 // rank all the same, so the producer opens with the first engine, and closes only as the process exits: as
 // finished if the exit status is 0, and otherwise as aborted. An engine may be used that late, so nothing
 // static in the plugin may have a destructor.
+//
+// But a driver may run one member after another. An engine that opens for another member begins a new rank.
 #pragma once
 #include <mutex>
 
@@ -15,7 +17,7 @@ class Process {
   public:
     static Process &get();
 
-    std::mutex mutex; // held in every call from ADIOS2
+    inline static std::mutex &mutex = *new std::mutex; // held in every call from ADIOS2
     size_t steps = 0; // that all its engines have ended
 
     // The engines' own time that the producer has not been told of. The next put counts it towards its step.
@@ -27,6 +29,10 @@ class Process {
     std::map<std::string, SingleValues> scalars;
 
     std::map<std::string, Turns> turns; // by an IO's first kind, since they too outlast its files
+
+    // If the environment names another member or run now, it finishes this rank and forgets it, and returns true.
+    bool heed_environment();
+    size_t earlier_ranks = 0;
 
     void open(const Settings &settings);
     void close(headrace_ending how);
@@ -51,6 +57,7 @@ class Process {
     void check_order(const Frame &frame, int64_t step, bool has_boxes);
 
     headrace *out = nullptr;
+    std::map<std::string, std::string> opened_for; // the variables that name its run and member
     bool gave_up = false;
     std::map<std::string, Intake> intakes;
     std::map<std::string, Kind> declared;

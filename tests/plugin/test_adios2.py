@@ -158,3 +158,37 @@ def test_the_guides_example_trains(rig):
     ledger = headrace.Ledger.open(rig.directory)
     assert ledger.audit() == []
     assert (ledger.totals()["used"], ledger.totals()["dropped"]) == (19 * 16, {"no_target": 16})
+
+
+DRIVER = """
+import os, sys, adios2, numpy as np
+def write(stream, value):
+    stream.begin_step()
+    stream.write("T", np.full(4, value, "f4"), [4], [0], [4])
+    stream.end_step()
+opened = []
+for member in range(2):
+    os.environ["HEADRACE_MEMBER"] = str(member)
+    adios = adios2.Adios(sys.argv[1])
+    opened.append((adios, stream := adios2.Stream(adios.declare_io("output"), f"{member}.bp", "w")))
+    for step in range(3):
+        write(stream, 10 * member + step)
+    if sys.argv[2] == "in turn":
+        stream.close()
+if sys.argv[2] == "mixed":
+    write(opened[0][1], 3)
+"""
+
+
+@pytest.mark.parametrize("how", ["in turn", "mixed"])
+def test_a_driver_runs_one_member_after_another_in_one_process(rig, how):
+    running = rig.serve(2, ranks_per_member=1)
+    xml = rig.xml(0, output={"kinds.k.tile": "4", "kinds.k.target_after": "1"})
+    said = rig.rank(0, sys.executable, "-c", DRIVER, xml, how).close()
+    assert ("Close each of a member's files" in said) == (how == "mixed")
+    until(lambda: running.status()["samples"]["used"] == 4)
+    headrace.stop(rig.directory)
+    endings = [ending for _, ending in sorted(rig.finish(running).endings().items())]
+    assert endings == ["finished", "aborted" if how == "mixed" else "finished"]
+    pairs = sorted((s.rank, s.step, s.fields["T"][0], s.fields["target/T"][0]) for s in rig.samples("k"))
+    assert pairs == [(0, 0, 0, 1), (0, 1, 1, 2), (1, 0, 10, 11), (1, 1, 11, 12)]
