@@ -23,6 +23,7 @@ from headrace.core.samples import Permutation
 from headrace.feeder.service import FeederService
 from headrace.producer.producer import Producer
 from headrace.ring.endings import forget_spares
+from headrace.ring.holder import end_holder, find_held_rings
 from headrace.transport.host import RealHost
 from tests.clients.native import NativeProducer
 
@@ -196,6 +197,11 @@ class World:
             host.close()
         self.host.close()
         forget_spares(self.run, "node")
+        self.end_holders()
+
+    def end_holders(self):
+        for *_, sign in find_held_rings(self.run, "node"):
+            end_holder(self.run, sign)
 
 
 def _rings():
