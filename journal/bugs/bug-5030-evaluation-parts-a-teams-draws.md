@@ -6,9 +6,9 @@
 
 **Cause.** Since the fix of bug 5002, each process decided alone whether it could put its generators back.
 
-**Fix.** Teammates that share rows decide together. If any cannot go back, each seeds its generators from their states before the evaluation, so those that were alike stay so.
+**Fix.** Teammates decide together. If any cannot go back, each seeds its generators from their states before the evaluation, so those that were alike stay so.
 
-**Options and wrong guesses.** Letting all go on would part them if only one draws in `evaluate`, as for a plot.
+**Options and wrong guesses.** Letting all go on would part them if only one draws in `evaluate`, as for a plot. The first fix was only for those that share rows. Independent testing then stalled an FSDP team that drew the length of each rollout.
 
 **Cost.** One more exchange for each evaluation.
 

@@ -56,3 +56,6 @@ def test_a_stop_holds_for_a_job_that_had_yet_to_start(run, monkeypatch, later_s,
     monkeypatch.setattr(job, "phase_on_disk", lambda _: phase)
     allocation = Mock(requeues=0, submitted_at=lambda: mark.stat().st_mtime + later_s)
     assert job._was_stopped_in_queue(run, allocation) == ends
+    allocation.id = "1"
+    ExitsWriter(run, Exits()).hand_on(jobs={"1": False})  # so this is a later command of its script
+    assert not job._was_stopped_in_queue(run, allocation)

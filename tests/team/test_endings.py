@@ -77,6 +77,7 @@ def close_as_a_batch_begins(script):
     [
         ("tp2", transform_the_same_rows),
         ("tp2", evaluate_beside_one_trainers_thread),
+        ("fsdp2", evaluate_beside_one_trainers_thread),
         ("ddp2", close_as_a_batch_begins),
     ],
 )

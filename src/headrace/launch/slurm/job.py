@@ -118,8 +118,8 @@ def run_job(directory: Path, options: Options) -> None:
 
 
 def _was_stopped_in_queue(run: Run, allocation: Allocation) -> bool:
-    if allocation.requeues and allocation.id in (jobs := handed_on(run).jobs):
-        return jobs[allocation.id]
+    if allocation.id in (jobs := handed_on(run).jobs):  # with no requeue, it is a later command of that job
+        return allocation.requeues > 0 and jobs[allocation.id]
     is_stopped = is_stop_asked(run.directory) and phase_on_disk(run) is Phase.CLOSED
     return is_stopped and is_stop_asked(run.directory, allocation.submitted_at())
 

@@ -42,13 +42,23 @@ class RandomStates:
         ]
         self._states = [(each, each.get()) for each in generators]
 
-    def put_back(self, in_any_teammate: Callable[[bool], bool] | None = None) -> None:
-        is_safe = not (in_any_teammate or bool)(_times_of_other_threads() != self._others)
+    def put_back(self) -> None:
+        is_safe = _times_of_other_threads() == self._others
         for generator, state in self._states:
             if is_safe:
                 generator.set(state)
-            elif in_any_teammate or not _leads_to(state, generator.get()):
-                generator.seed(snapshot.digest(state) % (1 << 32))
+            elif not _leads_to(state, generator.get()):
+                generator.seed(_seed_from(state))
+
+    def keep_alike(self, in_any_teammate: Callable[[bool], bool]) -> None:
+        """Once each teammate has put back what it could."""
+        if in_any_teammate(not all(snapshot.are_equal(state, each.get()) for each, state in self._states)):
+            for generator, state in self._states:
+                generator.seed(_seed_from(state))
+
+
+def _seed_from(state: Any) -> int:
+    return snapshot.digest(state) % (1 << 32)
 
 
 def _leads_to(before: Any, after: Any) -> bool:

@@ -372,8 +372,8 @@ class Trainer:
         random_states = RandomStates(model)
         with self._access.giving_way():
             loss, scores = evaluator.score(batch)
-        if self._team.shares_rows:
-            random_states.put_back(self._team.any)
+        if self._team.shares_rows or self._team.data_size > 1:
+            random_states.keep_alike(self._team.any)
         batch._require_mask()
         loss, pooled = self._team.mean(batch, loss, Measures(scores))
         return loss, pooled.metrics if pooled else ()
