@@ -23,6 +23,7 @@ The fourth was found by 48 random stories of one to three cuts, some one-way, am
 
 **Wrong guesses.** Telling the leader was not enough: a joiner asks the same donor again before the leader has heard, and the leader kept it with whoever it was asking. It now leaves such a donor as soon as another is named.
 A list of the last 16 failures would go round in a circle behind a larger cut, so it is bounded only by the members.
+`Trainer.close` behind a cut needed no change in the story that was tried, since the others' commit has its version.
 
 **What is left.** The sum itself is not routed round a cut, so one end of the link keeps up but seldom contributes. Each donor that is out of reach costs up to 5 s to find out.
 With three cuts at once, a node was lost that only a mate which was no relay could reach.

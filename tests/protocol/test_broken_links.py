@@ -115,7 +115,7 @@ def test_a_link_that_is_mended_in_time_costs_no_sample():
 def test_little_is_shuffled_into_a_silent_link():
     with story(homes=(0, 1)) as run:
         run.hold(Block, sender="stager")
-        run.wait(5.0)
+        run.wait(12.0)
         in_a_second = 24 / 0.2
         assert 0 < sum(post.program._shuffler.passing_samples for post in run.site.of("stager")) < in_a_second
 
