@@ -1,11 +1,15 @@
 """A broken link strands nobody who can be reached another way, and keeps no run from closing (I18)."""
 
+from unittest.mock import Mock
+
 import pytest
 
-from headrace.core.messages import Block, FileChunk, LoggedUpdate, Slice, WantSnapshot, WantUpdates
+from headrace.core.config import MB
+from headrace.core.messages import Block, FileChunk, LoggedUpdate, Slice, Taken, WantSnapshot, WantUpdates
 from headrace.core.records import Phase, TrainOn
 from headrace.keeper.flow.balance import Handovers, Stocks
 from headrace.protocol.run.drain import OUT_OF_REACH_S
+from headrace.stager.samples.shuffle import Outlet
 from tests.protocol.rig import status
 from tests.protocol.script import story
 
@@ -112,12 +116,16 @@ def test_a_link_that_is_mended_in_time_costs_no_sample():
         assert len(run.seen(Block, sender="feeder")) > blocks
 
 
-def test_little_is_shuffled_into_a_silent_link():
-    with story(homes=(0, 1)) as run:
-        run.hold(Block, sender="stager")
-        run.wait(12.0)
-        in_a_second = 24 / 0.2
-        assert 0 < sum(post.program._shuffler.passing_samples for post in run.site.of("stager")) < in_a_second
+def test_nothing_more_is_shuffled_into_a_link_once_it_is_silent():
+    view = Mock(patience_s=0.1, clock=lambda: 0.0)
+    outlet = Outlet(view, 2, on_room=lambda: None)
+    outlet.on_message(None, Taken(0, MB, MB), b"")
+    outlet.send(Block(0, range(8), b"", 2, 0.0), b"samples")
+    assert outlet.has_room
+    view.clock = lambda: 1.0
+    assert not outlet.has_room
+    outlet.on_message(None, Taken(1, MB, MB), b"")
+    assert outlet.has_room
 
 
 def test_a_giver_is_paired_with_every_empty_consumer_in_turn():

@@ -57,19 +57,3 @@ def test_it_is_reloaded_if_the_drain_needs_it():
         assert run.next(Load, to="trainer-0").message.version == restored_at
         run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 30)
         assert run.committed > restored_at
-
-
-def test_one_whose_version_was_saved_before_a_restore_needs_no_ledger_to_know_that():
-    with story(homes=(0, 1), checkpoint_every_s=8.0, update_log_mb=1e-6) as run:
-        freeze(run, "trainer-0")
-        machine = run.loop("trainer-0").driver.machine
-        run.until("a later version is saved", lambda: run.committed > machine.version + 40, 20)
-        run.wait(2.5)  # until no stager has that snapshot any more
-        run.restart("trainer-1")
-        run.until("the run goes back", lambda: run.restores, 20)
-        run.train(3, 10)
-        run.stop(drain=False)
-        run.until("all have gone", lambda: not run.site.of("keeper", "stager"), 30)
-        run.resume("trainer-0")
-        run.until("it is dismissed", lambda: machine.dismissed)
-        assert machine.version < run.restores[0] and not machine.may_be_undone

@@ -54,9 +54,6 @@ class RemoteReplica:
         self._told_of_mean = 0, 0  # the last MeanArrived: its token, and the slices so far
         self.leaver: Leaver | None = None  # once it has asked to leave
         self._told_committed = Committed(-1)
-        self._proof: Committed | None = (
-            None  # the latest news that showed `sent` as saved, unless it was told
-        )
 
     @property
     def leaving(self) -> int:
@@ -107,8 +104,6 @@ class RemoteReplica:
     def review(self, run: RunFacts) -> None:
         """At each assignment."""
         self.skips_ahead, self._undone_by = self._should_skip(run), self._find_undoing(run)
-        if run.assignment and 0 <= run.assignment.recovery.restore[0] <= self.sent <= run.committed:
-            self._proof = self._news(run)
 
     def _should_skip(self, run: RunFacts) -> bool:
         """Only while another replica is current. Otherwise this one may be the run's best (I20)."""
@@ -229,14 +224,6 @@ class RemoteReplica:
         return run.closing or max(self.leaving, self.sent) > told.version or is_restored
 
     def tell_committed(self, run: RunFacts) -> Effects:
-        """Once a restore has followed, only earlier news can show a trainer that its version survived."""
-        told, proof, news = self._told_committed, self._proof, self._news(run)
-        self._told_committed, self._proof = news, None
-        if proof and proof != told and proof.restore != news.restore:
-            return [proof, news]
-        return [] if news == told else [news]
-
-    def _news(self, run: RunFacts) -> Committed:
         told = self._told_committed
         restore = run.assignment.recovery.restore if run.assignment else told.restore
         version = max(told.version, run.committed)
@@ -245,7 +232,8 @@ class RemoteReplica:
             state = run.assignment.state
         replacement = run.assignment.joining.weights.replacement if run.assignment else 0
         founding = run.assignment.recovery.founding if run.assignment and version >= 0 else 0
-        return Committed(version, restore, state, replacement, founding)
+        self._told_committed = Committed(version, restore, state, replacement, founding)
+        return [] if self._told_committed == told else [self._told_committed]
 
 
 def _vote_terms(run: RunFacts) -> VoteTerms:
