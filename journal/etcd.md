@@ -68,7 +68,6 @@ The first four pass unnoticed only if no process that was told of the lost commi
   bad disks, one after the other.
 - A machine put back with its memory, or a file system rolled back [together with `/tmp`](bugs/bug-1007-rolled-back-file-system.md) and with no reboot: each only beside a laggard and a late keeper.
 - A whole run directory put back from a backup on every keeper's machine, `reached-N.json` included. Nothing is left that knows better.
-- With five keepers: a forgotten vote in an election still under way.
 
 If a majority has no data and a survivor is heard, nobody starts, and each that waits says why, in its log and
 in `status`.
@@ -90,7 +89,7 @@ deadline. Killing the leader cost 0.36-0.42 s. [stragglers.md](stragglers.md) ha
 
 ## Memory and disk
 
-Compaction by revision runs only every five minutes, so it is by time instead, every second. With 500 KB values the
+Compaction by revision runs only every five minutes, so it is by time instead, every second ([now by the leader](bugs/bug-n67-etcd-panics-as-it-starts.md)). With 500 KB values the
 database stayed at 47 MB and the log swung between 184 and 428 MB, as etcd purges it twice a minute.
 
 Large values are costly all the same. A swap of 500 KB took 30-41 ms, so 200 a second is out of reach. And etcd 3.4

@@ -13,10 +13,27 @@ A witness needs time to call, and etcd is up in under a second. So logs that are
 
 A testimony has a checksum, though links are authenticated: one message can now stop a run, and a message of senseless values must not (`tests/hostile/test_insiders.py`).
 
-**What is left, and why.** A witness that is frozen or cut off is, to the keepers, one that is dead, and then the backup must be believed: that is how a backup is restored. It stops the run when it is heard, unless the new history has by then passed all of its numbers.
+**What is left, and why.** A witness that is frozen or cut off is, to the keepers, one that is dead, and then the backup must be believed: that is how a backup is restored. It stops the run when it is heard.
 
 **Cost.** Up to 2 s at a start after a reboot, a move or a copy. Five messages have one more field. To go back to a backup, every process of the run must be ended first.
 
 **Test.** `tests/protocol/test_witnesses.py`, with each of a stager, a trainer and a feeder as the only survivor. The models in `tests/model` assume an etcd that forgets nothing, so they are unchanged.
 
 **Emptied disks** under paused witnesses are in [bug 7030](bug-7030-sleeper-of-the-old-run.md#the-second-fix-with-bug-1009).
+
+## A witness that the new history has passed
+
+A testimony had only numbers, so a run that went on from a backup for long enough agreed with it again. Now the commit pointer lists the latest eight terms, each with a mark from its first segment's digest, and the commit and segment before it.
+A witness is told the mark with those two numbers. It objects if it has more than its term had, or an unknown mark with more than came before the list. The mark travels in the upper bits of the founding.
+A stager holds its trainers' word, and its own from earlier terms, against each assignment, since a leader that calls it has heard neither.
+
+| Considered | Why not |
+|---|---|
+| The term's number in place of a mark | The old history and the new both go on with the backup's next term. |
+| The witness says for how long it has known its numbers | A keeper whose machine was suspended would stop a sound run. |
+
+**Its bound.** A witness that sleeps through eight more terms of the new history is not noticed, if that had passed its numbers before them.
+
+**Cost.** Up to about 120 bytes in each commit pointer and assignment.
+
+**Test.** `test_what_it_was_told_is_missed_even_by_a_run_that_has_passed_its_numbers`, and the three after it.

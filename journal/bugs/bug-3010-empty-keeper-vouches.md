@@ -18,5 +18,11 @@ The same mistake was in another file: a keeper's mere start made a copied direct
 **Test.** `test_an_empty_disk_notes_only_the_word_of_a_leader_that_still_swaps`, in `tests/protocol/test_witnesses.py`, and `tests/ledger/test_old_disks.py`.
 
 **Tried by a second tester.** A backup that was put into the existing directory, as by `rsync` or `tar`, kept that directory's inode, and vouched for a laggard: `export` wrote version 54 for 212.
-A directory is now also in doubt if its head.json was written before the file was made. A copy that keeps neither the times nor a directory of its own is still not seen.
+A directory is now also in doubt if its head.json was written before the file was made.
 That check at first doubted such a copy again at every start, so it now looks only at what was made since the keeper last caught up.
+
+**A copy without its times,** as by `cp -r`, passed both checks. So the file `home` now holds its own time, which such a copy contradicts, and readers see that with no keeper started.
+It is written anew at each commit and close, or `rsync -rc` would leave it out. That costs two syncs a commit. See `test_so_is_one_that_is_copied_over_it_without_its_times`.
+
+The note of custody has its own time already, but is not synced, so a power cut would have looked like a copy. The file system's id was left out too: it can differ between machines and boots, and each keeper's own directory would then be doubted.
+So a mounted snapshot of a whole volume still passes for the original, as in [bug 1007](bug-1007-rolled-back-file-system.md).

@@ -13,3 +13,5 @@ Comparing sizes would have been cheap, and would have found these segments. It w
 **Cost.** A keeper that was started by hand exits later, by the time that its disk takes to read the ledger. Launchers end their keepers a few seconds after the close, as before, so a job takes no longer. A listed checkpoint that is lost everywhere now gives status 3.
 
 **Test.** `test_at_a_close_the_copy_is_whole_only_once_all_of_it_has_been_read`, in `tests/storage/test_ledger_repair.py`, and `tests/storage/test_history_repair.py`.
+
+**That cost is bug 8028, which stays open.** A bit can flip in any file after its last reading, so a keeper that reads less than all of them at the close has this bug again.

@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Test.** `test_directories_that_were_written_for_other_hosts_were_left_behind_by_a_move`, in `tests/ledger/test_old_disks.py`.
+
+**A move of only the ports** still left a copy that passed. Nothing on that side told it from an edit, so a move now writes `was_moved` in `run.toml`, and then any other address counts.
+See `test_a_move_that_changes_only_ports_leaves_a_copy_behind_too`.

@@ -27,3 +27,6 @@ So any rule that goes on in the first story must either lose commits in the seco
 **Cost.** One command after such a reboot, which `status` names. Nothing is lost by the wait but time.
 
 **Checked by a second reader.** The argument holds only for separate disks. On a shared file system the missing keeper's log and marks are in sight, so the two cases can be told apart, and the keepers still wait. That has a fix left to try.
+
+**That fix was worked through, and not built.** A directory in sight need not be the one in use. If keeper 2 has gone on from a copy on its own disk, its former directory has the right inode, member and addresses, and a log that ends early.
+Believing it gives the second story's loss. Nor would it help the first story, where that directory is destroyed.
