@@ -188,7 +188,12 @@ class Arena:
         return array
 
     def limit(self, nbytes: float) -> None:
-        self._limit = max(nbytes, LEAST_FILE_BYTES)
+        if self._warmer and self._warmer.is_alive() and nbytes < self._warmed:
+            return  # it would bring pages back, so the next call does it
+        before, self._limit = self._limit, max(nbytes, LEAST_FILE_BYTES)
+        if self._limit < min(before, self._reach) and not self._keeping:
+            self._collect()
+            self._sweep()
 
     def _sweep(self) -> None:
         """Gives back enough free pages to be within the limit. The smallest holes are of least use."""
@@ -246,9 +251,10 @@ class Arena:
         return offset
 
     def warm(self, nbytes: int) -> None:
-        nbytes = min(nbytes, RAM_BYTES // 2) // WARM_BYTES * WARM_BYTES
+        nbytes = min(nbytes, RAM_BYTES // 2, int(self._limit)) // WARM_BYTES * WARM_BYTES
         if nbytes > self._warmed and not (self._warmer and self._warmer.is_alive()):
             offsets, self._warmed = range(self._warmed, nbytes, WARM_BYTES), nbytes
+            self._reach = max(self._reach, nbytes)
             self._warmer = threading.Thread(target=_touch, args=(self._map, offsets), daemon=True)
             self._warmer.start()
 
