@@ -22,5 +22,5 @@ The first try compared the two nodes' trainers, paused ones too. A third reader 
 
 **A second attempt, which was not kept.** A peer can check a step only with every update since its own version. So the run must keep updates without bound, or stand still, or undo all that was made during each long pause.
 We tried standing still: no round is planned, for up to 5 s, if its update would push one out of the log that a live peer still needs. With a log of 8 updates, the run then made no more than the log holds during a pause of 4 s, in both of two tries.
-The script cannot tell then, so it was not shown that the wrong step is undone. A large model's log has two updates, so every pause of one node of two would be a pause of the run, and a slow link would set the pace again ([bug 8007](bug-8007-slow-one-of-two.md)).
+The script cannot tell then, so it was not shown that the wrong step is undone. A large model's log has two updates, so every pause of one node of two would be a pause of the run.
 A longer pause, or a death, would still let the wrong step through.

@@ -61,9 +61,7 @@ class Leader:
         self._numbers = count(1)
         members = tuple(Member(n, f"node-{n}", "", "") for n in range(1, stagers + 1))
         self.commit_log = SimpleNamespace(
-            pointer=SimpleNamespace(
-                keeper=0, term=1, decision=Decision(0), state=recorded_state, commit=None
-            ),
+            pointer=SimpleNamespace(term=1, decision=Decision(0), state=recorded_state, commit=None),
             published=SimpleNamespace(layout=Layout(1, (members,), ModelSpec(elements, "float32", 0))),
             log_state=LogState(),
             congested=False,

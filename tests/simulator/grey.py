@@ -16,12 +16,6 @@ def thin_link(site: Site, machine: str, model_s: float, way: str | None = None) 
     return lambda: (network.bytes_per_s.pop(machine, None), network.one_way.pop(machine, None))
 
 
-def queued_link(site: Site, machine: str, model_s: float, way: str | None = None) -> Ending:
-    """As `thin_link`, and small messages stand in its queue for up to 20 ms."""
-    end, site.network.slow[machine] = thin_link(site, machine, model_s, way), 0.02
-    return lambda: (end(), site.network.slow.pop(machine, None))
-
-
 def lossy_link(site: Site, machine: str, share: float) -> Ending:
     site.network.losses[machine] = share
     return lambda: site.network.losses.pop(machine, None)

@@ -50,42 +50,6 @@ def test_a_slow_node_owns_nothing_until_it_has_mended(fault):
         mend_and_check(site, 0)
 
 
-PAIR_FAULTS = {
-    "thin": (grey.queued_link, 0.4),
-    "very thin": (grey.queued_link, 8.0),
-    "thin inwards": (grey.queued_link, 0.4, "in"),
-    "thin outwards": (grey.queued_link, 0.4, "out"),
-    "lossy": (grey.lossy_link, 0.2),
-    "throttled": (grey.throttle, 0.2, 0.05),
-}
-
-
-@pytest.mark.parametrize("slow", [0, 1])
-@pytest.mark.parametrize("fault", PAIR_FAULTS)
-def test_so_it_is_with_one_of_only_two(fault, slow):
-    with grid(2, compute_s=0.05, versions=20) as site:
-        (_, calm), (begin, *how) = watch(site, 6), PAIR_FAULTS[fault]
-        mend = begin(site, f"node-{slow}", *how)
-        site.world.run(12)
-        assert watch(site, 6)[1] > 0.75 * calm
-        assert leader_of(site)._rounds.slow_nodes.relieved == {site.posts[f"stager-{slow}"].program.view.me}
-        mend()
-        mended_at, trainer = site.world.now, site.posts[f"trainer-{slow}"].program
-        site.world.run(30, lambda: trainer.contributed_at > mended_at)
-        assert trainer.contributed_at > mended_at
-        mend_and_check(site, 0)
-
-
-def test_two_nodes_whose_links_both_turn_thin_both_go_on_training():
-    with grid(2, compute_s=0.05, versions=20) as site:
-        for node in 0, 1:
-            grey.thin_link(site, f"node-{node}", 0.4)
-        since = site.world.now
-        _, versions = watch(site, 20)
-        names = [name for at, name, _ in site.truth.applied if at > since]
-        assert min(map(names.count, ["trainer-0", "trainer-1"])) > 0.8 * versions > 20
-
-
 def test_a_new_leader_knows_who_is_slow_before_its_first_version():
     with grid(8, compute_s=0.05) as site:
         grey.thin_link(site, SLOW, 0.4)

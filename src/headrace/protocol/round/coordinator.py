@@ -28,7 +28,6 @@ from headrace.protocol.log.commit_log import CommitLog
 from headrace.protocol.log.commit_log_events import RecordDigest
 from headrace.protocol.round.annotation import annotate
 from headrace.protocol.round.disputes import Disputes
-from headrace.protocol.round.pair import StagerPair
 from headrace.protocol.round.round import (
     Event,
     GradientVoided,
@@ -173,8 +172,7 @@ class Coordinator:
         self.relieved: set[int] = set()
         self.routes: Routes | None = None
         self._rows = Rows(self.layout, self._status_of)
-        self._keeper = config.run.keepers[commit_log.pointer.keeper]
-        self.slow_nodes, self._pair = SlowNodes(now), StagerPair(membership, self._keeper, now)
+        self.slow_nodes = SlowNodes(now)
         self._quarantined: set[int] = set()
         self.decided_at = self._judge_at = self._leads_since = now
         self.times = RoundTimes(now)
@@ -261,7 +259,6 @@ class Coordinator:
         match event:
             case Reported(statuses):
                 self._rows.hear(statuses)
-                self._pair.hear(statuses, now)
                 self.slow_nodes.note_heard(statuses)
                 for status in statuses:
                     self.disputes.hear(self._membership.seen[status.stager].node, status, now)
@@ -361,7 +358,9 @@ class Coordinator:
             return []
         if self.round.planned is None and self._waiting.holds_back(membership.answering(now), now):
             return []
-        if self.round.planned is None and self._quarantined - self._to_quarantine(now):
+        if self.round.planned is None and self._quarantined - self._quarantine.at(
+            now, self.version, membership
+        ):
             return []  # the next review takes it back: a plan made now would leave it behind again
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
         left_out = self.suspected | (membership.silent(now) - self._awaited(now))
@@ -430,10 +429,8 @@ class Coordinator:
         )
         self.disputes.review(now)
         frozen |= self.disputes.upheld > 0
-        if slow := self._pair.culprits(self.round.phase is RoundPhase.SUMMING, self.round.compute_s, now):
-            effects += self._judge_speeds(now, proven=slow)
         if planned := self.round.planned:
-            effects += self._fail_plan("frozen", now) if frozen else self._check_plan(planned, now)
+            effects = self._fail_plan("frozen", now) if frozen else self._check_plan(planned, now)
         if self.round.can_be_rerouted(now):
             if layout := self._newer_layout():
                 return [*effects, AdoptLayout(layout), Then(Reroute()), Then(Resurvey(frozen))]
@@ -445,8 +442,6 @@ class Coordinator:
         awaited = self._awaited(now)
         if planned.needs & membership.suspected(now) - awaited:  # I18: a plan gives up a suspected stager
             return self._fail_plan(why, now)
-        if self._too_slow_for_a_copy(now) - self.suspected:
-            return self._step_round(PlanFailed(), now, "a stager is slow")
         if awaited and not planned.copies.can_do_without(awaited):
             return []
         if self.round.phase is not RoundPhase.SUMMING:  # it may only be waiting for backward passes
@@ -473,21 +468,29 @@ class Coordinator:
         assert self.routes is not None
         stage, gaps = earliest_stage(planned.attempt, statuses), gaps_in(planned.attempt, statuses)
         offering = set(planned.partials.values())
-        offering = offering - self._pair.later or offering
         quarantined = self._quarantine.blame(stage, gaps, self.routes.present, offering, self.version, now)
         names = [seen.member.name for stager, seen in membership.seen.items() if stager in quarantined]
         text = f"Slices are not arriving; trying again without {', '.join(names[:8]) or 'anybody'}"
         return [Notice(logging.WARNING, text), *self._fail_plan(why, now)]
 
     def _awaited(self, now: float) -> set[int]:
-        longest_s = self._config.run.lost_after_s / 2
-        return _still_awaited(self.round, self._membership, self.slow_nodes.queue_s, longest_s, now)
+        """The silent stagers that stay in the plan: all, once their part of the sum is done.
 
-    def _to_quarantine(self, now: float) -> set[int]:
-        return self._quarantine.at(now, self.version, self._membership) | self._too_slow_for_a_copy(now)
-
-    def _too_slow_for_a_copy(self, now: float) -> set[int]:
-        return self._pair.left_out(self.slow_nodes.sidelined, self._commit_log.log_state.phase, now)
+        Until then it waits for them as long as the round has already wasted. Where pauses come faster than a
+        sum can be made, giving up for each would never end the round. Nor does it give up before a slice
+        would be late, since on crowded links a healthy stager's answers stand in the same queues.
+        """
+        if not (planned := self.round.planned):
+            return set()
+        membership, longest_s = self._membership, self._config.run.lost_after_s / 2
+        silent = planned.needs & membership.silent(now)
+        wasted_s = max(self.round.wasted_s, self.slow_nodes.queue_s)
+        # I18: a pause after the sums does not begin them again, or frequent ones would end no round.
+        if silent and self.round.phase is RoundPhase.SUMMING and planned.copies.can_do_without(silent):
+            return silent
+        if wasted_s <= membership.patience_s:
+            return set()
+        return silent - membership.silent(now, min(wasted_s, longest_s))
 
     def _fail_plan(self, why: str, now: float) -> list[CoordinatorEffect]:
         self._waiting.note_failure()
@@ -507,14 +510,14 @@ class Coordinator:
             and self._waiting.holds_back(membership.answering(now), now)
         )
         kept_out = self._quarantined & membership.seen.keys() if is_held else set()
-        self._quarantined = self._to_quarantine(now) | kept_out
+        self._quarantined = self._quarantine.at(now, self.version, membership) | kept_out
         suspected = membership.suspected(now) | self._quarantined
         relieved = self.slow_nodes.relieved | self.slow_nodes.catching_up
         if layout is None and (suspected, relieved) == (self.suspected, self.relieved):
             return []
         self.layout, self.suspected, self.relieved = layout or self.layout, suspected, relieved
         if layout:
-            self._rows, self._pair = Rows(layout, self._status_of), StagerPair(membership, self._keeper, now)
+            self._rows = Rows(layout, self._status_of)
         has_grid = self.layout.model and self.layout.groups
         self.routes = Routes(self.layout, suspected, relieved) if has_grid else None
         return [*self._step_round(PlanFailed(), now, "the routes changed"), Broadcast()]
@@ -534,7 +537,6 @@ class Coordinator:
         if is_due := self.is_pacing_due(now):
             self.times.pace_batches(self.statuses(), now)
         self.decided_at = now
-        self._pair.note_version(have_both_summed=not (self.suspected or restored))
         self.slow_nodes.note_left_out(self.suspected, len(self._membership.seen), self._membership.patience_s)
         self._open()
         effects: list[CoordinatorEffect] = [TraceMark("swapped", base=self.version - 1)]
@@ -555,27 +557,6 @@ class Coordinator:
         elif proven:
             slow.sideline(proven, seen, self.times.round_s(self.statuses()), now)
         return _tell_of_slow(slow.relieved - relieved, slow.sidelined - sidelined, slow, self._membership)
-
-
-def _still_awaited(
-    round: Round, membership: Membership, queue_s: float, longest_s: float, now: float
-) -> set[int]:
-    """The silent stagers that stay in the plan: all, once their part of the sum is done.
-
-    Until then it waits for them as long as the round has already wasted. Where pauses come faster than a
-    sum can be made, giving up for each would never end the round. Nor does it give up before a slice
-    would be late, since on crowded links a healthy stager's answers stand in the same queues.
-    """
-    if not (planned := round.planned):
-        return set()
-    silent = planned.needs & membership.silent(now)
-    wasted_s = max(round.wasted_s, queue_s)
-    # I18: a pause after the sums does not begin them again, or frequent ones would end no round.
-    if silent and round.phase is RoundPhase.SUMMING and planned.copies.can_do_without(silent):
-        return silent
-    if wasted_s <= membership.patience_s:
-        return set()
-    return silent - membership.silent(now, min(wasted_s, longest_s))
 
 
 def _count_nodes(membership: Membership, commit_log: CommitLog) -> int:

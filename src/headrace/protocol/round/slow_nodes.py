@@ -180,7 +180,7 @@ class SlowNodes:
         for stager in late_s.keys() | lost_s.keys():
             self._records.setdefault(stager, _Record())
 
-        limit_s, share = _limit_s(round_s), max(ALLOWANCE, 1 / max(3, len(members)))
+        limit_s, share = _limit_s(round_s), max(ALLOWANCE, 1 / max(1, len(members)))
         few = max(1, int(FEW * len(members)))
         latest = heapq.nlargest(few + 1, late_s.keys() - self.relieved, key=late_s.__getitem__)
         for stager, record in self._records.items():
@@ -222,14 +222,9 @@ class SlowNodes:
         )
 
     def _choose(self, members: Collection[int], now: float) -> None:
-        """Only a minority can be slow, or one of two. The sidelined have the first claim."""
+        """Slow means slower than most, so only a minority can be. The sidelined have the first claim."""
         self._records = records = {s: record for s, record in self._records.items() if s in members}
         serving = [stager for stager, record in records.items() if now < record.relieved.until]
         serving.sort(key=lambda s: (now >= records[s].sidelined.until, -records[s].relieved.began_at))
-        most = (len(members) - 1) // 2
-        if len(members) == 2:  # if both have been sidelined in turn, the network is slow for both
-            most = int(
-                sum(records[s].sidelined.began_at == records[s].relieved.began_at for s in serving) < 2
-            )
-        self.relieved = set(serving[:most])
+        self.relieved = set(serving[: (len(members) - 1) // 2])
         self.sidelined = {stager for stager in self.relieved if now < records[stager].sidelined.until}

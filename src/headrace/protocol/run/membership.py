@@ -335,9 +335,6 @@ class Membership:
     def _usual_answer_s(self) -> float:
         """What nine in ten take at most. One slow stager may give over a tenth, so its own do not count."""
         answers = sorted(self._answers_s)
-        if len(self.seen) == 2:
-            own = ([seconds for seconds, stager in answers if stager == each] for each in self.seen)
-            return min((each[len(each) * 9 // 10] for each in own if each), default=0.0)
         if 2 < len(self.seen) <= LARGE_GRID and answers:
             slowest = mode(stager for _, stager in answers[len(answers) * 9 // 10 :])
             answers = [answer for answer in answers if answer[1] != slowest] or answers
