@@ -10,3 +10,4 @@
 **Test.** `tests/system/test_frameworks_among_others.py`.
 
 **Left.** `seed + accelerator.process_index` is the same in every trainer before the loop. Having that sum differ too made a random number of `port + process_index`, so it was undone.
+Refusing such a sum, by a subclass of `int`, was undone too. Independent testing showed that `torch.load` then refused a checkpoint that held the index, and YAML could not write it, while `manual_seed(index)` still passed.

@@ -22,6 +22,8 @@ from headrace.core.run import Run, create_secret
 from headrace.core.samples import Permutation
 from headrace.feeder.service import FeederService
 from headrace.producer.producer import Producer
+from headrace.ring.endings import forget_spares
+from headrace.ring.holder import end_holder, find_held_rings
 from headrace.transport.host import RealHost
 from tests.clients.native import NativeProducer
 
@@ -194,6 +196,12 @@ class World:
             service.close()
             host.close()
         self.host.close()
+        forget_spares(self.run, "node")
+        self.end_holders()
+
+    def end_holders(self):
+        for *_, sign in find_held_rings(self.run, "node"):
+            end_holder(self.run, sign)
 
 
 def _rings():

@@ -59,6 +59,17 @@ def test_a_late_peer_has_the_wrong_step_undone_and_no_earlier_one(homes, paused,
         run.close_and_audit()
 
 
+def test_a_commit_waits_for_a_peer_whose_gradients_take_long():
+    with story(homes=(0, 1), checkpoint_every_s=0.5, update_log_mb=1.0) as run:
+        wrong = step_wrongly_without(run, "trainer-1")
+        for stager in run.site.of("stager"):
+            for session in stager.program.trainers.sessions.values():
+                session.speed.turnaround_s += PEERS_CHECK_S * (stager.name == "stager-1")
+        run.wait(PEERS_CHECK_S + 2)
+        run.resume("trainer-1")
+        run.until("it is undone", lambda: run.restores == [wrong - 1], 10)
+
+
 @pytest.mark.parametrize(("lost_after_s", "with_leader"), [(5.0, False), (1.0, False), (5.0, True)])
 def test_a_commit_waits_for_a_peer_whose_stager_restarts(lost_after_s, with_leader):
     with story(homes=(0, 1), checkpoint_every_s=0.5, update_log_mb=1.0, lost_after_s=lost_after_s) as run:

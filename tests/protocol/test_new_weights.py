@@ -77,9 +77,9 @@ def test_a_retrains_trainer_stays_only_if_its_own_request_has_landed_or_may_yet(
 ):
     layout = Layout(model=MODEL)
     commit_log = SimpleNamespace(
-        pointer=CommitPointer(), log_state=LogState(layout=layout), is_starting_afresh=False
+        pointer=CommitPointer(), log_state=LogState(layout=layout, called_off=(5,)), is_starting_afresh=False
     )
-    (offers := Offers(commit_log, SimpleNamespace(layout=layout))).call_off(5)
+    offers = Offers(commit_log, SimpleNamespace(layout=layout))
     retraining = Retraining(RetrainRequest(1, "file", landed), 8) if landed else Retraining()
     run = run_with(Decision(8), replace(offers.weights, retraining=retraining))
     newcomer = Newcomer(new_trainer(FirstWeights(11, request=RetrainRequest(1, "file", 5))), 0.0)
@@ -105,3 +105,11 @@ def test_no_round_is_planned_while_first_weights_are_on_their_way_into_the_point
     assert leader.at(5.0)[1] is None
     leader.commit_log.is_starting_afresh = False
     assert leader.at(5.0) == ("SUMMING", [1, 2])
+
+
+@pytest.mark.parametrize(("version", "main", "is_told"), [(8, 9, True), (8, 3, False), (7, 9, False)])
+def test_a_main_trainer_that_catches_up_by_a_snapshot_is_told_that_it_still_is(version, main, is_told):
+    run = run_with(decision := Decision(8, main=main), RunWeights())
+    at_hand = SnapshotAtHand(Snapshot(FileRef("checkpoint", version, 1, 4), version, STATE), "bytes", 0, 4)
+    load = RemoteReplica(new_trainer(FirstWeights(11)), Speed()).load(at_hand, run)
+    assert load.decision == (decision if is_told else None)

@@ -23,7 +23,25 @@ def seeded_twice():
         return torch.stack([torch.manual_seed(3) and torch.randn(3) for _ in range(2)])
 
 
+def noisy(x):
+    return x + 0.1 * torch.randn_like(x) * torch.rand_like(x)
+
+
+@torch.library.custom_op("tests::noisy", mutates_args=())
+def noisy_operator(x: torch.Tensor) -> torch.Tensor:
+    return noisy(x)
+
+
+def until_optimized(function):
+    return lambda: torch.stack([function(X) for _ in range(4)])
+
+
 DRAWS = {
+    "TorchScript": until_optimized(torch.jit.script(noisy)),
+    "a scripted module": until_optimized(torch.jit.script(nn.Dropout())),
+    "traced meanwhile": lambda: torch.jit.trace(noisy, X, check_trace=False)(X),
+    "compiled": until_optimized(torch.compile(noisy, backend="aot_eager", fullgraph=True)),
+    "an extension's operator": lambda: torch.ops.tests.noisy(X) + noisy_operator(X),
     "randn": lambda: torch.randn(30),
     "randn into": lambda: torch.randn(3, out=torch.empty(3)),
     "randn_like": lambda: torch.randn_like(X),
@@ -66,6 +84,20 @@ def test_what_draws_nothing_is_as_in_plain_pytorch():
     with drawing_from(torch.Generator()):
         computed = compute()
     torch.testing.assert_close(computed, compute(), rtol=0, atol=0)
+
+
+@torch.jit.script
+def double_all(tensors: list[torch.Tensor]):
+    torch._foreach_mul_(tensors, 2)
+
+
+def test_operators_keep_their_kernels_and_count_their_writes():
+    with drawing_from(torch.Generator()):
+        small = torch.quantize_per_tensor(torch.ones(2), 1.0, 0, torch.quint8)
+        assert torch.ops.quantized.add(small, small, 1.0, 0).dequantize().tolist() == [2, 2]
+        assert torch.ao.quantization.quantize_dynamic(nn.Sequential(nn.Linear(3, 1)))(X).shape == (40, 1)
+        double_all([written := torch.ones(2)])
+    assert written._version and written.tolist() == [2, 2]
 
 
 def seed_all(seed):

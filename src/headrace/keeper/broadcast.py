@@ -66,7 +66,10 @@ class Apportioning:
         self._grounds, self._due_at = grounds, now + self._membership.reading_gap_s
         statuses = {status.stager: status for status in rounds.statuses()}
         laggards = sidelined | find_laggards(statuses) if last_samples else set()
-        handovers = self._pairing.update(statuses, admission.stocks, laggards, now)
+        heard = rounds.last_statuses() if last_samples and rounds.suspected else []
+        left_out = {status.stager: status for status in heard if status.stager not in statuses}
+        laggards |= left_out.keys()
+        handovers = self._pairing.update(statuses | left_out, admission.stocks, laggards, now)
         wanted = admission.demand_weights({s: each for s, each in statuses.items() if s not in sidelined})
         self.orders = [
             SampleOrders(
@@ -241,7 +244,9 @@ class Broadcaster(Receiver):
                     restore=self._restore,
                     is_final=trains_no_more and commit_log.pointer.is_saved,
                     has_replica=has_replica,
-                    founding=commit_log.pointer.founding,
+                    founding=commit_log.pointer.lineage,
+                    earlier=commit_log.pointer.earlier,
+                    terms=commit_log.pointer.terms,
                     update_donors={
                         s.stager: d
                         for s in heard

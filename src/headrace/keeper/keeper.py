@@ -9,6 +9,7 @@ from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import (
     Ask,
     Collect,
+    Farewell,
     FeederJoin,
     FileChunk,
     Heartbeat,
@@ -25,8 +26,8 @@ from headrace.core.messages import (
     WantFile,
     WantTrace,
 )
-from headrace.core.records import CommitPointer, Phase
-from headrace.keeper.knocking import Knocker
+from headrace.core.records import CommitPointer, EarlierRun, Phase
+from headrace.keeper.knocking import JoinForwarder, Knocker
 from headrace.keeper.leader import TICK_S, Leader, turn_away
 from headrace.keeper.log_writer import SwapRunner
 from headrace.keeper.peers import PeerLinks
@@ -57,6 +58,7 @@ log = logging.getLogger(__name__)
 
 # How long the keeper of a closed run stays for a reader's next file, or for a reader to come.
 NEXT_FILE_S, FIRST_READER_S = 7.0, 20.0
+MOST_FAREWELLS = 8  # see client/close_detector.py
 
 
 class Keeper(Receiver):
@@ -79,6 +81,7 @@ class Keeper(Receiver):
         high_water: int = 0,
         by_hand: bool = False,
         worked_s: Callable[[], float] = lambda: 0.0,
+        closed_here: tuple[EarlierRun, ...] = (),
     ) -> None:
         """Without a `compactor`, segments are not compacted while this keeper is in charge.
 
@@ -87,7 +90,7 @@ class Keeper(Receiver):
         self._compactor, self._store_waiting = compactor, store_waiting
         self._store_error, self._held_open = store_error, held_open
         self._host, self._config, self._on_closed = host, config, on_closed
-        self._peers = PeerLinks(host, disk, config.run.keepers, index, config.run.id, worked_s)
+        self._peers = PeerLinks(host, disk, config.run.keepers, index, config.run.id, worked_s, closed_here)
         self.send_overdue_heartbeats = self._peers.send_if_overdue
         self._members = store
         self._store = CheckedStore(host, store, self._peers, mend_store, config.run.id)
@@ -105,9 +108,11 @@ class Keeper(Receiver):
             config.training.wait_for_node_s,
         )
         self._knocker = Knocker(host.dial, self._peers, self._step)
+        self._forwarder = JoinForwarder(host.dial, self._peers)
         self.leader: Leader | None = None
         self.incomplete = False  # the run is over, and our copy of it could not be made whole
         self._exiting = False
+        self._awaiting_farewell: set[Link] = set()
         is_for_readers = by_hand and resume is None and self._peers.noted.phase is Phase.CLOSED
         self._awaits_readers_until = host.now() + FIRST_READER_S * is_for_readers
         self._close: int | None = None  # the latest that we know of
@@ -121,6 +126,9 @@ class Keeper(Receiver):
     @property
     def disk_hangs(self) -> bool:
         return self._blobs.disk_hangs
+
+    def stays_for_a_reader(self) -> bool:
+        return self._blobs.checkpoints.has_readers() and self.pointer.phase is Phase.CLOSED
 
     @property
     def pointer_on_disk(self) -> CommitPointer:
@@ -139,11 +147,9 @@ class Keeper(Receiver):
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if isinstance(message, StagerJoin | FeederJoin | WantDonor):
-            if not message.testimony.is_of_another_run(self.pointer.founding, bool(self.pointer.commit)):
-                self._peers.step(Testified(message.testimony))
-            elif not isinstance(message, StagerJoin) or message.term:  # or only a trainer of it is that old
-                # It has slept through an earlier run's close, or through the loss of all our disks.
-                # So it may hold the only copy of a model, and is left waiting.
+            self._peers.step(Testified(word := message.testimony))
+            is_a_trainers = isinstance(message, StagerJoin) and not word.term  # its stager dismisses that
+            if self._peers.machine.is_a_sleepers(word) and not is_a_trainers:
                 link.send(Unavailable())
                 return link.finish()
         match message:
@@ -153,6 +159,9 @@ class Keeper(Receiver):
             case Knock():
                 link.send(message)
                 link.finish()
+            case Farewell() if len(self._awaiting_farewell) < MOST_FAREWELLS:
+                self._awaiting_farewell.add(link)
+                link.send(Knock())
             case WantFile() | FileChunk():
                 self._blobs.serve(link, message, payload)
             case WantChunk() | Collect():
@@ -171,10 +180,15 @@ class Keeper(Receiver):
                     if isinstance(message, StagerJoin):
                         self._step(HolderRefused(message.holds, message.member.node))
                     self._knocker.knock()
+                    if isinstance(message, StagerJoin) and self._forwarder.pass_on(link, message):
+                        return
                     error = self._store_error() or self._store.error or self._election.error
                     turn_away(link, message, error, self._store_waiting() or self._peers.trouble)
             case _:
                 link.close()
+
+    def on_down(self, link: Link) -> None:
+        self._awaiting_farewell.discard(link)
 
     def _tick(self) -> None:
         self._blobs.tick(self._peers.clock())
@@ -183,6 +197,7 @@ class Keeper(Receiver):
         progress = self._blobs.checkpoints.progress + self._history.progress + self._ledger.progress
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)
         is_read = self._host.now() < max(self._awaits_readers_until, self._blobs.read_until + NEXT_FILE_S)
+        is_read |= self.stays_for_a_reader()
         is_sound, reach = self._store.own_is_sound, leader.reach if leader else LeaderReach()
         whole, store_leader = self._is_whole(), self._store.leader
         self._step(KeeperTicked(resigned, deaf, whole, progress, is_sound, is_read, reach, store_leader))
@@ -226,6 +241,9 @@ class Keeper(Receiver):
                     self.leader = None
                 case ExitKeeper(whole):
                     self._exiting, self.incomplete = True, not whole
+                    while self._awaiting_farewell:
+                        (link := self._awaiting_farewell.pop()).send(Farewell())
+                        link.finish()
                     self._on_closed()
                 case Notice(level, text):
                     log.log(level, "%s", text)

@@ -55,7 +55,7 @@ class LogWriter:
     ) -> None:
         self._host, self._store, self._blobs, self._peers = host, store, blobs, peers
         self._on_published, self._resign = on_published, resign
-        self.commit_log = CommitLog(contents, settings, host.now())
+        self.commit_log = CommitLog(contents, settings, host.now(), peers.machine.earlier_runs(peers.pointer))
         self._waiting: dict[Change, Callable[[], None]] = {}
         self.step(TermBegan())
 
@@ -103,7 +103,7 @@ class SwapRunner:
     def __init__(
         self, host: Host, store: ConsensusStore, request: CompareAndSwap, done: Callable[[SwapEnded], None]
     ) -> None:
-        self._host, self._store, self._done, self._swap = host, store, done, Swap(request)
+        self._host, self._store, self._done, self._swap = host, store, done, Swap(request, host.now())
         self._carry_out(request)
 
     def _carry_out(self, effect: SwapEffect) -> None:

@@ -12,7 +12,7 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
-from headrace.client.exits import note_keeper_without_launcher
+from headrace.client.exits import ask_to_be_spared, note_keeper_without_launcher
 from headrace.core.config import check_keeper_hosts
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
@@ -22,6 +22,7 @@ from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.flow.admission import FANOUT
 from headrace.keeper.keeper import Keeper
 from headrace.ledger.source import Source
+from headrace.storage.closed_runs import closed_here, note_close
 from headrace.storage.copies import note_home
 from headrace.storage.disk import POINTER_FILE, FileDisk, replace_durably
 from headrace.storage.etcd.client import EtcdClient
@@ -90,8 +91,14 @@ def _serve(
 ) -> None:
     _check_held(run, index, run.keeper_directory(index), held)
     world, member = RealHost(run), EtcdSupervisor(own, index)
+
+    def before_note(pointer: CommitPointer) -> None:
+        member.renew_custody()
+        if pointer.close is not None:
+            note_close(run, index, pointer)
+
     try:
-        disk = FileDisk(own.home, world, member.renew_custody, Folder(run).path)
+        disk = FileDisk(own.home, world, before_note, Folder(run).path)
     except OSError as error:
         path = os.path.realpath(error.filename or own.home)
         sys.exit(f"Cannot use {path} ({error.strerror}): mend that, and start this keeper again.")
@@ -114,13 +121,15 @@ def _serve(
         high_water=high_water(run),
         by_hand=hold is None,  # a launcher always names one
         worked_s=time.process_time,
+        closed_here=closed_here(run),
     )
     world.loop.between_callbacks = keeper.send_overdue_heartbeats
     HighWaterWriter(run, index, world, lambda: (keeper.pointer, keeper.pointer_on_disk))
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     GarbageCollector(world, lambda: keeper.leader.commit_log.pointer.term if keeper.leader else None)
     _exit_without(run.keeper_lock(index), held, world, keeper)
-    _vouch_once_current(own, world, keeper)
+    _vouch_while_current(own, world, keeper)
+    ask_to_be_spared(world, keeper.stays_for_a_reader)
     member.heed_witnesses(keeper.lacking_commit)
     member.start()
     try:
@@ -162,11 +171,18 @@ def _disks_show(run: Run, closed: CommitPointer) -> bool:
     return False
 
 
-def _vouch_once_current(own: PinnedRun, world: RealHost, keeper: Keeper) -> None:
-    if keeper.is_current:
-        world.in_thread(lambda: note_home(own.home, has_caught_up=True), lambda _: None)
+def _vouch_while_current(
+    own: PinnedRun, world: RealHost, keeper: Keeper, last: CommitPointer | None = None
+) -> None:
+    """Anew at each commit and close, so that a copy of only the files that differ takes the note too."""
+    now = keeper.pointer_on_disk
+    if keeper.is_current and not (last and (last.commit, last.close) == (now.commit, now.close)):
+        world.in_thread(
+            lambda: note_home(own.home, has_caught_up=True),
+            lambda _: _vouch_while_current(own, world, keeper, now),
+        )
     else:
-        world.after(MARK_LOOK_EVERY_S, lambda: _vouch_once_current(own, world, keeper))
+        world.after(MARK_LOOK_EVERY_S, lambda: _vouch_while_current(own, world, keeper, last))
 
 
 def _exit_without(lock: Path, held: os.stat_result, world: RealHost, keeper: Keeper) -> None:

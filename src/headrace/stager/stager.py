@@ -173,7 +173,7 @@ class Stager(Receiver):
             if (
                 is_empty
                 and self._carry_over.may_sign_off
-                and not (is_scoring or self.trainers.last_checkpoint.is_coming)
+                and not (is_scoring or self.trainers.last_checkpoint.holds_up_the_close)
             ):
                 view.event_buffer.sign_off()
         if assignment.phase is Phase.CLOSED:
@@ -235,7 +235,6 @@ class Stager(Receiver):
         view.host.after(TICK_S, self._tick)
         has_shrunk = view.budget.unseen_bytes < buffer.capacity
         self._shuffler.resize()
-        view.memory.limit(view.shared_bytes)
         self._warm(has_shrunk)
         self._idle_memory.tick()
         holds = max(
@@ -372,12 +371,14 @@ class Stager(Receiver):
                 snapshot_source=self._joiner.machine.source,
                 passes_on=self._donor.machine.passes_on,
                 catching_up=bool(view.catch_up_from.recent()),
-                fetches_last=self.trainers.last_checkpoint.is_coming,
+                fetches_last=self.trainers.last_checkpoint.holds_up_the_close,
+                failed=tuple(self._log.failed),
             ),
             samples=SampleStatus(
                 unseen=self._shuffler.held_samples + undone
                 if assignment.phase is Phase.DRAINING
                 else buffer.ready,
+                passing=self._shuffler.passing_samples if assignment.phase is Phase.DRAINING else 0,
                 seen=buffer.seen or int(self._carry_over.is_loading),
                 fill=self._peak_fill + self._overflow,
                 payload=buffer.payload,
@@ -399,7 +400,7 @@ class Stager(Receiver):
         self._end(expelled=False)
 
     def _end(self, expelled: bool) -> None:
-        if self._carry_over.is_tidying:
+        if self._carry_over.is_tidying or (self.trainers.last_checkpoint.is_coming and not expelled):
             self.view.host.after(TICK_S, lambda: self._end(expelled))
         elif not self._ended:
             self._ended = True

@@ -24,7 +24,10 @@ class Redirect(Message):
 
 
 class Farewell(Message):
-    """The run has closed. It is left for a child that has fallen silent, which may read it much later."""
+    """The run has closed. It is left for a child that has fallen silent, which may read it much later.
+
+    Sent to a keeper, it asks for one. A Knock then says that the link is kept for that.
+    """
 
 
 class FeederAssignment(Message):
@@ -43,7 +46,7 @@ class FeederAssignment(Message):
     resumes: Natural = 0  # how often the run has closed and been opened again
     segment: Natural = 0  # the last one in the ledger
     open_s: Reading = 0.0  # the run was last opened at least this long ago
-    founding: int = 0  # as in CommitPointer
+    founding: int = 0  # CommitPointer.lineage
 
 
 class FeederReport(Struct, array_like=True):
@@ -65,6 +68,7 @@ class FeederReport(Struct, array_like=True):
     resumes: Natural | None = 0  # as in the first assignment that it heard, if it has heard one
     foreign_ranks: Int31 = 0  # on its node, that wait for another run's feeder. 0 once it has had a rank.
     has_filed_all: bool = False  # its signing off is in the ledger, and it only relays
+    unanswered_s: Amount = 0.0  # for how long no stager has taken any of the samples that it holds
 
 
 class FeederReports(Message):

@@ -227,6 +227,7 @@ class Save(Message):
     source: FileRef | None = None  # the checkpoint that a new trainer is to make its first weights of
     weights: WeightsKind | None = None  # for followers: only these, in place of the whole state
     may_stream: bool = False  # see SavedSoFar
+    is_retrain: bool = False  # the run has yet to make the retrain that this trainer was started for
 
 
 class Saved(Message):
@@ -253,6 +254,7 @@ class Load(Message):
     offset: int
     nbytes: int
     is_own: bool = False  # nobody else will read it, so the trainer is to give its pages back
+    decision: Decision | None = None  # the version's, if it names this trainer as the main one
 
 
 class Keep(Message):
@@ -288,7 +290,7 @@ class Committed(Message):
     restore: tuple[int, int] | None = (0, 0)  # as in Assignment; None if the sender does not know it
     state: int = 0  # the digest on record for `version`, or 0 if the sender does not know it
     replacement: int = 0  # as in the commit's FirstWeights
-    founding: int = 0  # as in CommitPointer
+    founding: int = 0  # CommitPointer.lineage
 
 
 class Dismiss(Message):

@@ -98,14 +98,20 @@ def demand_weights(
 
 
 def find_laggards(statuses: dict[int, Status]) -> set[int]:
-    """Stagers whose trainers are so slow that the run's end should not wait for them to use their samples."""
+    """Stagers whose trainers are so slow, or so far behind, that the run's end should not wait for them."""
     times_s = {
         stager: status.gradients.batch_s
         for stager, status in statuses.items()
         if status.gradients.batch_s > 0
     }
     most_s = max(LAGGARD_S, LAGGARD_TIMES * median_low(times_s.values() or [0.0]))
-    return {stager for stager, batch_s in times_s.items() if batch_s > most_s}
+    foremost = max((status.node.holds for status in statuses.values()), default=0)
+    behind = {s for s, status in statuses.items() if status.node.active and status.node.holds < foremost - 1}
+    slow = {stager for stager, batch_s in times_s.items() if batch_s > most_s}
+    has_taker = any(
+        status.node.active and s not in slow and s not in behind for s, status in statuses.items()
+    )
+    return slow | behind if has_taker else slow
 
 
 @dataclass(frozen=True)
@@ -122,6 +128,9 @@ class Handovers:
         self._pairs: list[_Pair] = []
         self._paired_at: dict[int, float] = {}  # by giver, so that they take turns
         self._low_since: dict[int, float] = {}
+        self._tried_at: dict[
+            int, float
+        ] = {}  # by consumer: the empty ones take turns, as some may be cut off
 
     def update(
         self, statuses: dict[int, Status], stocks: Stocks, laggards: set[int], now: float
@@ -146,7 +155,9 @@ class Handovers:
             p for p in self._pairs if p.giver in givers and p.consumer in receivers and now < p.until
         ]
         if givers and hungry:
-            self._add_pairs(givers, sorted(hungry, key=lambda s: (statuses[s].samples.fill, s)), now)
+            tried_at = self._tried_at = {s: self._tried_at.get(s, 0.0) for s in consumers}
+            in_turn = sorted(hungry, key=lambda s: (statuses[s].samples.fill, tried_at[s], s))
+            self._add_pairs(givers, in_turn, now)
         handovers: dict[int, list[int]] = {}
         for pair in self._pairs:
             handovers.setdefault(pair.giver, []).append(pair.consumer)
@@ -166,6 +177,6 @@ class Handovers:
                     self._pairs.append(_Pair(giver, consumer, now + PAIRED_FOR_S))
                     paired.add((giver, consumer))
                     partners[consumer] += 1
-                    self._paired_at[giver] = now
+                    self._paired_at[giver] = self._tried_at[consumer] = now
                     if count + 1 < PARTNERS:
                         heappush(queue, (count + 1, now, giver))

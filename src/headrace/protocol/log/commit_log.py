@@ -26,9 +26,12 @@ from headrace.core.columns import checksum
 from headrace.core.config import TrainingSettings
 from headrace.core.layout import Layout
 from headrace.core.records import (
+    MARKS,
+    MOST_TERM_STARTS,
     Commit,
     CommitPointer,
     DecidedVersion,
+    EarlierRun,
     Entry,
     Evaluated,
     EventBatch,
@@ -40,6 +43,7 @@ from headrace.core.records import (
     Receipts,
     Scored,
     Segment,
+    TermStart,
     Version,
     scores_in,
 )
@@ -50,6 +54,7 @@ from headrace.protocol.log.commit_log_events import (
     AwaitCopies,
     BatchesArrived,
     BeginTrainingOn,
+    CallOff,
     Change,
     ChangeDone,
     CompleteChange,
@@ -93,6 +98,7 @@ from headrace.protocol.run.rank_order import RankOrder
 
 VERSION_PREFIX = "version/"
 MAX_INLINE_RECEIPT_BYTES = 32 << 10  # etcd keeps its recent swaps in memory
+MOST_CALLED_OFF = 16
 MAX_UNARCHIVED_VERSIONS = 256
 MAX_STATES = 1 << 16
 MAX_UNFILED_BYTES = 128 << 20
@@ -128,9 +134,11 @@ class _Filing:
 
 
 class CommitLog:
-    def __init__(self, contents: Contents, settings: TrainingSettings, now: float) -> None:
-        """`contents` is etcd as the swap that began this term left it."""
-        self._revision, keys = contents
+    def __init__(
+        self, contents: Contents, settings: TrainingSettings, now: float, earlier: tuple[EarlierRun, ...] = ()
+    ) -> None:
+        """`contents` is etcd as the swap that began this term left it. `earlier` is as in CommitPointer."""
+        (self._revision, keys), self._earlier, self._has_filed = contents, earlier, False
         self.pointer = migrations.decode(keys[POINTER_KEY], CommitPointer)
         self.log_state = LogState.unpack(keys)
         used, scores = self.log_state.used_by_commit, self.log_state.scores.values()
@@ -239,6 +247,10 @@ class CommitLog:
                 log_state.stop_patience_s, log_state.stop_deadline = patience_s, deadline
                 log_state.stop_train_on, log_state.stop_undo_at = train_on, undo_at
                 log_state.stop_drains = drains
+            case CallOff(retrain) if retrain not in log_state.called_off:
+                self._history_in = log_state.segments + 1
+                log_state.called_off = (*log_state.called_off, retrain)[-MOST_CALLED_OFF:]
+                return self._file_segment(wall)
             case BeginTrainingOn():
                 log_state.training_on_from = wall, self.version
             case CutTrainingOn():
@@ -414,7 +426,9 @@ class CommitLog:
                 case NameArchive(archive):
                     pointer = replace(pointer, archive=archive)
                 case _Filing():
-                    pointer = _with_segment(pointer, change)
+                    if not self._has_filed:
+                        pointer, self._has_filed = _with_term_start(pointer, change.file), True
+                    pointer = replace(_with_segment(pointer, change), earlier=self._earlier)
                     puts |= change.log_state
                     deletes += change.archived
         for key in deletes:
@@ -470,6 +484,12 @@ def _with_pointer(state: PublishedState, pointer: CommitPointer) -> PublishedSta
 def _with_state(pointer: CommitPointer, version: int, state: int) -> CommitPointer:
     is_latest = pointer.decision and pointer.decision.version == version
     return replace(pointer, state=state) if is_latest else pointer
+
+
+def _with_term_start(pointer: CommitPointer, first: FileRef) -> CommitPointer:
+    committed = pointer.commit.file.number if pointer.commit else -1
+    start = TermStart(first.digest % MARKS, committed, first.number - 1)
+    return replace(pointer, terms=(*pointer.terms, start)[-MOST_TERM_STARTS:])
 
 
 def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:

@@ -38,7 +38,7 @@ class Dissent(NamedTuple):
 
 class RemoteReplica:
     def __init__(self, attach: Attach, speed: Speed) -> None:
-        self._speed = speed
+        self._speed, self._trainer = speed, attach.trainer
         self.version, self.state = attach.version, attach.state  # as it last said; version -1 for nothing
         self.sent = attach.version  # what it will hold once it has read its messages
         self.furthest = attach.furthest  # the latest version that it has ever held
@@ -54,6 +54,9 @@ class RemoteReplica:
         self._told_of_mean = 0, 0  # the last MeanArrived: its token, and the slices so far
         self.leaver: Leaver | None = None  # once it has asked to leave
         self._told_committed = Committed(-1)
+        self._proof: Committed | None = (
+            None  # the latest news that showed `sent` as saved, unless it was told
+        )
 
     @property
     def leaving(self) -> int:
@@ -104,6 +107,8 @@ class RemoteReplica:
     def review(self, run: RunFacts) -> None:
         """At each assignment."""
         self.skips_ahead, self._undone_by = self._should_skip(run), self._find_undoing(run)
+        if run.assignment and 0 <= run.assignment.recovery.restore[0] <= self.sent <= run.committed:
+            self._proof = self._news(run)
 
     def _should_skip(self, run: RunFacts) -> bool:
         """Only while another replica is current. Otherwise this one may be the run's best (I20)."""
@@ -137,7 +142,9 @@ class RemoteReplica:
         if version <= self.sent:
             return None
         self._loading, self.skips_ahead = at_hand.data, False
-        return self._move(version, Load(version, state, at_hand.offset, at_hand.nbytes, at_hand.is_own))
+        latest = run.assignment.decision if run.assignment else None
+        own = latest if latest and (latest.version, latest.main) == (version, self._trainer) else None
+        return self._move(version, Load(version, state, at_hand.offset, at_hand.nbytes, at_hand.is_own, own))
 
     def reconcile(self, run: RunFacts) -> Message | None:
         """Holds what the trainer has against what the run has."""
@@ -222,6 +229,14 @@ class RemoteReplica:
         return run.closing or max(self.leaving, self.sent) > told.version or is_restored
 
     def tell_committed(self, run: RunFacts) -> Effects:
+        """Once a restore has followed, only earlier news can show a trainer that its version survived."""
+        told, proof, news = self._told_committed, self._proof, self._news(run)
+        self._told_committed, self._proof = news, None
+        if proof and proof != told and proof.restore != news.restore:
+            return [proof, news]
+        return [] if news == told else [news]
+
+    def _news(self, run: RunFacts) -> Committed:
         told = self._told_committed
         restore = run.assignment.recovery.restore if run.assignment else told.restore
         version = max(told.version, run.committed)
@@ -230,8 +245,7 @@ class RemoteReplica:
             state = run.assignment.state
         replacement = run.assignment.joining.weights.replacement if run.assignment else 0
         founding = run.assignment.recovery.founding if run.assignment and version >= 0 else 0
-        self._told_committed = Committed(version, restore, state, replacement, founding)
-        return [] if self._told_committed == told else [self._told_committed]
+        return Committed(version, restore, state, replacement, founding)
 
 
 def _vote_terms(run: RunFacts) -> VoteTerms:

@@ -51,6 +51,8 @@ class UpdateLinks(Receiver):
     def fetch(self, lacks: int) -> None:
         """Call often, with the version to fetch; 0 if none is lacking."""
         self._take_kept_means()
+        if self._trainers.last_checkpoint.is_coming:  # which needs the link, and makes updates needless
+            return self._step(catch_up.TransferEnded(whole=True))
         stalled = False
         if self._fetch:
             link, source, standstill = self._fetch
@@ -90,7 +92,7 @@ class UpdateLinks(Receiver):
             self._step(catch_up.UpdateFetched())
             self.add(message.decision, payload.view(model.dtype))
         else:
-            self.on_down(link)
+            self._step(catch_up.TransferEnded(whole=isinstance(message, Unavailable)))
 
     def on_down(self, link: Link) -> None:
         self._step(catch_up.TransferEnded(whole=False))
@@ -184,12 +186,15 @@ class JoinerLinks(Receiver):
 
     def __init__(self, view: View, log: catch_up.UpdateLog, trainers: Trainers, giver: DonorLinks) -> None:
         self._view, self._log, self._trainers, self._giver = view, log, trainers, giver
-        self.machine = catch_up.Joiner()
+        self.machine = catch_up.Joiner(log.failed)
+        self._keeper = view.me  # they are asked in turn
         self._asking: tuple[Link, Standstill] | None = None
         self._fetch: Fetch | None = None
         self._data, self._filled = NOTHING, 0
 
     def on_assignment(self) -> None:
+        if self._trainers.last_checkpoint.is_coming:
+            return self._step(catch_up.DonorAnswered(Unavailable())) if self.machine.phase else None
         if self._fetch and self.machine.source:
             self._view.catch_up_from.look(self._fetch.links[0], self.machine.source)
         self._step(
@@ -219,8 +224,9 @@ class JoinerLinks(Receiver):
                     (link, _), self._asking = self._asking, None
                     self._start_fetch(link, snapshot)
                 case catch_up.FetchFromKeeper(snapshot):
-                    keeper = view.host.random.choice(view.config.run.keepers)
-                    self._start_fetch(view.host.dial(keeper, self), snapshot)
+                    keepers = view.config.run.keepers
+                    self._keeper = (self._keeper + 1) % len(keepers)
+                    self._start_fetch(view.host.dial(keepers[self._keeper], self), snapshot)
                 case catch_up.LoadIntoTrainers(snapshot):
                     data, self._data, self._fetch = self._data, NOTHING, None
                     self._giver.step(donor.ArrivalEnded(whole=True))

@@ -139,11 +139,12 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
 
     local_main_process_first = main_process_first
 
-    def save(self, *arguments: Any, **options: Any) -> None:
-        self._write("writing", partial(super().save, *arguments, **options))
+    def save(self, obj: Any, f: Any, *arguments: Any, **options: Any) -> None:
+        self._write("writing", f, partial(super().save, obj, f, *arguments, **options))
 
-    def save_model(self, *arguments: Any, **options: Any) -> None:
-        self._write("saving", partial(super().save_model, *arguments, **options))
+    def save_model(self, model: Any, save_directory: Any, *arguments: Any, **options: Any) -> None:
+        write = partial(super().save_model, model, save_directory, *arguments, **options)
+        self._write("saving", save_directory, write)
 
     def init_trackers(self, *arguments: Any, **options: Any) -> None:
         """Put off until this trainer has something to log, or every trainer would open a run of its own."""
@@ -162,8 +163,13 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
         if self.is_main_process:
             super().print(*arguments, **options)
 
-    def _write(self, turn: str, write: Callable[[], None]) -> None:
-        if self._writes_files():
+    def _write(self, turn: str, place: Any, write: Callable[[], None]) -> None:
+        if self.trainer and not (self._loops or self._is_over):
+            with self._taking_turns(turn):  # after a `break`, or between epochs
+                is_mains = self._progress and self._progress.note_file(place, self.trainer._decision.main)
+                if not is_mains or self.project_configuration.save_on_each_node:
+                    write()
+        elif self._writes_files():
             self._write_in_turn(turn, write)
         elif self._loops:
             self._left_saves.append(partial(self._write_in_turn, turn, write))
@@ -173,8 +179,8 @@ class AmongTrainers(accelerate.Accelerator):  # type: ignore[misc]
             write()
 
     def _writes_files(self) -> bool:
-        """All do after a `break`, where none can wait for the main one, and if the version names none."""
-        if not (self.trainer and (self._loops or self._is_over) and self.trainer._decision.main):
+        """All do if the version names no main trainer."""
+        if not (self.trainer and self.trainer._decision.main):
             return True
         on_each_node = self.project_configuration.save_on_each_node
         return self.is_local_main_process if on_each_node else self.is_main_process

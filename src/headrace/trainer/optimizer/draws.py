@@ -5,30 +5,42 @@ process, and any other thread may be drawing from it. Seeding it for the update,
 give that thread the same numbers twice. So it is never touched: the update's draws are sent elsewhere.
 
 That takes a dispatch mode, under which PyTorch rounds some results otherwise, and does not count some writes.
-So only the calls that may draw are made under it.
+So it is lifted for each call that is known not to draw. What is not seen as a call, as TorchScript and
+extensions are not, stays under it.
 """
 
 import re
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, reduce
+from operator import or_
 from typing import Any
 
 import torch
 from torch._subclasses import FakeTensor
 from torch.overrides import TorchFunctionMode
-from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._python_dispatch import (
+    TorchDispatchMode,
+    _get_current_dispatch_mode,
+    _pop_mode,
+    _pop_mode_temporarily,
+    _push_mode,
+)
+from torch.utils._pytree import tree_leaves
 
 from headrace.core.columns import checksum
 from headrace.trainer.team.tensors import is_distributed
 
 _CPU = torch._C.DispatchKeySet(torch._C.DispatchKey.CPU)
+_BELOW_MODES = torch._C._dispatch_keyset_full_after(torch._C.DispatchKey.Python)
 _DEFAULT: Any = torch.default_generator
 # In the names of PyTorch's Python functions that draw. Its operators have a tag for that.
 _DRAWING = re.compile(
     "rand|normal_|uniform|dropout|rrelu|gumbel|attention|fractional|orthogonal_|lowrank|lobpcg"
 )
+# The modules of operators that are not PyTorch's own, and so may draw with no tag.
+_EXTENSIONS = re.compile(r"torch\._ops\.(?!(aten|prims?|profiler|inductor|_dtensor|.*c10d.*)$).+")
 _by_thread: dict[int, torch.Generator] = {}
 _lock = threading.RLock()
 
@@ -42,7 +54,7 @@ def drawing_from(generator: torch.Generator) -> Iterator[None]:
             vars(torch.random)["default_generator"] = _ThreadsGenerator()
             for module, (_, kind) in _MODULE_KINDS.items():
                 module.__class__ = kind
-        with _DrawingCalls(generator):
+        with _Redirection(generator), _PlainCalls():
             yield
     finally:
         with _lock:
@@ -71,19 +83,22 @@ class _ThreadsGenerator:
         return getattr(_threads_generator(self), name)
 
 
-class _DrawingCalls(TorchFunctionMode):
-    def __init__(self, generator: torch.Generator) -> None:
-        self._generator = generator
-
+class _PlainCalls(TorchFunctionMode):
     def __torch_function__(self, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if torch.compiler.is_compiling() or not _may_draw(getattr(function, "__name__", "")):
+        if (
+            torch.compiler.is_compiling()
+            or not isinstance(_get_current_dispatch_mode(), _Redirection)
+            or _may_draw(getattr(function, "__module__", None) or "", getattr(function, "__name__", ""))
+        ):
             return function(*args, **kwargs or {})
-        with _Redirection(self._generator):
+        with _pop_mode_temporarily():
             return function(*args, **kwargs or {})
 
 
 @cache
-def _may_draw(name: str) -> bool:
+def _may_draw(module: str, name: str) -> bool:
+    if _EXTENSIONS.fullmatch(module):
+        return True
     operator = getattr(torch.ops.aten, name.partition(".")[0], None)
     overloads = [getattr(operator, each) for each in getattr(operator, "overloads", list)()]
     return any(torch.Tag.nondeterministic_seeded in each.tags for each in overloads) or bool(
@@ -94,13 +109,30 @@ def _may_draw(name: str) -> bool:
 class _Redirection(TorchDispatchMode):
     """PyTorch keeps such a mode for each thread apart."""
 
+    supports_higher_order_operators = True
+
     def __init__(self, generator: torch.Generator, is_for_a_shard: bool = False) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._generator, self._is_for_a_shard = generator, is_for_a_shard
 
+    def __enter__(self) -> None:
+        _push_mode(self)  # PyTorch's own way also sets flags, which are the whole process's
+
+    def __exit__(self, *_: object) -> None:
+        _pop_mode()
+
+    @classmethod
+    def ignore_compile_internals(cls) -> bool:
+        return True
+
     def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
-        if torch.Tag.nondeterministic_seeded not in operator.tags or not _is_on_cpu(args, kwargs):
+        if operator is torch.ops.aten._local_scalar_dense.default and not torch.is_tensor(args[0]):
+            return args[0]  # `jit.trace` reads a constant, which PyTorch has made a number already
+        if isinstance(operator, torch._ops.OpOverload):
+            _count_writes(operator, args)
+        is_tagged = torch.Tag.nondeterministic_seeded in getattr(operator, "tags", ())
+        if not (is_tagged or _EXTENSIONS.fullmatch(operator.__module__)) or not _is_on_cpu(args, kwargs):
             return operator(*args, **kwargs)
         if not self._is_for_a_shard and (sharded := [*filter(is_distributed, args)]):
             with _Redirection(self._generator_for(sharded[0]), is_for_a_shard=True):
@@ -110,7 +142,7 @@ class _Redirection(TorchDispatchMode):
         names = [argument.name for argument in operator._schema.arguments]
         if "generator" not in names:  # such as `randn_like`, whose kernel calls one that takes a generator
             with self:
-                return operator.redispatch(_CPU, *args, **kwargs)
+                return operator.redispatch(_backends(args, kwargs), *args, **kwargs)
         named = dict(zip(names, args, strict=False)) | kwargs
         if (given := named.get("generator")) is None or given._cdata == _DEFAULT._cdata:
             named["generator"] = self._generator
@@ -123,6 +155,19 @@ class _Redirection(TorchDispatchMode):
         shard = [place for place, placement in places if not placement.is_replicate()]
         drawn = torch.randint(1 << 62, (), generator=self._generator, device="cpu").item()
         return torch.Generator().manual_seed(checksum(repr([drawn, shard]).encode()))
+
+
+def _backends(args: Any, kwargs: Any) -> Any:
+    """A sparse or a quantized tensor has kernels of its own."""
+    keys = (torch._C._dispatch_keys(each) for each in tree_leaves((args, kwargs)) if torch.is_tensor(each))
+    return reduce(or_, keys, _CPU) & _BELOW_MODES
+
+
+def _count_writes(operator: Any, args: Any) -> None:
+    """Under a dispatch mode, PyTorch leaves out those to a list, and those of an extension's operator."""
+    for argument, value in zip(operator._schema.arguments, args, strict=False):
+        if argument.is_write and (isinstance(value, list) or _EXTENSIONS.fullmatch(operator.__module__)):
+            torch.autograd.graph.increment_version([*filter(torch.is_tensor, tree_leaves(value))])
 
 
 def _is_on_cpu(args: Any, kwargs: Any) -> bool:
