@@ -9,7 +9,6 @@
 **Cause.** Slow means slower than most. Two stagers share all transits, two have no minority, each mean waits for its second copy, and the slower sets every median and the leader's patience.
 
 **What is fixed.** A round's deadline goes by the quicker of two nodes if that is over twice as fast, which keeps 0.88 of the pace. The slower then checks each step late, so a commit waits for it two of its gradients' time longer.
-With three or more stagers, one that answers but always too late now runs up debt, so that it stays in `status`.
 
 **The fix that was taken back** (`../patches/slow-one-of-two.patch`). The leader compared the two answers to each heartbeat. Once sums cost half of the time, the one that kept being later was quarantined.
 
@@ -26,6 +25,7 @@ With two nodes and a thin inbound link, the pace and the check cannot both be ha
 
 **What else failed.** Mean answer times missed the loss and the 100 Mbit/s, as a busy machine delays both alike by more than the queue does. With both links thin, the two were left out in turn, and once no version came for 8 s.
 Where small messages do not queue, nothing told the ends apart. And with the patch, `test_a_stager_that_is_suspected_in_haste_is_still_owed_its_copy` failed, which was not traced.
+Charging a stager that is heard but stays silent kept a link of 2 Mbit/s in `status`, but one that was only cut from its relays then lost touch, so that went too.
 
 **Cost.** A commit may wait longer. A slower trainer that falls further behind than its stager has room for updates comes back by a snapshot, and checks nothing before that.
 

@@ -9,6 +9,7 @@ import pytest
 from headrace.core.messages import GoBack, Update
 from headrace.core.records import Phase
 from headrace.protocol.recovery.commits import PEERS_CHECK_S
+from headrace.protocol.replica.speed import Speed
 from tests.protocol.script import Run, story
 from tests.simulator.model import NOT_REPRODUCIBLE
 
@@ -59,12 +60,17 @@ def test_a_late_peer_has_the_wrong_step_undone_and_no_earlier_one(homes, paused,
         run.close_and_audit()
 
 
-def test_a_commit_waits_for_a_peer_whose_gradients_take_long():
+def test_a_commit_waits_for_a_peer_whose_gradients_take_long(monkeypatch):
     with story(homes=(0, 1), checkpoint_every_s=0.5, update_log_mb=1.0) as run:
+        (session,) = run.site.posts["stager-1"].program.trainers.sessions.values()
+        timed = Speed.note_gradient
+
+        def note_gradient(speed, *figures):
+            timed(speed, *figures)
+            session.speed.turnaround_s = PEERS_CHECK_S / 2
+
+        monkeypatch.setattr(Speed, "note_gradient", note_gradient)
         wrong = step_wrongly_without(run, "trainer-1")
-        for stager in run.site.of("stager"):
-            for session in stager.program.trainers.sessions.values():
-                session.speed.turnaround_s += PEERS_CHECK_S * (stager.name == "stager-1")
         run.wait(PEERS_CHECK_S + 2)
         run.resume("trainer-1")
         run.until("it is undone", lambda: run.restores == [wrong - 1], 10)

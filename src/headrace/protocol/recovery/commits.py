@@ -316,7 +316,7 @@ class Commits:
             return self.close()
         if self._attempt.stored:
             if outlook.past_deadline:
-                self._attempt.awaits_peers_until = now.awake
+                self._attempt.awaits_peers_until = -math.inf
             return self._enter_once_checked(self._attempt, self._attempt.stored, now)
         could_switch = not self._switched and any(donor.stager not in machine.donors for donor in donors)
         silent = self._membership.silent(now.awake) | set(machine.donors).difference(self._membership.seen)
@@ -332,10 +332,7 @@ class Commits:
         for effect in attempt.machine.step(event, now.awake):
             match effect:
                 case Enter(snapshot):
-                    # A peer checks only between its gradients, for which rounds need not wait.
-                    computes_s = [status.gradients.compute_s for status in self._rounds.last_statuses()]
-                    wait_s = PEERS_CHECK_S + 2 * max(computes_s, default=0.0)
-                    attempt.stored, attempt.awaits_peers_until = snapshot, now.awake + wait_s
+                    attempt.stored, attempt.awaits_peers_until = snapshot, now.awake + PEERS_CHECK_S
                     effects += [ReleaseDonors(), *self._enter_once_checked(attempt, snapshot, now)]
                 case GiveUp():
                     effects += self._on_given_up(attempt, effect, now)
@@ -367,7 +364,7 @@ class Commits:
             return []
         may_come = disputes.may_come(snapshot.version, attempt.nodes)
         # I3: a commit on one node's word waits for a peer that is on its way.
-        if may_come and now.awake < attempt.awaits_peers_until:
+        if may_come and now.awake < attempt.awaits_peers_until + 2 * disputes.slowest_s:
             return []
         attempt.stored = None
         return self._on_stored(attempt, snapshot, now)

@@ -259,7 +259,6 @@ class Coordinator:
         match event:
             case Reported(statuses):
                 self._rows.hear(statuses)
-                self.slow_nodes.note_heard(statuses)
                 for status in statuses:
                     self.disputes.hear(self._membership.seen[status.stager].node, status, now)
                 self.slow_nodes.inherit(statuses, self._membership.seen, now)

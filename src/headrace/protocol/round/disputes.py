@@ -36,6 +36,7 @@ class Disputes:
         self._foremost = (0, "")  # the latest version that any node has checked, and that node
         self._raised_at: dict[int, float] = {}  # by version. A dispute outlives the trainer that raised it.
         self._upheld: list[int] = []
+        self._computes_s: dict[str, float] = {}  # by node, while a replica there is on its way
         # By node: the version from which a replica there may go on by updates. It outlives their stager.
         self._coming = dict(commit_log.log_state.lost_nodes)
         self._coming |= {member.node: commit_log.version for member in commit_log.log_state.layout.members()}
@@ -75,6 +76,11 @@ class Disputes:
         """A dispute lately came just after a restore, so the fastest node may always be wrong."""
         return self._commit_log.version < self._wary_until
 
+    @property
+    def slowest_s(self) -> float:
+        """A peer checks only between its gradients, which take up to this long, and may miss their rounds."""
+        return max(self._computes_s.values(), default=0.0)
+
     def second(self, version: int) -> None:
         self._twice.add(version)
 
@@ -88,9 +94,10 @@ class Disputes:
         if checked > furthest:
             self._foremost = checked, node
         if status.node.replicas or status.node.yet_to_vote:
-            self._coming[node] = status.node.holds
+            self._coming[node], self._computes_s[node] = status.node.holds, status.gradients.compute_s
         elif not status.node.absent:
             self._coming.pop(node, None)
+            self._computes_s.pop(node, None)
         if 0 < status.node.disputes <= self._commit_log.version:
             self._raised_at.setdefault(status.node.disputes, now)
 

@@ -91,7 +91,6 @@ class SlowNodes:
         self._silent_in: dict[int, int] = {}  # by stager: the last round, while that is recent
         self._silences_s: dict[int, float] = {}  # the longest of each of those
         self._silent: dict[int, float] = {}  # since when
-        self._heard: set[int] = set()  # of those: any that stays silent after that is not paused, but behind
         self._sealed_at: dict[int, float] = {}  # in the open round
         self._waited_s: dict[int, float] = {}  # by that round, for relieved stagers alone
         self._counted: set[float] = set()  # the transits that were last judged
@@ -110,14 +109,9 @@ class SlowNodes:
         if len(newly := silent - self._silent.keys()) <= max(1, stagers // 8):
             self._lost_s.update(dict.fromkeys(newly, lost_s))
         self._silent = {stager: self._silent.get(stager, now - lost_s) for stager in silent}
-        self._heard &= silent if len(silent) <= max(1, stagers // 8) else set()
-        self._lost_s.update(dict.fromkeys(self._heard, now - self._judged_at))
         for stager, since in self._silent.items():
             self._silent_in[stager] = self._rounds
             self._silences_s[stager] = max(now - since, self._silences_s.get(stager, 0.0))
-
-    def note_heard(self, statuses: list[Status]) -> None:
-        self._heard.update(status.stager for status in statuses if status.stager in self._silent)
 
     def note_left_out(self, suspected: set[int], stagers: int, patience_s: float) -> None:
         """Of the version just decided. Where links have no queues, these catch up before it matters."""
