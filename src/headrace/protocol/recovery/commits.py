@@ -316,7 +316,7 @@ class Commits:
             return self.close()
         if self._attempt.stored:
             if outlook.past_deadline:
-                self._attempt.awaits_peers_until = now.awake
+                self._attempt.awaits_peers_until = -math.inf
             return self._enter_once_checked(self._attempt, self._attempt.stored, now)
         could_switch = not self._switched and any(donor.stager not in machine.donors for donor in donors)
         silent = self._membership.silent(now.awake) | set(machine.donors).difference(self._membership.seen)
@@ -364,7 +364,7 @@ class Commits:
             return []
         may_come = disputes.may_come(snapshot.version, attempt.nodes)
         # I3: a commit on one node's word waits for a peer that is on its way.
-        if may_come and now.awake < attempt.awaits_peers_until:
+        if may_come and now.awake < attempt.awaits_peers_until + 2 * disputes.slowest_s:
             return []
         attempt.stored = None
         return self._on_stored(attempt, snapshot, now)
