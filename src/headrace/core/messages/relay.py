@@ -24,7 +24,10 @@ class Redirect(Message):
 
 
 class Farewell(Message):
-    """The run has closed. It is left for a child that has fallen silent, which may read it much later."""
+    """The run has closed. It is left for a child that has fallen silent, which may read it much later.
+
+    Sent to a keeper, it asks for one. A Knock then says that the link is kept for that.
+    """
 
 
 class FeederAssignment(Message):
@@ -43,7 +46,7 @@ class FeederAssignment(Message):
     resumes: Natural = 0  # how often the run has closed and been opened again
     segment: Natural = 0  # the last one in the ledger
     open_s: Reading = 0.0  # the run was last opened at least this long ago
-    founding: int = 0  # as in CommitPointer
+    founding: int = 0  # CommitPointer.lineage
 
 
 class FeederReport(Struct, array_like=True):
